@@ -3,7 +3,7 @@
     python -m benchmarks.accuracy observables
     python -m benchmarks.accuracy fidelity [--seed N] [--qubits N]
 
-Prints the tables of docs/accuracy.md. A seed draws new couplings, fields, gates and start states.
+docs/accuracy.md sums up the second's table. A seed draws new circuits and start states.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """The table of cases that `python -m benchmarks` can time.
 
-A case is named GROUP/NAME. Each group answers one question, and is one table of docs/performance.md.
+A case is named GROUP/NAME. Each group answers one question, and can fill a table of docs/performance.md.
 """
 
 from dataclasses import dataclass

@@ -68,7 +68,6 @@ def publish(new: list[Series]) -> None:
     write(PUBLISHED, [old for old in read() if (old.case, old.machines) not in replaced] + new)
     DOCUMENT.write_text(with_tables(DOCUMENT.read_text()))
     plot_peers()
-    plot_machines()
 
 
 def with_tables(text: str) -> str:
@@ -135,24 +134,6 @@ def plot_peers() -> None:
     axes.margins(y=0.25)
     axes.legend(ncols=len(seconds), frameon=False, loc="upper center")
     axes.figure.savefig(DOCUMENT.parent / "images" / "performance.png", dpi=110)
-
-
-def plot_machines() -> None:
-    title = "3 million gates on 1,500 qubits, cap 96"
-    axes = _new_axes(title=title, xlabel="machines of 8 cores", ylabel="seconds of gates")
-    curves: dict[str, dict[int, float]] = {"bondchain": {}, "the bound": {}}  # Seconds, by machines.
-    for series in sorted(_published("machines/disordered"), key=lambda series: series.machines):
-        name = f"at {series.commit}" if series.is_older else "bondchain"
-        curves.setdefault(name, {})[series.machines] = median(series.measures["gates_s"])
-        if not series.is_older:
-            curves["the bound"][series.machines] = median(series.measures["bound_s"])
-    for name, seconds in curves.items():
-        axes.loglog(seconds.keys(), seconds.values(), "k--" if name == "the bound" else "o-", label=name)
-    axes.set_xticks(counts := list(curves["bondchain"]), map(str, counts))
-    axes.set_yticks(ticks := [2, 4, 8, 16, 32], map(str, ticks))
-    axes.minorticks_off()
-    axes.legend(frameon=False, loc="lower left")
-    axes.figure.savefig(DOCUMENT.parent / "images" / "machines.png", dpi=110)
 
 
 if __name__ == "__main__":

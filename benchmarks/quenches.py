@@ -78,10 +78,16 @@ class Quench:
             values[f"Z{i} Z{i + 1}"] = c[0, 1] * c[2, 3] - c[0, 2] * c[1, 3] + c[0, 3] * c[1, 2]
         return values
 
-    def modes_after_each(self, steps: Iterable[Step]) -> Iterator[list[np.ndarray]]:
-        """Take these steps from the start state, and give the modes across every bond after each."""
+    def with_steps(self, steps: Iterable[Step]) -> "Quench":
+        """The quench that takes these steps from the same start state."""
         again = copy.copy(self)
         again.gates, again._depths, again._correlations = [], 0 * self._depths, self._at_the_start()
+        again._apply([*itertools.chain(*steps)])
+        return again
+
+    def modes_after_each(self, steps: Iterable[Step]) -> Iterator[list[np.ndarray]]:
+        """Take these steps from the start state, and give the modes across every bond after each."""
+        again = self.with_steps([])
         for step in steps:
             again._apply(step)
             yield [again._modes_across(left) for left in range(self.qubits - 1)]

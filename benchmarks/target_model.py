@@ -4,20 +4,20 @@
     .venv/bin/python -m benchmarks.target_model --check         beside measured runs of lending.py
 
 The model is that of `bondchain plan` (planning/hardware.py), which divides the nodes into owners and lenders
-as the balancer does. Only the bonds come from elsewhere: the circuits are those of quenches.py, whose exact
-Schmidt values are known in every layer. All gates are taken to be in double precision. Checkpoints of large
-states, failures and any shortage of memory are left out.
+as the balancer does. Only the bonds come from elsewhere: the circuits are those of target_jobs.py, whose
+exact Schmidt values are known in every layer. All gates are taken to be in double precision. Checkpoints of
+large states, failures and any shortage of memory are left out.
 """
 
 import argparse
-from collections import defaultdict
 
 import numpy as np
 
-from benchmarks.large_bonds import SIZES, SYMMETRIES
+from benchmarks.large_bonds import SYMMETRIES
 from benchmarks.lending import CASES, quench_of
 from benchmarks.lending import SIZES as LENDING_SIZES
-from benchmarks.quenches import KINDS, Gate, Quench
+from benchmarks.quenches import Quench
+from benchmarks.target_jobs import TARGET, bond_of, in_layers
 from bondchain.mps.cost import fill_when_grown, speedup
 from bondchain.planning.costs import SITES_PER_TRAVERSAL
 from bondchain.planning.hardware import Hardware, gate_times, overlapped_s
@@ -25,12 +25,9 @@ from bondchain.protocol.placement.forecast import READING_GATES
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.schemas.link_speed import LinkSpeed
 
-TARGET = [(kind, *SIZES["target"][KINDS.index(kind)]) for kind in ("strong", "ising", "grid", "hubbard")]
-TARGET += [("hubbard", 120, 65536, 10)]
 CLUSTERS, GBITS_PER_S = ((96, 8), (24, 32)), (2, 10, 100)
 FILLS_AT_64 = {"none": 1.0, "Z2": 0.5, "U(1)": 0.26, "U(1)xU(1)": 0.128}
-CUTOFF, BAND_LAYERS = 1e-14, 6
-BINS_PER_DECADE, DECADES = 20, 24  # Of the histogram in which Schmidt values are counted.
+BAND_LAYERS = 6
 
 # Runs of `lending.py --size full`: the case, its layers and its link in Gbit/s. Then come medians of the
 # gates' CPU time without lenders, and of the seconds of gates and reading without and with.
@@ -40,27 +37,6 @@ MEASURED = [
     ("short_chain", 10, 1, 230, 52.0, 51.6),
     ("wide_chain", 20, 10, 847, 34.8, 30.9),
 ]
-
-
-def bond_of(modes: np.ndarray) -> float:
-    """How many Schmidt values the cutoff keeps. Each is a product with one of two factors from each mode."""
-    counts = np.zeros(BINS_PER_DECADE * DECADES)  # By the logarithm of their weight.
-    counts[0] = 1
-    for shift in np.round(BINS_PER_DECADE * np.log10((1 - modes) / modes)).astype(int).clip(0):
-        counts = counts + np.pad(counts, (shift, 0))[: len(counts)]
-    weights = counts * 10 ** (-np.arange(len(counts)) / BINS_PER_DECADE)
-    return counts[weights[::-1].cumsum()[::-1] > CUTOFF * weights.sum()].sum()
-
-
-def in_layers(quench: Quench) -> list[list[Gate]]:
-    """Each gate goes as early as it can, or joins the one before it on the same bond, as in the compiler."""
-    layers, depths, last_bonds = defaultdict(list), np.zeros(quench.qubits, int), np.full(quench.qubits, -1)
-    for gate in quench.gates:
-        pair = slice(gate.left, gate.left + 2)
-        depths[pair] = depths[pair].max() + (last_bonds[pair] != gate.left).any()
-        last_bonds[pair] = gate.left
-        layers[depths[gate.left]].append(gate)
-    return [layers[depth] for depth in sorted(layers)]
 
 
 def exact_outlook(quench: Quench) -> tuple[Outlook, np.ndarray]:
@@ -97,9 +73,9 @@ def print_target(pace: float) -> None:
     print("Minutes with lenders, and in brackets without, where that differs.\n")
     print("| Symmetry, bond | Core-hours |", *("{} × {}, {} Gbit/s |".format(*column) for column in columns))
     print("|---" * (2 + len(columns)) + "|")
-    for kind, qubits, bond, layers in TARGET:
-        outlook, edges = exact_outlook(Quench(kind, qubits, bond, layers))
-        cells = [f"{SYMMETRIES[kind]}, {bond:,}", f"{pace * outlook.work_s / 3600:.0f}"]
+    for job in TARGET.values():
+        outlook, edges = exact_outlook(job.quench())
+        cells = [f"{SYMMETRIES[job.kind]}, {job.bond:,}", f"{pace * outlook.work_s / 3600:.0f}"]
         for column in columns:
             lent, alone = (
                 round(job_s(outlook, edges, cluster(*column, way), pace) / 60) for way in (True, False)

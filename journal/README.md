@@ -3,7 +3,30 @@
 One file for each decision: the problem, the options with their numbers, and what we guessed wrong. An entry describes the
 code as it was then; where a later decision has overtaken it, its first line says so. *The study before the design* and *the
 prototype* were experiments outside this repository, and their code was not kept. `lab`, `hotspot` and the like are
-circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at bond 1,024 on 96 machines.
+circuits of `benchmarks/workloads.py`, and *the full size* is 1,500 qubits at bond 1,024 on 96 machines.
+The project was written by language models. Where an entry speaks of a second reader, an auditor or someone who wrote none of a change, that was a model too, which had no part in the change.
+
+## The main decisions
+
+Six entries explain the design as a whole: [a gate is a pure function of two sites](gate/update-rule.md), [results agree to the bit](gate/equal-bits.md), [how a gate crosses a cut](network/exchange.md),
+[how the cuts move](balancing/balancing.md), [a checkpoint is a layer](saving/checkpoint-marks.md), and [faults are tested in a seeded simulator](testing/simulator.md).
+
+Release 0.3 added these:
+
+| The problem | What was decided |
+|---|---|
+| Bonds of many thousands did not fit, or left cores idle | Gates [claim only the memory of their blocks](gate/memory.md), [do less work](gate/two-stages.md) and [use 32 threads](cores/thirty-two-threads.md). [Readings](readout/large-bonds.md) do likewise |
+| A narrow chain could not fill a cluster | A gate is [cut into parts](gate/loans.md), which [idle machines compute](network/lending.md) where [the balancer](balancing/lenders.md) expects a gain |
+| A gate of minutes looked like a hang, and delayed checkpoints | It is [judged by its count of work](saving/long-gates.md), and large sites [stay close together](saving/large-horizon.md) |
+| Grids and other graphs ran one swap at a time | [Whole layers are routed at once](compiler/weaving.md) |
+| Error bars were hundreds of times too wide | [A tight estimate](readout/error-estimates.md) stands beside each. [Compensated truncation](gate/compensated-truncation.md) and [mixed precision](gate/mixed-precision.md) stay off by default |
+| States could not be brought in, compared or continued | [Any gauge is imported](readout/held-states.md), [a second state is read against](readout/overlaps.md), and [a job copies a kept state](saving/kept-states.md) |
+| Nobody could tell what a job would take | [A plan extrapolates from small caps](balancing/planning.md) |
+| Guessing whether a store was a backup kept losing data | [Names are never given twice](saving/harmless-backups.md), so nothing guesses. [What is given up is kept](saving/taking-back.md), and [only a disk says that it may be wiped](saving/drained-disks.md) |
+| Rules for blaming a run kept failing healthy ones | [One table decides](surviving/escalation.md), and weak evidence only sets a run aside |
+| Old formats were known all over the code | They enter by [one migration](saving/migration.md), and a run [goes on under new arithmetic](saving/new-arithmetic.md) if its owner says so |
+
+## Every entry
 
 | The gate: `gate/` | |
 |---|---|
@@ -19,6 +42,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
 | [memory.md](gate/memory.md) | Gates and readings claim the memory that their blocks take, and a gate needs less of it |
 | [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
+| [vain-tries.md](gate/vain-tries.md) | What failed tries in single precision cost, and why no forecast replaces them |
 | [mixed-precision.md](gate/mixed-precision.md) | Only the light rows, and the light corner of the eigenproblem, in single precision |
 | [compensated-truncation.md](gate/compensated-truncation.md) | Give each state back the weight that a cut took from it, but not by default |
 | [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [no longer the default](bugs/gates/warm-gate-drops-heavy-states.md) |
@@ -112,6 +136,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
 | [taking-back.md](saving/taking-back.md) | Giving up forgets nothing, so a wrong verdict of loss costs only time |
+| [copies-by-room.md](saving/copies-by-room.md) | A second copy avoids a disk that is short of room |
 | [third-copies.md](saving/third-copies.md) | Circuits and results get a third copy, and `verify` asks what can be fetched |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
@@ -140,6 +165,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | Testing under faults: `testing/` | |
 |---|---|
 | [simulator.md](testing/simulator.md) | The seeded simulator |
+| [seeds-of-release-0.3.md](testing/seeds-of-release-0.3.md) | The new seeds that ran before release 0.3, and every failure among them |
+| [accuracy-of-release-0.3.md](testing/accuracy-of-release-0.3.md) | The shortcuts, error bars, fuzzing and sweeps against an SVD before release 0.3 |
 | [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
@@ -150,12 +177,18 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [upgrading.md](testing/upgrading.md) | The upgrade is tested on clusters that release 0.1 made |
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
+| [fixes-of-release-0.2.md](testing/fixes-of-release-0.2.md) | The full list of what release 0.2 fixed, added and sped up |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [earlier-checks.md](testing/earlier-checks.md) | What the other checks counted up to release 0.2, what each kind of fault cost, and the trials on separate machines |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
+| [release-campaign.md](testing/release-campaign.md) | The fault campaign and the old reproductions before release 0.3, and what was not run |
+| [release-audit.md](testing/release-audit.md) | The audit of release 0.3, with every kind of fault |
 | [against-release-0.1.md](testing/against-release-0.1.md) | The timed runs on the way to 0.2, beside those of older commits |
 | [against-release-0.2.md](testing/against-release-0.2.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
+| [figures-before-0.3.md](testing/figures-before-0.3.md) | Measurements of speed from before release 0.3, also those that were not repeated |
+| [figures-of-0.3.md](testing/figures-of-0.3.md) | The runs behind today's figures, and why short jobs are slower than with 0.2 |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
+| [the-targets-size.md](testing/the-targets-size.md) | Hubbard at bond 32,768 on 48 machines: what it found, and where the time went |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 
 | Sharing a cluster: `sharing/` | |

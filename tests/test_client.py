@@ -1,13 +1,18 @@
 """The client against three coordinators with etcd, which are paused and killed; and against TLS."""
 
+import json
+import math
 import os
 import signal
 import socket
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import chain, repeat
 from types import SimpleNamespace
 
 import httpx
@@ -17,6 +22,8 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.config import keys
 from bondchain.errors import BadInput, Unreachable
+from bondchain.frontend import remote
+from bondchain.frontend.job import JobDescription
 from bondchain.launch.inspection import connect_to_folder
 from bondchain.schemas.submission import Tuning
 from tests.command import BONDCHAIN, bondchain, result_of, workload
@@ -340,3 +347,58 @@ def test_a_probe_that_times_out_just_as_an_upload_is_answered_fails_no_call(tmp_
     monkeypatch.setattr(client._connection._traffic, "moved_bytes", lambda _: 0)
     (large := tmp_path / "large.qasm").write_bytes(bytes(8 * 2**20))
     assert client.submit(large, submission()) == "r1-kqxwbd"
+
+
+@contextmanager
+def scripted_leader(*answers: tuple[int, dict]) -> Iterator[str]:
+    """The URL of a server that gives uploads these answers in turn, and then the last again and again."""
+    script = chain(answers, repeat(answers[-1]))
+
+    class Leader(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            self.answer(200, {})
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.answer(*next(script))
+
+        def answer(self, code, body):
+            self.send_response(code)
+            self.send_header("Content-Length", str(len(content := json.dumps(body).encode())))
+            self.end_headers()
+            self.wfile.write(content)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Leader) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+FULL, UNCONFIRMED = (507, {"detail": "the disk is full"}), (503, {"detail": "the leader has changed"})
+
+
+@pytest.mark.parametrize("answers", [[FULL], [UNCONFIRMED, FULL]], ids=["at once", "after a try in doubt"])
+def test_a_lone_leaders_full_disk_is_not_waited_out_and_leaves_no_doubt_of_its_own(answers, tmp_path):
+    job = JobDescription(bell(tmp_path), submission().truncation, submission().request)
+    with scripted_leader(*answers) as url, pytest.raises(Unreachable, match="the disk is full") as caught:
+        remote.submit(Client([url], "token", patience_s=math.inf), job, submission())
+    assert ("may yet start" in str(caught.value)) == (UNCONFIRMED in answers)
+
+
+def test_a_full_disk_is_waited_out_if_another_coordinator_can_take_over(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("bondchain.client.connection.ROOM_APPEARS_WITHIN_S", 0.0)
+    monkeypatch.setattr("bondchain.client.connection.STALE_AFTER_S", 0.0)
+    taking_over = scripted_leader(*[UNCONFIRMED] * 5, (200, {"run": "r1", "id": "r1-kqxwbd"}))
+    with scripted_leader(FULL) as first, taking_over as second:
+        client = Client([first, second], "token", patience_s=math.inf)
+        assert client.submit(bell(tmp_path), submission()) == "r1-kqxwbd"
+    assert caplog.text.count("does not take the submission") == 1
+
+
+def test_an_answer_of_another_release_gets_a_message(tmp_path):
+    with scripted_leader((200, {"run": "r1"})) as url, pytest.raises(BadInput, match="the same release"):
+        Client([url], "token").submit(bell(tmp_path), submission())

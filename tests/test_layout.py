@@ -38,3 +38,9 @@ def test_the_promises_name_only_checks_of_the_campaign_that_exist():
     source = "".join(path.read_text() for path in (ROOT / "tests" / "faults" / "promises").glob("*.py"))
     assert len(named) > 20
     assert [name for name in named if f"def {name}(" not in source] == []
+
+
+def test_the_known_issues_and_the_promises_agree_on_what_is_broken():
+    promises, issues = ((ROOT / "docs" / name).read_text() for name in ("promises.md", "known-issues.md"))
+    marked = re.findall(r"^\| (P\w+) .*\[known issue\]", promises, re.MULTILINE)
+    assert set(marked) == set(re.findall(r"\bP\d+[a-z]?\b", issues))

@@ -159,7 +159,7 @@ def main() -> bool:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenes", nargs="*", default=["kill:20", "kill:10", "silent:20", "burst:25"])
     parser.add_argument(
-        "--circuit", type=lambda name: Path(name).absolute(), help="by default the lab's example"
+        "--circuit", type=lambda name: Path(name).absolute(), help="by default the example `lab`"
     )
     parser.add_argument("--layers", type=int, default=600, help="of that example, which has 320 qubits")
     parser.add_argument("--max-bond", type=int, default=128)

@@ -2,7 +2,7 @@
 
     python -m benchmarks.cluster.recovery [--nodes 96] [--max-bond 64] [--grace 10] [--repeats 3]
 
-The lab's circuit runs on one host, with etcd, three coordinators and eight nodes to a pretend machine. Gates
+The circuit `lab` runs on one host, with etcd, three coordinators and eight nodes to a pretend machine. Gates
 "flow" once every range of the attempt could have run one: the count of gates has risen by half the number of
 sites. Runs are cancelled, so this only measures time; tests/faults holds the answers to the bit.
 """

@@ -98,4 +98,4 @@ For one node of 32 threads it is too fast by up to an eighth. These are the [ear
 | Measured, whole job | 23.6 | 37.3 | 11.4 | 14.6 |
 | Modelled | 22.7 | 34.5 | 9.9 | 12.7 |
 
-Nothing was checked beyond 32 cores, on real links, or at a bond over 8,192.
+[One job on 47 machines](../testing/the-targets-size.md#where-the-second-runs-time-went) is the only check on real links, or at a bond over 8,192.

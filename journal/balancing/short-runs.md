@@ -81,7 +81,7 @@ poor layout, once. **Modelled** seconds, one seed:
 The model favours moving, as it did for the real runs that lost. [The true cost](#what-the-wait-costs-where-balancing-pays) was measured later.
 
 ## On 1 to 24 machines
-We then measured that rule at f73cd07, on three fresh seeds, and on six for `disordered` on 24 machines. [docs/performance.md](../../docs/performance.md#more-machines) has the runs.
+We then measured that rule at f73cd07, on three fresh seeds, and on six for `disordered` on 24 machines. [figures-before-0.3.md](../testing/figures-before-0.3.md#more-machines) has the runs.
 No run restarted. This is the median time with balancing, divided by that with `--no-balance`:
 
 | Machines | `disordered` | `fsim` | `windows` | `hotspot` | `lab`, cap 8 | `regions` | `idle` | `staircase` |

@@ -4,7 +4,7 @@
 
 ## The problem
 In release 0.1 a gate's share of threads was fixed when it started, and it made and joined its own helper threads.
-A machine of the lab has 8 cores and about 8 gates a layer, so each gate got one thread. When seven had finished and the
+A machine of the full-size cluster has 8 cores and about 8 gates a layer, so each gate got one thread. When seven had finished and the
 next layer needed the eighth, seven cores stood idle and could not help. The median machine was 80% busy.
 
 *Efficiency* hid this. Its critical path was summed with the threads that gates happened to get, so a gate that ran

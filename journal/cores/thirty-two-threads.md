@@ -35,7 +35,7 @@ Milliseconds on that host, as medians of builds that took turns in one process. 
 - **Team.** Below 1,100 rows the reduction had one thread. Now its panels go in 4 or 8 groups, and threads stay together for 64 columns, each with its own groups.
   The groups depend on the rows alone, so they changed the bits once, and threads change none.
 
-After this round, a dense gate at 4,096 took 15.8 s on 32 threads and kept 28.1 of them at work. One with two charges at 32,768 took 21.6 s, and kept 28.4. Neither was timed on one thread.
+After these changes, a dense gate at 4,096 took 15.8 s on 32 threads and kept 28.1 of them at work. One with two charges at 32,768 took 21.6 s, and kept 28.4. Neither was timed on one thread.
 Whole jobs of middling size kept 74 to 85% of the cores busy, in one run each. Their earlier figures are from a faster host, so not all of that is a gain.
 
 ## Second round
@@ -59,8 +59,8 @@ Local milliseconds, on 6 cores of a busy Zen 5. Each column adds to the one befo
 | U(1) 2,048 | 207 | 203 | 200 | 191 | 196 | 204 | 180 | 187 |
 
 Spares cannot show there, as none is kept when a gate runs alone. On one thread, both rounds together take 0.97 to 0.99 of the time at bonds 256 to 1,024, and 0.99 to 1.02 at 4 to 64.
-A local Hubbard job at 4,096, whose gates fill those 6 cores anyway, took 54 s before this round and 53 s after, of which 23 and 19 s of CPU time were the system's (one run each).
-**This round has no figures from 32 quiet cores.**
+A local Hubbard job at 4,096, whose gates fill those 6 cores anyway, took 54 s before these changes and 53 s after, of which 23 and 19 s of CPU time were the system's (one run each).
+**These changes have no figures from 32 quiet cores.**
 
 ## What lost
 | Attempt | Result |

@@ -35,7 +35,7 @@ each site of a batch passes through Python.
 ## The choice
 Unless `--nodes` or `--threads` is given, `bondchain run` fills a host with nodes of up to eight threads if one such node is enough,
 or if the bond cap is at least 48. Otherwise it starts a node for each core. The cap is all that is known in advance, so a circuit whose
-bonds stay tiny under a high cap gets the slow shape, and needs `--threads 1`. For the lab's work, give each machine one node, with a
+bonds stay tiny under a high cap gets the slow shape, and needs `--threads 1`. For jobs of the full size, give each machine one node, with a
 thread for each core.
 
 ## Where the time goes on 96 one-core machines

@@ -28,7 +28,7 @@ Rounding is in proportion to what is rounded. Let τ be the weight of the *light
 
 ## What it gains
 
-[docs/performance.md](../../docs/performance.md#the-gate) has whole jobs. In one local run of `heisenberg` at cap 1,024, TeNPy took 25.2 s, the default 6.7 s and mixed precision 5.9 s. That is 3.7 and 4.3 times, where the aim is 5.
+[figures-before-0.3.md](../testing/figures-before-0.3.md#the-gate) has whole jobs. In one local run of `heisenberg` at cap 1,024, TeNPy took 25.2 s, the default 6.7 s and mixed precision 5.9 s. That is 3.7 and 4.3 times, where the aim is 5.
 
 Locally, against the same kernel without it. The last changes below made the check stricter after these were taken, and raised the vain tries of Hubbard to 24.
 

@@ -172,7 +172,7 @@ at every turn. And the sites that each tick calls back could take turns with the
 **Unsound staircases harm only their owner.** They give a wrong state, as a wrong circuit does. Runs share only caches of pure functions, and files that are named by their content.
 The fuzzer's target `staircases` puts steps and draws anywhere. No case in 2,555, under the sanitisers, crashed, raised, or had other bits in the native loop than in the reference.
 
-## At the lab's depth and width
+## At full depth and width
 
 These were run once each at ab184f7, with nothing truncated. A truncated trajectory has not been held against an exact answer at either size.
 

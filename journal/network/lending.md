@@ -84,6 +84,7 @@ Each figure is the median of three runs in turn, with the least and the most. Al
 - **The short chain has too few lenders for its bound.** Three or four nodes own sites, and two or three gates share the rest. All its CPU time on all 32 cores would take 15 s, and the gates took 1.7 times that.
 - **Most large gates of the short chain first fail a try in single precision,** at its last check. That is four barriers and half as many bytes again. At bond 4,096, the drawn-out
   cluster gained 1.6 with those tries. Its 2.0 was in double precision alone, and with imitated threads.
+  [A later count](../gate/vain-tries.md) found nine such tries at 4,096. At 8,192 it found only three, which fail at an earlier check and take 2% of the gates' time. So they explain little of the gap there.
 
 No trace was taken on 32 cores, and that is the next thing to do. The drawn-out traces show lenders idle for half the time: at each barrier, while a site crosses, and while the owner accepts the last answers.
 

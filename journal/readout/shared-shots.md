@@ -52,7 +52,7 @@ No function has over 3% to itself, so it would take running many points through 
 
 ## The published runs
 
-`python -m benchmarks.lists.branches` at 7829a695, twice with each of the seeds 9441 to 9443, in milliseconds. [The manual](../../docs/performance.md#shots-of-dynamic-circuits) has the host.
+`python -m benchmarks.lists.branches` at 7829a695, twice with each of the seeds 9441 to 9443, in milliseconds. [figures-before-0.3.md](../testing/figures-before-0.3.md#shots-of-dynamic-circuits) has the host.
 Every bit's mean was within five standard errors of Aer's. We do not know why one run took 1,666 ms, where the same circuit had taken 614.
 
 | Qubits, measurements | Ours | Aer |

@@ -41,7 +41,7 @@ retaining beats the worst-case bound rests on the argument above, and on what a 
 
 **What it costs `hotspot`**, on 188 qubits and 4 cores, with a bound of 40 s so that values are retained more densely than
 by default. Seeds 1 to 3 took 7.9, 8.5 and 6.9 s with retaining, and 7.5, 8.5 and 7.8 s without: no cost above the
-noise. It has not been measured at the lab's size.
+noise. It has not been measured at the full size.
 
 ## How it works
 - The leader gives the spacing with the horizon. It is a power of two, so that layers stay shared when it changes, and

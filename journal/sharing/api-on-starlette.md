@@ -49,4 +49,4 @@ Sending inventories as differences would cut it; at these figures it was not wor
 scan, which syncs every folder: with 10,000 runs, the first result came 13 s after the cluster was started, and a change of leader repeats that scan.
 
 ## Not done
-Connections that never send a request are not limited. Keep the API's port inside the lab's network.
+Connections that never send a request are not limited. Keep the API's port inside a trusted network.

@@ -45,7 +45,7 @@ inside SQLite, etcd and Slurm. We do not change the mode of an existing `--dir`,
 **A stopped cluster's port.** TLS on loopback would be the whole cure, but every researcher of a one-host cluster would then need
 a certificate beside the URL and the token. A challenge on the token's digest can be relayed once the cluster has moved to another
 port. So the client asks Linux who owns the other end, at 0.5 ms for each new connection. Its gaps are listed in
-[docs/operating.md](../../docs/operating.md#other-logins).
+[docs/operating.md](../../docs/operating/security.md#other-logins).
 
 ## What is left
 - A stranger who shares an address with an honest client, and opens 512 connections in the time that the honest one needs for

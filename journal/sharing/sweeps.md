@@ -81,7 +81,7 @@ The aim was to take no longer than Aer. **It is met at 50 qubits, and missed at 
 but a first one takes 1.3 to 1.7 times as long. `qaoa` takes 3.5 to 4.5 times as long: two thirds of its 7 ms of compiling go to tracing a parity,
 which saves nothing at such bonds. To give that up for tiny circuits would change their bits when run alone, and the symmetry that their results report.
 
-On 32 virtual cores of an AMD EPYC with AVX2, at 7829a695 and with seeds 9441 to 9443, [first sweeps](../../docs/performance.md#sweeps) were no quicker than on those four cores. We did not look for the cause.
+On 32 virtual cores of an AMD EPYC with AVX2, at 7829a695 and with seeds 9441 to 9443, [first sweeps](../testing/figures-before-0.3.md#sweeps) were no quicker than on those four cores. We did not look for the cause.
 Our limit on the series cut off the third round. Every value agreed with Aer's to 8e-7. These are the second sweeps:
 
 | Ansatz, 12 qubits | Ours | Aer's MPS | Aer's state vector |

@@ -1,6 +1,6 @@
 # A run is quarantined on suspicion, and failed only on evidence
 
-What counts as evidence has [since become stricter](../bugs/memory-and-blame/healthy-run-failed.md). [One table](escalation.md) has since replaced these rules. [The guide](../../docs/operating.md#memory-and-runs-that-do-harm) has the present rules.
+What counts as evidence has [since become stricter](../bugs/memory-and-blame/healthy-run-failed.md). [One table](escalation.md) has since replaced these rules. [The guide](../../docs/operating/troubleshooting.md#runs-that-do-harm) has the present rules.
 
 ## The problem
 

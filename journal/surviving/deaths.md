@@ -91,5 +91,7 @@ This is a projection. 96 machines of 8 cores hold 1.2 GB each, and a layer takes
 | Eight of these in an hour | 16% | 18% |
 | With checkpoints, if each takes one core in eight for 30 s | **22%** | **25%** |
 
+[A real run](../testing/the-targets-size.md#where-the-second-runs-time-went) has since shown that this is too hopeful, at least on links of 1 Gbit/s.
+
 ## What is left
 The survivors' work since the checkpoint is discarded. Keeping it would take a log of the sites that cross each cut, from which only the dead node's range is computed again.

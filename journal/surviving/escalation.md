@@ -1,6 +1,6 @@
 # One table says what follows from a lost attempt
 
-[The guide](../../docs/operating.md#memory-and-runs-that-do-harm) has the rules, and `protocol/run/escalation.py` the table.
+[The guide](../../docs/operating/troubleshooting.md#runs-that-do-harm) has the rules, and `protocol/run/escalation.py` the table.
 
 ## The problem
 

@@ -73,6 +73,6 @@ ledger's keys every 5 s. A coordinator that starts reads the whole ledger, and i
 The timelines of all suspended runs are read at a failover. A running run of 1,500 qubits holds about 4 MiB of tables.
 
 ## History in bytes
-A checkpoint's event at the lab's size is 260 KB, so 10,000 events were no bound at all. A history now also keeps at most 64 MiB, and
+A checkpoint's event at the full size is 260 KB, so 10,000 events were no bound at all. A history now also keeps at most 64 MiB, and
 drops its oldest events 4 MiB at a time. Abridging old events instead would have kept more of the story, but two readers of one history
 would then have seen different events.

@@ -105,7 +105,7 @@ That was 4.1, 6.0 and 3.5 times as fast as 23a2faa, which ran in turn with it.
 
 ## Moving the cuts sooner
 
-Between machines, a run keeps its first cuts for up to 2 s, so that a short one does not move in vain. Since [the table of moving and even cuts](../../docs/performance.md#more-machines) was measured, it moves sooner if that should halve its time
+Between machines, a run keeps its first cuts for up to 2 s, so that a short one does not move in vain. Since [the table of moving and even cuts](figures-before-0.3.md#more-machines) was measured, it moves sooner if that should halve its time
 and enough work is left. On 32 machines of one core, that took `hotspot` from 3.4 to 2.8 s (medians of six). On 24 machines of 8 cores it
 [changed nothing beyond the noise](../balancing/same-machines.md#moving-sooner): `staircase` took 3.4 s with either rule, and 3.5 s with even cuts.
 

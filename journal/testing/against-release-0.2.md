@@ -65,7 +65,7 @@ We did not try old served shards, gates that leave a choice, a read-only install
 
 ## Speed
 
-Three series, each on a fresh host with 32 virtual cores of an AMD EPYC with no AVX-512. [The manual](../../docs/performance.md#large-bonds) has the commands.
+Three series, each on a fresh host with 32 virtual cores of an AMD EPYC with no AVX-512. [figures-before-0.3.md](figures-before-0.3.md#large-bonds) has the commands.
 These hosts took about twice the CPU time that we had planned for, so many cases ran once, and some not at all.
 
 ### Large bonds
@@ -135,3 +135,18 @@ The rows are in the order in which they ran. Hubbard has 120 qubits at bond 8,19
 - Every Hubbard job that finished was off by 3e-6, and ours had one digest. The gain of 3.2 to 3.5 rests on **one** whole run of 0.2. Most of it is that gates keep the cores 87% busy, against 36%.
 - In the last round the virtual cores waited for real ones for 7% of the time, and before that for at most about 0.1%. We did not check that the stopped run had left no process behind.
 - **`cap-8` is still slower than with 0.2,** by 0.1 and 0.3 s, and also with `--no-balance`. So the costly tick was not the whole cause. We have not looked for the rest.
+
+## Old programs and stored data, again before the release
+
+| Tried | Outcome |
+|---|---|
+| 0.2's four examples, its README, and the code of its tutorial and its pages on Aer, dynamic circuits, formats and symmetry | They run unchanged. The examples ran at the sizes of their tests, and the two commands of its page on accuracy with 8 layers |
+| Every command, option, public Python name, and field of `cluster.toml`, a status or a submission of 0.2, against today's | Only `Result.record` is gone |
+| Three coordinators with etcd and two machines in racks, made by 0.2 and then started with today's code. 0.2's `curl` call and 17 `GET`s before and after | No answer lost a key, and no metric is gone. Histories and shards have the same bytes. A half-done run finished under `--new-arithmetic` |
+| Folders and a one-host cluster of 0.2, with finished climbs and ladders that have every kind of reading, half-done runs, tokens, four saved states and five results | All values are equal. Bars that are worked out again move in their second digit |
+| A finished climb of 0.2 with a larger cap | [It was called `running` for ever](../bugs/upgrades/an-extended-climb-was-called-running.md) |
+| Six circuits of `repeated_turns` with 0.2, and `result --dir` of their folders today | Three missed by 2.3 to 3.3 of 0.2's bars. Fetched again, none is off by more than 0.9 bars |
+| 0.2's client against today's cluster | Plain runs work. The status of a ladder raises, as it has the new field `trust` |
+
+We left the last. To hide the field would be code whose only use is to serve an old program, and 0.2's guide already has researchers upgrade with their cluster. The changelog names the message.
+The commands for Slurm and the systemd units were only compared, and not run.

@@ -143,7 +143,7 @@ Not tried: waiting runs, fewer cores, and a second coordinator that stays away w
 
 ## From 00fd64e6 on
 
-The list still has all 72 promises of b0c0a14 in their words, with none of the exceptions that the documents then made. P31 now also says, as the brief does, that a paused run reports its progress.
+The list still has all 72 promises of b0c0a14 in their words, with none of the exceptions that the documents then made. P31 now also says, as the README does, that a paused run reports its progress.
 Each cluster had three cores, or at first four, of which the host took up to 30%. Each of the 109 kinds of fault struck at least once. The new one cuts a follower from the nodes, and asks it about a run.
 
 | Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |

@@ -18,7 +18,7 @@ These were made for release 0.2, on one crowded host, while its last fixes were 
 | `60ad095` | The audit, and scripts for what it cannot see | 122 faults, of all 109 kinds; 585 results and 106 states compared | **4:** one long wait, late checkpoints (partly fixed), a deleted run's files, and unequal shares |
 | `f7b687a` | The audit again | 124 faults, of all 109 kinds; 427 results and 75 states compared | **3** limits of time, on starved cores ([known issue](../../docs/known-issues.md#answers-in-time)) |
 
-Testers who had not written the code also attacked the clients, the core, the operator's tools and the fixes. They found bugs in every part, and again in most fixes, some of which lost data after an operator's restore or damage to two copies.
+Independent tests also attacked the clients, the core, the operator's tools and the fixes. They found bugs in every part, and again in most fixes, some of which lost data after an operator's restore or damage to two copies.
 Those that are not fixed are the [known issues](../../docs/known-issues.md). The last few fixes were not attacked, and came after these checks. The campaign, the fresh seeds and the fuzzers did not run again after `0cf2ff3`.
 
 ### Before that

@@ -3,7 +3,7 @@
 This was docs/performance.md before [its tables came from a file](benchmark-driver.md). It is kept for the runs that are no longer shown there,
 and for the aims. "Now" means the commit that each section names, and the commands are those of 3ae2a9d.
 
-## The lab's job, in full
+## The job at its full size
 
 1,500 qubits, 2,999,499 gates and bond 1,024, on 96 machines of 8 cores. Two of them and the leader's machine were destroyed on
 the way. Nothing is projected.

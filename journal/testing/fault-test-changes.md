@@ -432,13 +432,13 @@ The documents promise less than they did in these places:
 
 | What is less | Verdict |
 |---|---|
-| A run whose files are absent waits for them or for the operator, where it went on by itself | The brief demands it |
+| A run whose files are absent waits for them or for the operator, where it went on by itself | P4 demands it |
 | Runs that waited through an upgrade must be submitted again | The price of [a wrong answer](../bugs/upgrades/a-waiting-run-kept-a-wrong-program.md), since their circuits are not kept. P71 holds only in that they stay in the queue and say what to do |
 | A plain run can never become a ladder. Before, it could if no bar of the top rung rested on it | The price of a rung without bars. Nothing is lost but the time for one rung |
 | Some files of QPY, some series without barriers and some uses of `trajectory=K` are refused | Each could give a wrong answer before |
 | Bars are wider, and fewer values get one. Warm gates are off unless asked for. A transpiled circuit may lose its blocks. A measurement takes up to three staircases | Prices of wrong answers, paid in speed and width |
-| A checkpoint or a reading is computed again once every copy has given read errors for 30 s | New, and the one case in which time alone retires a checkpoint. Before, such copies counted for ever. Waiting for the operator would be closer to the brief |
-| A run that is too large is not failed while other programs hold memory | It pauses and says so. The brief allows no healthy run to fail |
+| A checkpoint or a reading is computed again once every copy has given read errors for 30 s | New, and the one case in which time alone retires a checkpoint. Before, such copies counted for ever. Waiting for the operator would be closer to P4 |
+| A run that is too large is not failed while other programs hold memory | It pauses and says so. P32 allows no healthy run to fail |
 
 ## An independent check of the last changes
 
@@ -1056,6 +1056,21 @@ The auditor made these, and somebody else read them.
 |---|---|---|---|
 | The trap `load`, of `test_a_node_dies_during_a_restart` | It wraps `read_sites` in `reference/start.py`, not in `runtime/tasks.py` | A node now reads its shards there. The trap never sprang, and the scene timed out | As strict. It springs at the same moment, with the first shard open and unread. The scene still waits for that, and passes |
 
+### The last audit
+
+The auditor made these. [The audit of the release](release-audit.md) has the runs.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `followers_do_not_invent_pauses` | "No coordinator leads" is also excused while etcd answered none of the audit's own reads, if faults had struck two coordinators since the cluster was last whole. That lasts until a leader next answers, as the old excuse does | The false alarm of seed 6308001: two deaths in a row take the quorum too. The old cases of its test are unchanged, and `test_two_faults_excuse_such_a_pause_only_if_etcd_was_seen_to_stop` has eight that are still breaches | Looser by one case, in which the status is true. The excuse needs etcd's own silence, two harmed coordinators and that very reason. On a starved host, three reads of 0.7 s could fail in spite of a quorum |
+| `lenders_cost_no_restart` | A pause for a silent node is a breach too, unless the victim had sites | P119b | Stricter. The rule for restarts is unchanged |
+| `lay_traps` | Machines that join later have the traps too | In seed 7401002 every machine had been replaced. Status named lenders, but none could be caught, and the audit reported that nothing was lent | Harsher. A machine that has altered code of its own keeps it |
+| `harm_lenders`; `serve_after_gone`, now `serve_and_call_gone` | They take arguments, for six new kinds of fault. The four old kinds keep their steps and times | Lenders that hang, answer wrongly or are drained, dense loans, a cluster that fills, and `machine serve` before `machine gone` | As strict: the old kinds draw the same phases and lengths. A refused `machine serve` is now a breach too |
+| The witness | It reads a shard once, and both checks and loads those bytes | In seed 7401004 a shard rotted in between. NumPy raised, the witness died, and every later checkpoint seemed to be missing | As strict. It records the same lines |
+| `what_is_dead_leaves_the_disks` | A damaged input or reading of a cancelled run may stay, if no disk has that file intact | Seeds 7401005 and 7401006 damaged every copy of such a file. P84 keeps what was given up until the run has got as far again, which a cancelled one never does. `test_a_damaged_file_stays_only_as_the_last_of_a_cancelled_run` has what is still a breach | Looser, where the old check demanded the opposite of P84. It also excuses one case that P11 does not: a damaged reading of a cancelled run that was never saved. The inventory cannot tell that from a saved one |
+| `gentle_faults_cost_no_rollback` | A status with no nodes shows that an attempt has ended only if its own `attempt` has got that far | In seed 7403004 a status came between the date of a first layout and its commit. The attempt then ran for 18 s, until a later fault froze its machine. Such a status could also have excused a rollback, and no longer does | The check was wrong. A status from before an attempt says nothing of its end. Two new cases pin both directions, and the old ones stay |
+| The audit's load | One more job, in mixed precision. Two reads a second go to etcd | Neither was audited | Harsher. The new jobs come last, so a seed's other circuits stay, though it now picks among one more |
+
 ### Changes that had no row
 
 The second reader found these in the difference from 4ec22c71. None is weaker.
@@ -1067,3 +1082,10 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_the_grace_period_is_used_to_repair_the_copies_and_to_fetch_what_the_restart_needs` | It works out the needed shards itself, and no longer with the code under test |
 | `test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share` | No longer expected to fail |
 | `test_a_crowd_shares_one_check_and_damage_is_never_copied` | Replaced by `test_damage_is_never_copied_and_its_file_is_set_aside`, as a file is now checked while it is served and no check is shared. It has three kinds of damage for one, and always demands that the file is set aside. A later reader found this one |
+
+### What the last seeds found
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The simulator's `Observer._check_run` | Of the machines that serve, only those with the run's arithmetic are passed to `Poison.may_be_set_aside` | [No other may compute for the run](../bugs/tests/a-machine-that-rounds-otherwise-counted-as-a-witness.md), as the same observer requires. `test_the_observer_objects_if_it_is_set_aside_in_spite_of_that_machine` is new | The check was wrong. With one arithmetic it counts the same machines as before. It takes each machine's from the simulator, and a healthy run still may never be set aside |
+| The simulator's `play`, in seeds with bras | Workloads are also told apart by the limits in `FIXED` | [A seed's story depended on the seeds before it](../bugs/tests/seeds-with-bras-shared-their-programs.md). Each now gets the workloads that it gets when it runs alone | As strict. Only the key of a cache changed, and no draw or assertion |

@@ -2,7 +2,8 @@
 
     result = bondchain.run(circuit, max_bond=64, observables=["Z0", "X10 Y11"])
 
-But for the errors, the names below are imported on first use, so that a node loads none of them.
+Except for the errors, the names below are imported on first use, so that a node loads none of them.
+docs/architecture.md has a map of the folders.
 """
 
 from importlib import import_module

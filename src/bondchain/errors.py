@@ -43,8 +43,8 @@ class OutOfMemory(MemoryError):
     ) -> None:
         """`limit_bytes` is what the node may use.
 
-        `is_low_on_memory`: other programs have taken most of that. `is_squeezed`: they have taken enough of
-        it to be the reason.
+        The node `is_low_on_memory` if other programs have taken most of that, and `is_squeezed` if they have
+        taken enough of it to cause this refusal.
         """
         super().__init__(
             f"out of memory: {describe_shortage(needed_bytes, room_bytes)}"
@@ -61,10 +61,12 @@ class RunFailed(Exception):
 class Unreachable(Exception):
     """The cluster did not answer in time."""
 
+    is_in_doubt = True  # Whether the call may have taken effect all the same.
+
 
 class CompilerLost(Unreachable):
     """The process that read a circuit was killed. That says nothing about the circuit."""
 
 
 class NotSaved(Unreachable):
-    """The leader's disk would not take a submission. Nothing was queued."""
+    """The leader's disk would not take a submission."""

@@ -24,6 +24,7 @@ GRACE_S, DISK_BYTES = 3, 2**30
 COORDINATORS = ["c0", "c1", "c2"]
 RESEARCHERS, SIDE_DOOR = "192.0.2.254", "192.0.2.253"  # The addresses from which clients call.
 WORKERS = {"m0": (1, 2), "m1": (2, 1), "m2": (1, 1), "m3": (1, 2)}  # Nodes, and the threads of each.
+ANY_WORKER = "any-worker"  # Its altered code is that of each machine, also a later one, with none of its own.
 RACKS = {"a": ["c0", "m0", "m1"], "b": ["c1", "m2", "s*"], "c": ["c2", "m3", "odd"]}
 
 # A machine's fsync is slow, hangs or fails, while a file says so.
@@ -191,8 +192,9 @@ class Cluster:
             environment |= {
                 f"AUDIT_{how.upper()}": str(self.sign(name, how)) for how in ("slow", "hung", "failing")
             }
-            if (code := self.folder / f"{name}.code").exists():
-                environment["PYTHONPATH"] = str(code)
+            for whose in [name] if name in COORDINATORS else [ANY_WORKER, name]:
+                if (code := self.folder / f"{whose}.code").exists():
+                    environment["PYTHONPATH"] = str(code)
             with (self.folder / f"{name}.log").open("ab") as log:
                 self._running[name] = subprocess.Popen(
                     ["nsenter", f"--net=/run/netns/{name}", *command],

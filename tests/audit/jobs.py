@@ -29,6 +29,7 @@ class Job:
     cutoff: float = 1e-14
     update: str = "full"  # With "auto", weak gates may be warm.
     rule: str = "plain"  # Of truncation.
+    precision: str = "auto"
     tolerance: float | None = None
     trust: str | None = None  # With "estimate", the tolerance is held against the estimates.
     noise: Path | None = None
@@ -48,7 +49,12 @@ class Job:
         words = [*map(str, self.circuits), "--max-bond=" + ",".join(map(str, self.caps))]
         others = {"cutoff": self.cutoff, "update": self.update, "tolerance": self.tolerance}
         others |= {"noise": self.noise, "parameters": self.parameters, "start_state": self.start}
-        others |= {"truncation": self.rule, "after": self.after, "trust": self.trust}
+        others |= {
+            "truncation": self.rule,
+            "after": self.after,
+            "trust": self.trust,
+            "precision": self.precision,
+        }
         if is_for_cluster and self.kept_by:
             others["start_state"] = f"run:{self.kept_by}"
         others["bra"] = others["start_state"] if self.is_echo else None
@@ -64,7 +70,7 @@ class Job:
         settings = {
             "key": key,
             "name": name,
-            "truncation": truncation | {"rule": self.rule},
+            "truncation": truncation | {"rule": self.rule, "precision": self.precision},
             "tuning": tuning,
         }
         settings["noise"] = self.noise.read_text() if self.noise else ""
@@ -177,6 +183,14 @@ def one_hot_bond(rng: Random, qubits: int, passes: int) -> Iterator[str]:
     middle = qubits // 2
     for _ in range(passes):
         yield from (f"hop({rng.uniform(0.5, 1):.4f}) q[{at}],q[{at + 1}];" for at in (middle - 1, middle))
+
+
+def one_dense_bond(rng: Random, qubits: int, passes: int) -> Iterator[str]:
+    """Likewise, but with no symmetry. Such a gate is one component, which can only be lent in slices."""
+    yield from brickwork(rng, qubits, qubits + 1)
+    middle = qubits // 2
+    for _ in range(passes):
+        yield from (scrambling(rng, at, at + 1) for at in (middle - 1, middle))
 
 
 def grid_edges(rows: int, columns: int) -> list[tuple[int, int]]:
@@ -358,4 +372,6 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     add("shared shots", [monitored(rng, 12, 4)], 16, request=few | {"shots": 1200} | drawn, noise=rare)
     rivals = tuple(replace(each, name=f"{each.name}, contested") for each in (*heirs, kept_echoes[0]))
     add("contested", [kicked(rng, 24, 14)], 20, 40, request=few | curve, keeps_state=True, heirs=rivals)
+    add("dense lent gates", [one_dense_bond(rng, 22, 8)], 1024, request=few, precision="double")
+    add("mixed precision", [ising_grid(rng, 1, 20, 30)], 256, request=few | curve, precision="mixed")
     return jobs

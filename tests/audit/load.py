@@ -15,6 +15,7 @@ from random import Random
 from tests.audit.caller import Caller, GaveUp
 from tests.audit.cluster import COORDINATORS, Cluster
 from tests.audit.jobs import Job
+from tests.audit.quorum import QuorumWatch
 from tests.audit.witness import digest_of_folder
 
 ENDED = "done", "failed", "cancelled"
@@ -27,7 +28,7 @@ TUNINGS = [
 ]
 # These have researchers or faults of their own.
 SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series", "long gates"
-SET_APART += "bequest", "bra", "kept bra", "lent gates", "contested"
+SET_APART += "bequest", "bra", "kept bra", "lent gates", "dense lent gates", "contested"
 NEVER_YIELD = "fay", "hal", "vic"  # Their runs go on in a lull.
 IN_BATCHES = [
     "list",
@@ -83,6 +84,7 @@ class Load:
         self._keep_doing(self.researcher("gus").marathon)
         self._keep_doing(self._let_a_guest_in_and_out)
         self._keep_doing(partial(self._look_around, self.operator(), Random(self._seed)))
+        self._keep_doing(QuorumWatch(self.cluster).look)
 
     @contextmanager
     def lull(self) -> Iterator[None]:
@@ -92,6 +94,15 @@ class Load:
             yield
         finally:
             self.is_lull = False
+
+    @contextmanager
+    def rush(self) -> Iterator[None]:
+        """Within a lull, everybody resumes for a while, which fills the cluster."""
+        self.is_lull = False
+        try:
+            yield
+        finally:
+            self.is_lull = True
 
     def stop(self) -> None:
         self.enough.set()

@@ -107,9 +107,9 @@ def test_a_forged_record_is_caught(name, true, forged):
     assert check.check(forged, [name])[0]
 
 
-def status(time, state="running", nodes=("m0-0",), reason="", stale=False):
+def status(time, state="running", nodes=("m0-0",), reason="", stale=False, attempt=1):
     body = {"state": state, "nodes": nodes, "reason": reason, "stale": stale, "gates_done": time}
-    return call(time, "status", body, run="r1", server="c0")
+    return call(time, "status", body | {"attempt": attempt}, run="r1", server="c0")
 
 
 def fault(name, began, until, *traits):
@@ -138,6 +138,8 @@ def restarted_at(time, *more):
         pytest.param(restarted_at(11, status(0.5, "queued", ())), True, id="no nodes before it began"),
         pytest.param(restarted_at(11, status(9, "paused", (), stale=True)), True, id="only by hearsay"),
         pytest.param(restarted_at(30, status(9), status(12, "paused", ())), True, id="resumed long after"),
+        pytest.param(restarted_at(30, status(12, "queued", (), attempt=0)), False, id="not yet committed"),
+        pytest.param(restarted_at(11, status(2, "queued", (), attempt=0)), True, id="nor is that an excuse"),
     ],
 )
 def test_a_rollback_counts_against_the_fault_in_which_its_attempt_ended(lines, is_breach):
@@ -164,6 +166,40 @@ def test_only_the_loss_of_the_quorum_excuses_a_pause_that_no_history_has(harm, r
     assert bool(check.check(lines, ["followers_do_not_invent_pauses"])[0]) == is_breach
 
 
+def death(victim, began):
+    return fault("kill the leader", began, began + 1) | {"victims": [victim]}
+
+
+def no_quorum(began, until):
+    return {"kind": "no quorum", "began": began, "time": until}
+
+
+TWO_DEATHS, OUTAGE = [death("c0", 6), death("c1", 10)], no_quorum(10, 20)
+
+
+@pytest.mark.parametrize(
+    ("more", "reason", "is_breach"),
+    [
+        pytest.param([*TWO_DEATHS, OUTAGE], NO_LEADER, False, id="the first was still catching up"),
+        pytest.param([*TWO_DEATHS, OUTAGE], "no answer from m0-0", True, id="another reason"),
+        pytest.param(TWO_DEATHS, NO_LEADER, True, id="etcd went on"),
+        pytest.param([death("c1", 10), OUTAGE], NO_LEADER, True, id="one death"),
+        pytest.param([death("c1", 6), death("c1", 10), OUTAGE], NO_LEADER, True, id="one died twice"),
+        pytest.param([death("m0", 6), death("c1", 10), OUTAGE], NO_LEADER, True, id="one was a worker"),
+        pytest.param([*TWO_DEATHS, {"kind": "whole", "time": 9}, OUTAGE], NO_LEADER, True, id="it was back"),
+        pytest.param([*TWO_DEATHS, no_quorum(13, 20)], NO_LEADER, True, id="before the outage"),
+        pytest.param([death("c0", 2), death("c1", 4), no_quorum(4, 8)], NO_LEADER, True, id="after it"),
+    ],
+)
+def test_two_faults_excuse_such_a_pause_only_if_etcd_was_seen_to_stop(more, reason, is_breach):
+    lines = record(more=[*more, status(9), status(12, "paused", reason=reason, stale=True), status(25)])
+    assert bool(check.check(lines, ["followers_do_not_invent_pauses"])[0]) == is_breach
+
+
+def pause(time, reason):
+    return {"event": "paused", "time": time, "reason": reason}
+
+
 def restart(time):
     return layout(time, "m0-0", attempt=2), {"event": "restart", "time": time, "attempt": 2, "reason": ""}
 
@@ -179,6 +215,8 @@ def restart(time):
         pytest.param([layout(3.5, "m1-0"), *restart(40)], 7, True, id="long after it had got sites"),
         pytest.param([layout(2, "m1-0"), layout(2.5, "m0-0"), *restart(4)], 7, True, id="it once had sites"),
         pytest.param([{"event": "suspended"}, *restart(6)], 7, False, id="the run had given way"),
+        pytest.param([pause(4, "no answer from m1-0")], 7, True, id="a pause"),
+        pytest.param([layout(3.5, "m1-0"), pause(4, "no answer from m1-0")], 7, False, id="an owner's pause"),
     ],
 )
 def test_only_a_lender_with_sites_may_cost_a_restart(events, lent_tasks, is_breach):
@@ -193,6 +231,28 @@ def test_only_a_lender_with_sites_may_cost_a_restart(events, lent_tasks, is_brea
     lines = record([layout(1, "m0-0"), *events], more=[harm], lent_tasks=lent_tasks)
     assert bool(check.check(lines, ["lenders_cost_no_restart"])[0]) == is_breach
     assert not check.check(lines, ["results_are_the_references"])[0]
+
+
+@pytest.mark.parametrize(
+    ("state", "folder", "has_intact_copy", "is_breach"),
+    [
+        ("cancelled", "points", False, False),
+        ("cancelled", "input", False, False),
+        ("cancelled", "points", True, True),
+        ("cancelled", "checkpoint-1", False, True),
+        ("cancelled", "work", False, True),
+        ("done", "points", False, True),
+        (None, "points", False, True),
+    ],
+)
+def test_a_damaged_file_stays_only_as_the_last_of_a_cancelled_run(state, folder, has_intact_copy, is_breach):
+    disks = {
+        "m0": {f"r1/{folder}/a.b.damaged": False},
+        "m1": {f"r1/{folder}/a.b": True} if has_intact_copy else {},
+    }
+    runs = [{"run": "r1", "state": state}] if state else []
+    lines = record(more=[{"kind": "inventory", "disks": disks, "runs": runs}])
+    assert bool(check.check(lines, ["what_is_dead_leaves_the_disks"])[0]) == is_breach
 
 
 def heir(time, code, began=None):

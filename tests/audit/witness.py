@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache
+from io import BytesIO
 from pathlib import Path
 from zipfile import BadZipFile
 
@@ -20,7 +21,7 @@ from tests.audit.record import Record
 NO_COPY = ".part", ".damaged", ".unreadable"  # The ends of the names of files that do not claim to be whole.
 
 
-def sites_in(path: Path | str) -> dict[int, list]:
+def sites_in(path: Path | BytesIO) -> dict[int, list]:
     """For each site: its digest, its clock, its layer, and its two bonds."""
     found = {}
     with np.load(path) as shard:
@@ -50,9 +51,12 @@ def digest_of_folder(folder: Path) -> str:
     return state_digest([sites[index][0] for index in sorted(sites)])
 
 
-def is_intact(path: Path | str) -> bool:
-    data = Path(path).read_bytes()
+def _is_named_for(path: Path | str, data: bytes) -> bool:
     return Path(path).name.startswith(f"{blake3(data).hexdigest()}-{len(data)}.")
+
+
+def is_intact(path: Path | str) -> bool:
+    return _is_named_for(path, Path(path).read_bytes())
 
 
 @lru_cache(maxsize=2**16)
@@ -129,9 +133,11 @@ def watch(disks: Path, record_path: Path) -> None:
         now = set(_checkpoint_files(disks, unchanged))
         for path in now - present:
             with suppress(OSError, BadZipFile, ValueError):
-                since, intact, name = Path(path).stat().st_ctime, is_intact(path), Path(path).name
+                # The file is read once, as it may rot between a check and a load.
+                since, data, name = Path(path).stat().st_ctime, Path(path).read_bytes(), Path(path).name
+                intact = _is_named_for(path, data)
                 if intact and name not in loaded:
-                    record.add("shard", name=name, sites=sites_in(path))
+                    record.add("shard", name=name, sites=sites_in(BytesIO(data)))
                     loaded.add(name)
                 record.add("copy", **place(path), since=since, intact=intact)
         for path in present - now:

@@ -1,5 +1,7 @@
 """Each point of a sweep gets the program that it would get alone, byte for byte."""
 
+import io
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -17,7 +19,7 @@ from bondchain.errors import BadInput
 from bondchain.mps import writer
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
-from bondchain.results.members import ListedCircuit
+from bondchain.results.members import ListedCircuit, write_list
 
 ANGLES = ParameterVector("a", 4)
 
@@ -180,3 +182,10 @@ def test_an_exported_circuit_takes_its_values_in_the_order_of_the_original():
     values = points_for(circuit)
     original, exported = (compiled(source, values) for source in (circuit, qasm3.dumps(circuit).encode()))
     assert [with_program(each).data for each in exported] == [with_program(each).data for each in original]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/members/a-heavy-shot-cannot-be-spread.md")
+def test_a_point_that_outgrows_its_node_can_become_an_ordinary_run():
+    circuit = efficient_su2(4, reps=1)
+    listed = write_list(io.BytesIO(), compiled(circuit, points_for(circuit)), Truncation(8))
+    assert all(member.can_be_spread for member in listed.members)

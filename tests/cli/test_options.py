@@ -144,3 +144,24 @@ def test_a_result_is_printed_although_its_file_or_its_state_cannot_be_written(op
     done = bondchain("reference", wide, *asked, preexec_fn=limit_files)
     assert done.returncode == 2 and "Z0" in done.stdout and not (tmp_path / "saved").exists()
     assert "File too large" in done.stderr and "Traceback" not in done.stderr
+
+
+def test_a_cap_with_a_separator_of_thousands_is_not_taken_for_two(circuit):
+    done = bondchain("reference", circuit, "--max-bond", "1,024")
+    assert done.returncode == 2 and "1024" in done.stderr
+
+
+def test_out_overwrites_no_input(tmp_path):
+    circuit, listed, result = (
+        workload("lab", tmp_path, 4, 2),
+        tmp_path / "listed.txt",
+        tmp_path / "result.json",
+    )
+    listed.write_text("Z0\n")
+    (link := tmp_path / "link").symlink_to(listed)
+    run = "run", circuit, "--max-bond", 4, "--observables", listed
+    bondchain(*run, "--out", result, "--save-state", tmp_path / "state", check=True)
+    for words, out in (run, circuit), (run, link), (("report", result), result):
+        before, done = out.read_bytes(), bondchain(*words, "--out", out)
+        assert done.returncode == 2 and "would overwrite" in done.stderr and out.read_bytes() == before
+    bondchain("run", circuit, "--after", result, "--out", result, check=True)

@@ -3,6 +3,8 @@
 import json
 import tarfile
 from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -27,7 +29,12 @@ def release(request) -> str:
 
 @pytest.fixture(scope="module")
 def ada(release: str, tmp_path_factory) -> Iterator[Researcher]:
-    folder = tmp_path_factory.mktemp("upgraded")
+    with upgraded(release, tmp_path_factory.mktemp("upgraded")) as researcher:
+        yield researcher
+
+
+@contextmanager
+def upgraded(release: str, folder: Path) -> Iterator[Researcher]:
     with tarfile.open(DATA / f"{release}.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(folder)
@@ -118,3 +125,15 @@ def test_repeating_the_command_of_a_finished_job_finds_it(ada: Researcher, kind:
     assert ada.say("submit", *SHORT[kind], "--key", key) == ada.runs[key]
     assert "own --dir or --key" in ada.say("submit", *SHORT[kind], "--observe", "X1", "--key", key, code=2)
     assert ada.events(key) == before
+
+
+def test_a_finished_climb_that_is_given_a_larger_cap_says_what_it_waits_for(tmp_path):
+    with upgraded("24e3b521", tmp_path) as ada:
+        run = ada.say("submit", *SHORT["tolerance"], "--max-bond", 64, "--key", key := "finished tolerance")
+        status = eventually(lambda: (status := ada.status(key))["needs"] and status)
+        assert status["state"] == "paused"
+        assert f"resume {run} --new-arithmetic" in status["reason"] and f"cancel {run}" in status["reason"]
+        ada.say("resume", run, "--new-arithmetic")
+        assert_holds(
+            ada.result(key, "--wait")["observables"], ada.read("tolerance.json")["observables"], 1e-6
+        )

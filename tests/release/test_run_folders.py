@@ -180,6 +180,16 @@ def test_so_do_the_rungs_of_a_ladder(release, name, tmp_path):
         folder.assert_names_the_change(new)
 
 
+@pytest.mark.parametrize(("name", "more"), [("ladder", "--max-bond=4,8,16"), ("tolerance", "--max-bond=64")])
+def test_a_finished_ladder_is_extended_only_when_asked_and_gives_its_result_until_then(name, more, tmp_path):
+    folder = OldFolder("24e3b521", name, tmp_path)
+    assert "--new-arithmetic" in folder.say(*words_for(name), more, code=2)
+    assert folder.run()["state_digest"] == folder.read(f"{name}.json")["state_digest"]
+    folder.assert_nothing_was_computed_or_lost()
+    new, expected = folder.run(more, "--new-arithmetic"), folder.reference(more)
+    assert new["observables"] == pytest.approx(expected["observables"], abs=1e-6)
+
+
 @pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("sweep", "shots")))
 def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path):
     folder = OldFolder(release, name, tmp_path)

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from qiskit import qasm2
 
 import bondchain
-from bondchain.errors import BadInput
+from bondchain.client import Client
+from bondchain.errors import BadInput, Unreachable
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.service import kept_states
@@ -126,6 +127,33 @@ def test_a_result_does_not_go_on_from_the_state_of_its_extension(cluster, tmp_pa
     )
     with pytest.raises(BadInput, match="extended meanwhile"):
         runner(cluster, user)(circuit, 8, start_state=state)
+
+
+def test_a_state_whose_shards_are_all_gone_is_named_and_serves_again_once_they_are_back(tmp_path):
+    with one_host(tmp_path / "cluster") as cluster:
+        user, circuit = cluster.user(), bell(tmp_path)
+        user.client.wait(first := user.client.submit(circuit, submission(keep_state=True)))
+        wanted = user.client.wait(user.client.submit(circuit, submission(start_from=first)))
+        shards = {path: path.read_bytes() for path in cluster.folder.glob(f"machines/*/{first}/**/*.npz")}
+        for path in shards:
+            path.unlink()
+
+        def refusal(key: str) -> str:
+            with pytest.raises(Unreachable) as caught:
+                hasty = Client(cluster.urls, user.token, patience_s=0)
+                hasty.submit(circuit, submission(key=key, start_from=first))
+            return str(caught.value)
+
+        eventually(lambda: f"the state of run {first} cannot be fetched" in refusal("sooner"))
+        count = len(user.client.runs())
+        eventually(lambda: f"the state of run {first} cannot be fetched" in refusal("later"))
+        assert len(user.client.runs()) == count
+        for path, content in shards.items():
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(content)
+        patient = Client(cluster.urls, user.token, patience_s=300)
+        heir = patient.submit(circuit, submission(key="sooner", start_from=first))
+        assert patient.wait(heir).state_digest == wanted.state_digest
 
 
 def test_a_large_state_is_read_in_portions(monkeypatch):

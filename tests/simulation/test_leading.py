@@ -9,6 +9,7 @@ from bondchain.readout.request import Request
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S
 from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
 from tests.simulation.harness.people import Researcher, insist
+from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
 
@@ -254,3 +255,25 @@ def test_coordinators_whose_disks_are_well_again_can_take_over(ailment, fault):
         else:
             last.machine.free_bytes = 2**20
         cluster.until(lambda: cluster.leader() is not last and is_running(cluster), within_s=30)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/disks/a-leader-resigns-after-its-disk-has-healed.md"
+)
+def test_a_leader_stays_once_all_disks_have_healed_although_its_own_was_the_last_to_fail():
+    def fail_a_write(machines):
+        for node in cluster.living(NodeProcess):
+            if node.machine.name in machines:
+                node.core._context.note_disk_error(OSError("no space left"))
+
+    with scene(coordinator_count=3, grace_s=3.0) as cluster:
+        leader = cluster.until(cluster.leader)
+        cluster.world.run_for(5)
+        fail_a_write(cluster.machines)
+        cluster.world.run_for(10)
+        fail_a_write([leader.machine.name])
+        cluster.world.run_for(10)
+        assert cluster.leader() is leader
+        term = cluster.store.term
+        cluster.world.run_for(30)
+        assert cluster.store.term == term

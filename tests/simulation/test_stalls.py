@@ -106,6 +106,25 @@ def test_sites_so_large_that_their_silence_is_excused_also_show_that_the_workers
         assert cluster.run.restart_count == 1
 
 
+@pytest.mark.parametrize(
+    "worker_count",
+    [
+        pytest.param(
+            2, marks=pytest.mark.xfail(raises=AssertionError, reason="two workers never count as apart")
+        ),
+        4,
+    ],
+)
+def test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken(monkeypatch, worker_count):
+    monkeypatch.setattr(Link, "unanswered_s", lambda *_: 0.0)
+    with scene(moves_per_s=0.3, machine_count=1 + worker_count, grace_s=GRACE_S) as cluster:
+        cut_the_workers_apart(cluster)
+        cluster.submit_workload(Workload(20, brickwork(20, 400), Request()), Tuning(checkpoint_every_s=2.0))
+        cluster.until(lambda: cluster.run and cluster.run.restart_count)
+        cluster.until(lambda: cluster.run.restart_count > 1 or cluster.run.phase == "done")
+        assert cluster.run.restart_count == 1
+
+
 def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere():
     with scene(machine_count=4) as cluster:
         cluster.submit(qubit_count=2, depth=100, checkpoint_every_s=1000)

@@ -37,6 +37,11 @@ def test_the_command_can_start_children_before_it_imports_any_library():
     assert subprocess.check_output([sys.executable, "-c", code]) == b"set()\n"
 
 
+def test_the_command_leaves_the_tls_libraries_to_its_children():
+    code = "import sys, bondchain.cli.run; print({'OpenSSL', 'cryptography'} & sys.modules.keys())"
+    assert subprocess.check_output([sys.executable, "-c", code]) == b"set()\n"
+
+
 @pytest.mark.parametrize("module", [children.SUPERVISOR, children.COMPILER, children.MEMBER_WORKER])
 def test_a_fork_keeps_no_child_alive(module):
     code = (

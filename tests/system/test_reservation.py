@@ -71,7 +71,7 @@ def test_a_slight_task_waits_for_nobody_unless_it_claims_more(held):
     reserved_bytes = budget.reserve(10 * GIB)
     assert Reservation(budget, 2**24).run(lambda: claim(2**23), is_slight=True) == 2**24
 
-    def waiting(_):
+    def waiting():
         budget.release(reserved_bytes)
         return nullcontext()
 

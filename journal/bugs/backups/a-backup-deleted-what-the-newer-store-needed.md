@@ -5,7 +5,7 @@
 - A run had saved nothing since the backup. The backup ran it on, and retired the checkpoints that were the newest of both stores.
 - A run's folders were on another disk while the backup started, and were then moved back. Their checkpoints went as soon as the backup had given out the same serials.
 
-**Found by.** A tester who attacked the fixes for backups.
+**Found by.** An attack on the fixes for backups.
 
 **Cause.** A store that was behind spared only the folders that it did not know, and only those that it saw in one pass over each machine.
 

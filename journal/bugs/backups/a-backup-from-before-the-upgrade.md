@@ -2,7 +2,7 @@
 
 **How it showed.** The guide says to back up the store before an upgrade. When that backup was put back under the new release, every data folder "belonged to another store", and the cluster took no work.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** A store of an earlier release has no id. The first leader drew one, and marked the folders with it. The backup's first leader drew another.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After a backup, one token was revoked and one was made. The backup was put back on all coordinators, and then the newer store on one. That one erased it and joined the others, so the revoked token stayed in force.
 
-**Found by.** A tester who attacked [the fix for stores that have diverged](../store/a-backup-that-ran-overwrote-the-newer-store.md).
+**Found by.** An attack on [the fix for stores that have diverged](../store/a-backup-that-ran-overwrote-the-newer-store.md).
 
 **Cause.** A member gives up its store only for one that lacks none of its commits. But only commits that save something were counted.
 

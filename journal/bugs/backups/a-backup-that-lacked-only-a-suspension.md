@@ -2,7 +2,7 @@
 
 **How it showed.** After a backup, a queued run was suspended. The backup was put back on all coordinators, and then the newer store on one. That one erased it and joined the others, and the run was computed.
 
-**Found by.** A tester who attacked the fixes for backups.
+**Found by.** An attack on the fixes for backups.
 
 **Cause.** As [for a revocation](a-backup-that-lacked-only-a-revocation.md), whose fix counted only two kinds of command.
 

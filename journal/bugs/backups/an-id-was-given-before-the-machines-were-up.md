@@ -5,13 +5,13 @@
 **How it showed.** The coordinator's host was lost, and a new one got a backup. A circuit was submitted ten seconds before the nodes started.
 It was confirmed as r2, which the backup lacked, and `result r2` gave another circuit's answer.
 
-**Found by.** A tester who attacked the fixes for backups.
+**Found by.** An attack on the fixes for backups.
 
 **Cause.** A new leader waited only five seconds for a second machine. It then drew the id, although the run could not be confirmed until that machine came, whose [mark](an-id-was-given-out-again.md) was then too late.
 
 **Fix.** In `protocol/leader/disk_watch.py`, a store that has been used gives no id until two machines have listed their files in this term. The client asks again, as for any run that is not confirmed.
 The second machine may be new, or have been off since the backup. So if the coordinator has started without its note `last-job`, and a machine that the store knows is unheard, at least 100,000 ids are skipped.
-A tester who attacked that had a backup leap onto the ids of the newer store's own leap. So a leap also goes at least to the number of seconds since 2026: `test_a_backup_does_not_leap_to_the_ids_that_an_earlier_leap_gave`.
+An attack on that had a backup leap onto the ids of the newer store's own leap. So a leap also goes at least to the number of seconds since 2026: `test_a_backup_does_not_leap_to_the_ids_that_an_earlier_leap_gave`.
 An upgraded coordinator has no note either, and so may leap.
 
 We first made every store wait. But one that has had no run, token or declaration is no backup worth the name, and tests rightly expect its first run to show as unconfirmed.
@@ -29,7 +29,7 @@ A new cluster notes 0 before its first token, and so does not leap. The tests ar
 
 So on fixed machines, ids now always leap once after the upgrade, and after the note has gone with a host or with the old keys. Format: `last-job` has a label, as `last-count-NAME` has. One without it is still read.
 
-**A hole in that fix.** A tester who attacked it put one backup back twice, on the day after an upgrade, and both stores gave out the same id. For 28 hours after a leap, the date was
+**A hole in that fix.** An attack on it put one backup back twice, on the day after an upgrade, and both stores gave out the same id. For 28 hours after a leap, the date was
 below the 100,000 ids that are always skipped, so every leap from that backup was the same. A leap now always ends in the date's last five digits, and so skips up to 200,000 ids even then.
 The test is `test_nor_does_a_backup_that_was_made_soon_after_a_leap`. Two leaps can still meet, if no machine that is up knows of the first: when its store gave out more than an id a second,
 when the second comes a multiple of 100,000 s later, to within as many seconds as ids were given, or when the clock is wrong. Stores that know nothing of each other can only make that unlikely.

@@ -3,7 +3,7 @@
 **How it showed.** The coordinator's host was lost, and a new one got a backup of the store. The machines with the files of r2, which the backup lacked, started a little late.
 The next submission was named r2, so `result r2` gave its first owner another circuit's answer.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** The last id was known from the store, from the coordinator's note, and from the files of machines that had been heard. The note had gone with the host.
 

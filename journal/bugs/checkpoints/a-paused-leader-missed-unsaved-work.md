@@ -3,7 +3,7 @@
 **How it showed.** A sole coordinator was paused for 6 s and then ran for 0.4 s, again and again, with `--max-unsaved 20`. Gates that had been done 32 s earlier were not saved,
 `unsaved_s` was 7, and nothing warned. It was first seen with no injected fault, on 96 nodes that shared 6 cores: with `--checkpoint-every 10`, the first checkpoint came after 142 s.
 
-**Found by.** A tester of the promises (P6).
+**Found by.** An independent test of the promises (P6).
 
 **Cause.** The run's work clock and the interval between checkpoints went by the time that the leader had lived, in which a step between two ticks counts as a second at most.
 The nodes go on meanwhile, up to the horizon.
@@ -24,7 +24,7 @@ Counting every step in full would be simpler, but would warn falsely after a jum
 **How it showed.** On 8 machines with `--max-unsaved 20 --run-ahead 2000`, the leader was paused once for 30 s. Just after it woke, `unsaved_s` was 31 and status warned.
 A second later `unsaved_s` was 0.6 and the warning had gone, though 30 s of work were still unsaved. That lasted until the next checkpoint.
 
-**Found by.** A tester of the fixes.
+**Found by.** An independent test of the fixes.
 
 **Cause.** The nodes' reports arrive over several ticks. The first new one adds the whole pause to the work clock, while the slowest site still seems to be where an old report has it.
 So the leader believed that it had seen that site below the checkpoint's layer after the pause, whether the checkpoint was named before it, or just after it at a retained layer.

@@ -1,6 +1,8 @@
 # Work that is done while nobody leads is not counted as unsaved
 
-**How it shows.** In the simulator, a leader loses its term and the next begins 6 s later. The nodes compute all the while, but `unsaved_s` grows by only 3 s in 9.
+**This is fixed.**
+
+**How it showed.** In the simulator, a leader loses its term and the next begins 6 s later. The nodes compute all the while, but `unsaved_s` grows by only 3 s in 9.
 So the next checkpoint and the warning of `--max-unsaved` come late by that difference. It adds up if leaders change often. Nothing saved is lost.
 
 **Found by.** Review of the fix for [a paused leader](a-paused-leader-missed-unsaved-work.md).

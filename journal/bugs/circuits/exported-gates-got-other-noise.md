@@ -17,7 +17,7 @@ controls, `mcx` and `mcphase`. A definition with no angles that is called `unita
 
 **How it showed.** An exported `mcu1` still got the noise of the `cx`, `p` and `rz` in its definition, with open controls and without. So did the parts of an `mcx_gray`, and of an `mcx` on 13 qubits.
 
-**Found by.** A tester of the fixes, for `mcu1`. A comparison with Aer then showed the others.
+**Found by.** An independent test of the fixes, for `mcu1`. A comparison with Aer then showed the others.
 
 **Cause.** The first two names were not known, and a matrix is compared only up to 12 qubits.
 

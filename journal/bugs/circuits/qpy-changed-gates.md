@@ -22,7 +22,7 @@ Nothing is left to try but a change in Qiskit. `SuzukiTrotter(order=1, preserve_
 
 **How it showed.** From QPY, `initialize(1 << 35)` on 40 qubits set qubits 0 to 31, and not qubit 35. As an object, `initialize(2**59 + 1)` lost its lowest bit. So did `prepare_state`.
 
-**Found by.** A tester of the fixes.
+**Found by.** An independent test of the fixes.
 
 **Cause.** The loader of Qiskit 2.6.3 makes 2³² - 1 of any larger integer. And the gate keeps its integer as a complex number, which has 53 bits.
 

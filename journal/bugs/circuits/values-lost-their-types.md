@@ -7,7 +7,7 @@
 **Cause.** Known values were plain Python numbers, and counted beside measured ones as only so wide as their digits.
 
 **Fix.** Each value carries its type and width (`readers/qasm3/values.py`), and one rule gives a result's type whether it is known or measured.
-[formats.md](../../../docs/formats.md#openqasm-3) lists our choices where the specification leaves one.
+[formats.md](../../../docs/inputs.md#openqasm-3) lists our choices where the specification leaves one.
 
 **Test.** `tests/circuit/readers/test_qasm3.py`; the fuzz target `typed_texts`.
 

@@ -5,7 +5,7 @@
 **How it showed.** A `Client` waited for four runs, and a `multiprocessing.Pool` then fetched their results with it. Of 80 calls, 13 gave another run's value, 20 could not be decoded and 31 hung.
 An `Estimator` on a server had sound calls refused in the same way.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** The client keeps an idle connection for 2 s. Each forked child inherited that socket, sent on it, and read whichever answer came first.
 

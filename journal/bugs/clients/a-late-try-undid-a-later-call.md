@@ -4,7 +4,7 @@
 command, and then the old bytes arrived. A revoked token worked again, for good; a resumed run was suspended; a new extension was
 cancelled; a deleted run came back. Likewise a machine was drained again, a new token revoked, and a deletion that had been refused was made.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** Each call could be repeated safely only as long as no other came in between. The leader could not tell an old try from a new call.
 

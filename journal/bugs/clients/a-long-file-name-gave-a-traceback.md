@@ -2,7 +2,7 @@
 
 **How it showed.** `bondchain run` or `submit` of a name with 300 characters ended in a traceback. Nothing was run.
 
-**Found by.** A tester of the fixes.
+**Found by.** An independent test of the fixes.
 
 **Cause.** Python raises an error even when it is only asked whether such a path is a file.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `bondchain submit <(cat c.qasm)` ended in "Too much data for declared Content-Length". Nothing was queued. So did `Client.submit` of a pipe, after the command had been fixed.
 
-**Found by.** A tester of the clients and connectors, and for `Client.submit` a tester of the fixes.
+**Found by.** An independent test of the clients and connectors, and for `Client.submit` an independent test of the fixes.
 
 **Cause.** An upload declares its size beforehand, and a pipe's is 0.
 

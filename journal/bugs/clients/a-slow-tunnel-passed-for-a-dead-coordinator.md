@@ -4,7 +4,7 @@
 
 **How it showed.** Through a model of `ssh -L` at 150 or 400 kB/s, `result --wait` never got a result of 4 MB, and `submit` of 3.6 MB failed. Plain HTTP did each in 15 to 36 s.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** All connections of a tunnel share one queue. The client's probe waited behind the call's own bytes and missed its 2 s. The call was given up, and its repeat made the queue longer.
 

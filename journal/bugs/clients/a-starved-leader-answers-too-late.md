@@ -33,11 +33,12 @@ But b0c0a14 passed its own campaign with this seed, and its leader [needs less C
 
 None was kept. Only the last helped, and it still fell below two statuses a second in three spans. It also halves the decisions of a busy leader, while runs already wait too long for them.
 
-**Test.** `tests/service/http/test_busy_leader.py` shows that a refusal, and the status of a job that is being watched, do not wait for a tick. `python -m benchmarks.cluster.starved_leader` counts the unanswered calls.
+**Test.** `tests/service/http/test_busy_leader.py` shows that a refusal, and the status of a job that is being watched, do not wait for a tick. That of any other job does, which is one of the causes above, and its test is expected to fail.
+`python -m benchmarks.cluster.starved_leader` counts the unanswered calls.
 That was once the test, but it passed or failed with the host's load, so it could not be strict. It is a model: one busy thread stands for the leader's other work, and signals take its CPU away. It does not show the runs that stand still.
 The shorter turns improve it on a quiet host although they do not help a real cluster, so try any fix on the campaign too.
 
 **What release 0.3 changes.** It [keeps the three changes of the last row](../../sharing/the-leaders-work.md), in forms that follow the load. Slow ticks no longer stop the clock, which is the likely cause of the 45 s.
-Followers compile, and the status of a watched job comes from a snapshot. The model still left 39 of 60 calls unanswered on a crowded host, and the campaign has not been run again on a crowded host, so the issue stays open.
+Followers compile, and the status of a watched job comes from a snapshot. The model still left 39 of 60 calls unanswered on a crowded host, and [seed 82000 still fails on two cores](../../testing/release-campaign.md#the-failures), so the bug stays open.
 
 **What is left to try.** Handshakes and HTTP could move to a process of their own.

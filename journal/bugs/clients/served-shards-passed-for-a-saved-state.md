@@ -4,7 +4,7 @@
 
 **How it showed.** A kept state was fetched over HTTP, shard by shard, and sent back as the start of another run. That run was off by 0.81 for an Ising quench and by 0.32 for a ring, with no warning.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** The API serves the last checkpoint's files as they are: in the sites' own bases, and without the order of the qubits. Only `Client.save_state` makes a saved state of them, and nothing told the two apart.
 

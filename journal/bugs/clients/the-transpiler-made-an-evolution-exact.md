@@ -5,7 +5,7 @@
 **How it showed.** Three steps of `PauliEvolutionGate` with the terms `ZZ`, `XI` and `IX` gave ⟨Z⟩ = -0.39 after `transpile(circuit, Backend(...))`. Aer and the circuit itself give 0.10.
 At `optimization_level=1`, steps of `X + Z` gave 0.97 for 0.89.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** The gate is its product formula, but its `to_matrix()` is the exact exponential. The backend's target had the gate, so Qiskit did not unfold it, and its optimisers merged or dropped it by that matrix.
 From level 2 on they do so with some before they unfold anything, for Aer too.

@@ -5,7 +5,7 @@
 **How it showed.** `transpile(circuit, Backend(noise_model=model))` turned a circuit of `cx` and `rz`, with noise on `cx`, into `crz` and `u1`. It read ⟨Z⟩ = 1.000 for Aer's 0.26, with no warning.
 PennyLane always transpiles so, and gave 0.91 for 0.44.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** The backend's target had every standard gate, whatever the model. Aer narrows its own to the model's `basis_gates`, and code that is written for Aer counts on that.
 

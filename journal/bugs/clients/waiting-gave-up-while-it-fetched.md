@@ -4,7 +4,7 @@
 
 **How it showed.** An outage of 40 s that began as `result --wait` fetched the timeline or the state ended the command with an error. After the same outage, `bondchain.run` said that a state was not saved which was.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** Only the wait for the result was repeated after an outage, and not the calls that follow. `run` saved the state before it fetched the timeline, and so saved it a second time.
 

@@ -7,4 +7,7 @@ Both refusals were true, and nothing was lost.
 
 **Fix.** The upload names the cause in the store's words. The test is unchanged, and passed 14 times of 14.
 
-**Left.** The client repeats either refusal for 30 s. It then says that the run "may yet start", although nothing was queued.
+**The client** repeated either refusal for 30 s. It then said that the run "may yet start", although nothing was queued, and it said the same of a cluster that it had never reached.
+It now counts the tries that may have taken effect, and says that only if there is one. A 507 does not count, so the leader answers 503 if its disk hangs after it has handed the job on.
+To give up at the first 507 would be wrong: a leader with a full disk lets another lead, and a deletion frees its room a moment later. So a client with several URLs warns at once and keeps its patience, and one with a single URL waits 3 s.
+The tests are in `tests/test_client.py`.

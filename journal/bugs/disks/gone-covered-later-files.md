@@ -3,7 +3,7 @@
 **How it showed.** After a backup was put back, the operator said `machine gone` of two machines that answer, as the guide tells. Later a new run finished, with its copies on those two.
 They rebooted with their disks 8 s late. The run was failed, and its intact files were deleted.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** The word was kept by machine, for as long as that lacked any missing file. Here it lacked those of runs that had been deleted since the backup, and whose other holder nobody had given up.
 So the word stood for ever, and covered whatever else the machine came to lack.

@@ -2,7 +2,7 @@
 
 **How it showed.** All three coordinators were revoked, one after another, and all machines served again. Four of six stayed unreachable, and the lead went round. No file was lost.
 
-**Found by.** A tester who followed the operator's guide with mistakes ([the walk](../../testing/operators-walk.md)).
+**Found by.** Following the operator's guide with mistakes ([the walk](../../testing/operators-walk.md)).
 
 **Cause.** A node takes no orders from a revoked machine, and only orders tell it that a revocation is over. The command refused only a cluster's sole coordinator.
 

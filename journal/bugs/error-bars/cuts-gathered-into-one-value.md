@@ -3,7 +3,7 @@
 **How it showed.** The cutoff dropped 400 weak pairs, each of amplitude 9e-5. The inverse of a W state's circuit then gathered them on one qubit, which read 0 ± 1.9e-4 for 3.6e-3,
 and met a tolerance of 5e-4. So did the same from a saved state, and a string of 400 letters with no gathering at all.
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **Cause.** The worst case was taken to be the largest amplitude along one chain of gates. But m orthogonal cuts make one direction of √m times the amplitude, and a value can lie along it.
 

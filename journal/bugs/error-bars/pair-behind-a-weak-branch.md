@@ -4,7 +4,7 @@
 a tolerance of 4e-5 was met by -1.7e-6 ± 1.8e-5, for -1e-4. That is 2.5 tolerances and 5.5 bars. And 100 pairs, each dropped behind weak branches and then gathered on one qubit, were off by 22 bars.
 We found both by tuning circuits against the bars.
 
-**Found by.** A developer, by tuning circuits against the bars.
+**Found by.** Tuning circuits against the bars.
 
 **Cause.** The larger cap loses little but the pair, which is [a cliff](pair-brought-together-by-weak-gates.md): 7e-9, where the smaller loses 2e-5. But the rule knew a cliff only by a loss
 that is near the square of the smaller cap's, or below it. A weak branch scales both losses down, and so the square by more. The loss then counted with only one over the cap, and only on the worst bond.

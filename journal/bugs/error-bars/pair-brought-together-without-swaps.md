@@ -3,7 +3,7 @@
 **How it showed.** A weak pair was cut on a bond that also lost much else. Gates that only nearly swap then brought its qubits together, and
 others stirred them. In 100 such circuits, one had a value that was off by 12 bars.
 
-**Found by.** A developer, while trying to fool the mended bars.
+**Found by.** Trying to fool the mended bars.
 
 **Cause.** The error is of first order in the discarded amplitude, and no step shows it. A [swap](correlation-that-both-caps-drop.md) took the bond's loss along, but
 a gate counted either as a swap or not at all.

@@ -3,7 +3,7 @@
 **How it showed.** Cancelling it after the upgrade [dropped the finished job's kept state](cancelling-destroyed-the-finished-result.md), and left its values to `result --partial`.
 The arithmetic has changed, so the extension could not finish either.
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **Cause.** Such a job has no `finished_form`. Only its history says that it was ever done.
 

@@ -3,7 +3,7 @@
 **How it showed.** A finished ladder lost every copy of a reading, and began to compute it again. It was extended meanwhile, and the extension was cancelled.
 That cancelled the whole job, and deleted its kept state. So did a cancellation that was repeated, as after a lost answer, while the job had gone back but still lacked the reading.
 
-**Found by.** A tester of the core.
+**Found by.** An independent test of the core.
 
 **Cause.** The job got its [`finished_form`](cancelling-destroyed-the-finished-result.md) only if it was `done` at the moment of the extension, and lost it on going back.
 
@@ -17,10 +17,10 @@ A job that has gone back and is still computing refuses a further cancellation, 
 
 **Cost.** The form has a further field, `reason`. To give up a job in that state takes `suspend` and then `cancel`.
 
-**The fix was incomplete,** as a tester who attacked it found. A finished ladder that lost every copy of its *circuit* went from `done` straight to `failed`, and the form was noted only on reopening.
+**The fix was incomplete,** as an attack on it found. A finished ladder that lost every copy of its *circuit* went from `done` straight to `failed`, and the form was noted only on reopening.
 Submitted again with a further cap, and that cancelled, it lost its intact readings and its kept state. The form is now noted on failing too.
 If the cancellation comes before the circuit is saved again, the job cannot be `done`: it is `failed` as before, with its earlier ladder and all that it had saved.
 The tests are those of `CircuitLossStory`. The cost: a failed job that has gone back from an extension refuses `cancel`, which may be a repeat; `delete` gives it up.
 A ladder that had failed in this way before the upgrade gets its form when it is extended, as its last decision shows that it was done.
 
-The same tester showed that the checkpoints of a failed extension were dropped if the ladder then had to make up for a loss. Another showed that a cancellation dropped everything while such a job was being submitted again; it now withdraws only that submission. The checkpoints now stay: `test_those_checkpoints_outlast_a_reading_that_has_to_be_made_again`.
+The same attack showed that the checkpoints of a failed extension were dropped if the ladder then had to make up for a loss. Another showed that a cancellation dropped everything while such a job was being submitted again; it now withdraws only that submission. The checkpoints now stay: `test_those_checkpoints_outlast_a_reading_that_has_to_be_made_again`.

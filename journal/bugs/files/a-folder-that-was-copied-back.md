@@ -3,7 +3,7 @@
 **How it showed.** An operator moved two runs' folders to another disk for a while, as the guide allows, and copied them back. One run's kept state was retired and computed again.
 The other was failed, as "every copy of the submitted circuit is gone". The files, which were whole by then, were deleted.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** `cp`, `tar`, `scp` and a `mv` between disks write a file under its final name. The file keeper checks new files first, found the large ones short, and named them damaged. That is proof of loss once it has happened on each holder.
 And a file that was set aside on a machine which the ledger does not name was deleted at once, even if there was no other.
@@ -11,7 +11,7 @@ And a file that was set aside on a machine which the ledger does not name was de
 **First fix.** A file with wrong bytes is only set aside while any process has it open for writing, which a lease shows, and is taken back once it is whole (`is_arriving` in `runtime/disk.py`).
 A file of full size is judged anyway once it has not changed for ten minutes, since some file systems cannot tell. A file that is set aside is not deleted while the run needs it and none of its holders lists it.
 
-A tester who attacked our first version lost files twice: to a copy that stalled for over ten minutes, as that limit held for short files too, and to a half-copied file of another run, which passed for a copy.
+An attack on our first version lost files twice: to a copy that stalled for over ten minutes, as that limit held for short files too, and to a half-copied file of another run, which passed for a copy.
 
 Waiting for every changed file to settle would need no lease. But it would put off the verdict on real damage, and a copy can stall for longer than any such wait.
 

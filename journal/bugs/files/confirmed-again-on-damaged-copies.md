@@ -3,7 +3,7 @@
 **How it showed.** Both copies of a run's request and of its program were damaged. The run failed for the request, and was submitted again before the program's damage had been noticed.
 It was confirmed, the sound upload was thrown away, and the run failed again with no further fault.
 
-**Found by.** A tester who checked clients' records against every promise.
+**Found by.** A check of clients' records against every promise.
 
 **Cause.** Staging took an input for saved if two machines listed it. For a new run those copies have just been written. For one that is submitted again, nothing had read them.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `circuit.append(random_clifford(2), [0, 1])` ended in an `AttributeError`. Uploaded as QPY, it got HTTP 500 until the client gave up. On three qubits it ran.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** An operation with a matrix on at most two qubits was asked for its `params`, and a `Clifford` has none.
 

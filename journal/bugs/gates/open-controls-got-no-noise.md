@@ -5,7 +5,7 @@
 **How it showed.** Five `cx(0, 1, ctrl_state=0)` under a model with an error on `cx` gave ⟨Z⟩ = -1.000 ± 0, where Aer gives -0.328. `initialize("11")` with an error on `reset` gave -1 for -0.8.
 A `DiagonalGate` with a label went by its label, where Aer goes by its name.
 
-**Found by.** A tester of the clients and connectors. A comparison with Aer of each gate, with and without a label, then showed the same for the labels of `multiplexer`, `initialize` and `delay`.
+**Found by.** An independent test of the clients and connectors. A comparison with Aer of each gate, with and without a label, then showed the same for the labels of `multiplexer`, `initialize` and `delay`.
 
 **Cause.** We went by the operation's name, `cx_o0`. Aer rewrites some operations before it places noise: that one into `x`, `cx` and `x`, and `initialize` by a label or an integer into resets and one-qubit gates.
 

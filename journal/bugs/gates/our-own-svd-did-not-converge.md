@@ -5,7 +5,7 @@ No release had this bug. It came with the decompositions of `readers/gates/algeb
 **How it showed.** "A gate cannot be decomposed accurately", for `initialize` on 17 or more qubits with few distinct amplitudes, and for the
 cosine-sine decomposition of 4 in 525 structured unitaries on 5 to 8 qubits. LAPACK had taken such input.
 
-**Found by.** A tester who attacked the new synthesis.
+**Found by.** An attack on the new synthesis.
 
 **Causes and fixes.**
 

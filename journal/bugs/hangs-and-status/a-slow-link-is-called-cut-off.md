@@ -3,7 +3,7 @@
 **How it showed.** Status said `N is cut off from M` of a link that still carried everything, if it had not been measured yet, or had slowed down since.
 If one wait outlasted the grace period, the run restarted from its checkpoint.
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **Cause.** A link was judged only by whole packets that were acknowledged, against its last measured speed.
 

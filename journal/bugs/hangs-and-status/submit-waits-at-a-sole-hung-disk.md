@@ -2,7 +2,7 @@
 
 **How it showed.** While the disk that takes uploads hung, `submit` said nothing, for up to an hour. Nothing was confirmed, and nothing was lost.
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **Cause.** The client leaves a coordinator only if it is silent or no longer leads. A sole one goes on leading, and a hung write looks like a long compilation.
 

@@ -4,7 +4,7 @@ Nothing was lost, and no result was wrong.
 
 **How it shows.** With the workers cut off from each other, a large run restarted and could not fetch its checkpoint. Status said `running`, in the phase `loading`, for 20 to 36 s. The promise is 15 s at most.
 
-**Found by.** The fault campaign, profile `large`, seed 0, in one of its two runs at 924e0724. A tester then showed it by itself, also on an earlier commit.
+**Found by.** The fault campaign, profile `large`, seed 0, in one of its two runs at 924e0724. An independent test then showed it by itself, also on an earlier commit.
 
 **Cause.** A load is allowed a second for every 5 MB on a node before it counts as idle (`_check_idleness` in `protocol/run/health.py`). The leader does not hear that a node's fetches are failing.
 

@@ -21,7 +21,7 @@ or for 12 grace periods. A large state that is sent across a cut before the lead
 
 **Since.** With the fix, that line of the campaign was run twice, and its wait ran out in neither. One of the two failed for [another bug](a-large-load-hides-a-stall.md).
 
-**Two unrelated links.** A tester who attacked the fix showed that it costs more than the above. One link broke and healed, and 20 s later one worker was cut off, with a grace period of 4 s. The workers then counted as apart,
+**Two unrelated links.** An attack on the fix showed that it costs more than the above. One link broke and healed, and 20 s later one worker was cut off, with a grace period of 4 s. The workers then counted as apart,
 so nobody was avoided, and a run that needs several machines was restarted on the cut-off one for 99 s, and with rare checkpoints for all 150 s of the cut. Before the fix it took 15 to 18 s.
 The flaw is older, but the fix has made its window three times as wide. We kept the fix, since both bugs only cost time, and the first had failed a fault test.
 `test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers` in `tests/simulation/test_stalls.py` failed until two further fixes.
@@ -29,6 +29,7 @@ A link is now forgotten once sites or a copy cross it again. And if an attempt t
 The test of that showed that the two ends of the chain's last link tied as suspects, so the one with no working link is now chosen.
 
 **What is open.** No fix was tried for this. With only two workers, they never count as apart, and a large state was still moved across their broken link once more.
+`test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken` in `tests/simulation/test_stalls.py` passes with four workers, and is expected to fail with two.
 
 **What was no bug.** A machine that is cut off is avoided only for a while, and is then given sites again. If it is still cut off, the run is rolled back to its newest checkpoint once more.
 On real processes, with a grace period of 4 s, that came twice in a cut of 130 s, and checkpoints went on in between. Mending the link cost no rollback.

@@ -3,7 +3,7 @@
 **How it showed.** Shot 0 was light, so all shots went out in batches. A later one took a rare branch and outgrew one node. The job failed with
 "the bonds have outgrown the memory", although several nodes could hold that shot.
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **Cause.** `results/members.py` decided once, at submission, which members are ordinary runs.
 
@@ -26,7 +26,7 @@ though they can hold it together. It is now set apart as a group of one shot, un
 See `test_a_heavy_circuit_of_a_list_becomes_a_run_too` and the test after it. Its entry in a batch's file is then `[0]`.
 
 **Three cases are still open.** In each the job is failed although the cluster could hold the member, and keeps its saved batches.
-`test_every_heavy_shot_that_the_cluster_could_hold_is_run` and `test_a_heavy_circuit_of_a_list_that_has_error_bars_is_run_too` show them, and are expected to fail.
+`test_every_heavy_shot_that_the_cluster_could_hold_is_run`, `test_a_heavy_circuit_of_a_list_that_has_error_bars_is_run_too` and `test_a_point_that_outgrows_its_node_can_become_an_ordinary_run` show them, and are expected to fail.
 
 - A job has at most 1,024 such runs. Each has an entry in the ledger, through which the leader goes at every tick, and all are named in the job's own entry.
   We tried a ledger without that limit. With 16,384 runs one look at the job took the leader 0.2 s. With 131,072 it took 1.1 s, and the job's entry had 3.6 MB.

@@ -3,7 +3,7 @@
 **How it showed.** One of three coordinators was restarted with a `cluster.toml` in which another had a different name. It gave up its seat, erased its etcd folder, and then could not start.
 The store had two copies until the file was mended. Nothing was lost.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** The guard looked up the other members' addresses only as it started etcd, after it had made way for a fresh copy.
 

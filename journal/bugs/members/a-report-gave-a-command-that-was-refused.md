@@ -4,7 +4,7 @@
 
 **How it showed.** For two runs of a dynamic circuit at caps 1 and 4, `bondchain report A B` had `--max-bond 1,4` under "To repeat it". `run` refuses that for a circuit that draws outcomes. No number was wrong.
 
-**Found by.** A tester of the fixes.
+**Found by.** An independent test of the fixes.
 
 **Cause.** The page took runs that stand side by side for one run with several caps.
 

@@ -5,7 +5,7 @@
 **How it showed.** A `QAOAAnsatz` was exported as OpenQASM 3 and swept. It gave ⟨Z⟩ = -0.360 for 0.325, with no warning. An evolution and its inverse gave 0.36 for 1.
 So it went with any block whose angle is a formula, also of a loop's index. As QPY, as an object, or bound before the export, they were right.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** Qiskit's exporter takes the free parameters of a block's definition, sorted by name, as its arguments. But it calls the block with the block's own angles.
 So a formula is applied twice, or the arguments change places. We ran the file as it is written, and so does Qiskit's importer.

@@ -5,7 +5,7 @@
 **How it showed.** A circuit with the parameters `t` and `t2` was exported as OpenQASM 3 and swept. Each got the other's column, with no warning. As QPY it was right.
 So too for `h` and `h1`, `a` and `θ₁`, or plain parameters named `x[10]` and `x[2]`.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** Columns go by the parameters' names. Qiskit's exporter renames one whose name is taken or has other characters, `t` to `t_0` and `θ₁` to `_θ_`, and the new names may sort otherwise.
 

@@ -22,7 +22,7 @@ It only died elsewhere: 11 times in the threads of the lease and the tokens, and
 And while the shortage lasts, one that lives on cannot lead, where one that is started again leads within seconds. So it was not kept.
 What was kept is the end of [a crash in encoding](../hangs-and-status/leader-short-of-memory.md), which had caused 5 of the 7 ends in 45 shortages of the first kind.
 
-**Nodes too.** A tester who attacked the fixes for memory saw a full node end as it encoded a message. That case is fixed: the message is lost, as any may be. If it was a packet, its run gives up the attempt,
+**Nodes too.** An attack on the fixes for memory saw a full node end as it encoded a message. That case is fixed: the message is lost, as any may be. If it was a packet, its run gives up the attempt,
 as at any `MemoryError` in that run's decisions, so that the leader hears of the shortage (`runtime/node.py`). One in writing a message only ends the stream (`runtime/net/peers.py`).
 But a `MemoryError` that belongs to no one run, as in following orders or in making a report, still ends the node, for the same reason as a coordinator. Its runs restart from their checkpoints. No fix of that was tried.
 

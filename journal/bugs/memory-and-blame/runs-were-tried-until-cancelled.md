@@ -14,7 +14,7 @@
 - Patience doubles eight times. A task that outlasts even that is evidence, as an exception is: five times at one gate, with the controls passing, fail the run with `it hangs`.
 
 **What is rightly tried for ever.** Machines that lose power, kills that are not the kernel's, crashes at changing gates, and memory that other programs hold. A healthy run on sick machines
-leaves the very same record, so no proof is possible, and the brief allows such a run only to lose time.
+leaves the very same record, so no proof is possible, and the promises allow such a run only to lose time.
 
 **Tests.** "changing gates" in `tests/simulation/memory/test_full_nodes.py`, "cuts move in every attempt" in `tests/protocol/run/test_quarantine.py`, and "hangs fail a run" in `tests/simulation/test_blame.py`.
 

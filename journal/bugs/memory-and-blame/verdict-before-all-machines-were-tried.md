@@ -1,6 +1,6 @@
 # A run was failed for memory before all machines were tried
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **A restarted coordinator** knew only the machines that it had heard. With two of four off, it failed a run that fits on four.
 The ledger now names the machines that have ever computed, guests aside, and the run waits for those that are unheard, until `machine gone`.

@@ -3,7 +3,7 @@
 **How it showed.** A backup of the store was put back. Two machines were drained and wiped, one at a time, each with no warning. When the newer store was put back, a finished run had no files.
 Under a blank store, a machine whose folder "belongs to another store" was drained at once.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** A machine counted as drained once the ledger counted on no copy there. What the ledger does not know was neither moved nor counted.
 
@@ -15,7 +15,7 @@ Nor is one that is out of reach, if the store has ever been found behind. `machi
 **Cost.** `GET /machines` has a new field, `why_not_drained`. After a change of leader, a machine is called drained again only once it has listed its files.
 Once a store has been put back, a drained machine that is switched off shows as `draining`.
 
-**Three more cases.** A tester who attacked the fix found two. Machines that were off were called drained though a mark of progress in reach named a job that the store had never had.
+**Three more cases.** An attack on the fix found two. Machines that were off were called drained though a mark of progress in reach named a job that the store had never had.
 And a node that served a bare mount point was called drained by a store that knew it was behind, as a blank folder has no unknown file. The third was known: nothing in reach shows that the store is behind.
 
 Such a mark now counts. Under a store that is behind, a folder that is blank or not the expected one counts as out of reach, and a drain no longer makes the ledger forget which one it expects.
@@ -23,8 +23,8 @@ For the third case, each saved file has two holders. So a disk that this leader 
 The tests are in `tests/simulation/files/test_draining.py`.
 
 This costs refusals. After a change of leader, a machine that is off or has a new, blank disk shows as `draining` if a second one is unseen too, even one that has left for good.
-A tester who attacked the fix met this in plain use, and a drained guest that has left gets the same. It is open, and `test_a_machine_stays_drained_under_a_new_leader_though_another_has_left` is expected to fail. We kept the fix, as the old bug lost data.
-We tried leaving out machines that are declared gone, and undid that: another tester then had the last holder of a newer run called drained (`test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone`).
+An attack on the fix met this in plain use, and a drained guest that has left gets the same. It is open, and `test_a_machine_stays_drained_under_a_new_leader_though_another_has_left` is expected to fail. We kept the fix, as the old bug lost data.
+We tried leaving out machines that are declared gone, and undid that: another attack then had the last holder of a newer run called drained (`test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone`).
 Under a store that was once behind, so does one that has never had a file. The error says when the disk may be wiped all the same.
 
 **Holders that the backup never knew.** A disk that was out of sight was still called drained if the other holder had joined after the backup and was out of sight too,

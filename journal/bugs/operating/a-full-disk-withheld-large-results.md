@@ -2,7 +2,7 @@
 
 **How it showed.** The leader's disk was full, and the advice was to fetch results and then delete runs. But a result of 3 MB, and a ladder's of 70 KB, ended in "No space left on device". Nothing was lost.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** A child writes such a result into the leader's data folder, where nothing keeps room for it.
 

@@ -5,7 +5,7 @@
 **How it showed.** Two of three coordinators were killed, and the third gave a stale status, as promised (P48). Then it was restarted. `bondchain status` now failed after 30 s with "the cluster cannot answer now",
 and named the two that the store waited for. So it stayed with two coordinators up, and ended when the third was back. `machine list` and `store status` answered throughout.
 
-**Found by.** A tester saw it once, and we repeated it on real processes.
+**Found by.** An independent test met it once, and we repeated it on real processes.
 
 **Cause.** A stale status is read from the coordinator's own member of etcd. Without a quorum, a member is not started until every voter has told how far its log goes (rule 2 in `runtime/store/etcd/start_rules.py`),
 since its disk may be old. So there is nothing to read from.

@@ -3,7 +3,7 @@
 **How it showed.** A run's two holders were drained, wiped and replaced, and then an older store was put back. The operator said `machine gone` of both old names while one new machine served the result.
 That machine was off for four seconds, and the run's readings were given up. A run of an earlier version was left with no result.
 
-**Found by.** A tester of the fix for the reboot of a renamed machine.
+**Found by.** An independent test of the fix for the reboot of a renamed machine.
 
 **Cause.** `machine gone` was refused only for a folder with a holder's mark. A machine can also have the files under its own name: a newer store had them copied there, or it has kept old copies.
 

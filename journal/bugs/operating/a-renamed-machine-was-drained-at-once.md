@@ -3,7 +3,7 @@
 **How it showed.** Two machines kept their data folders and came back under other names. Both were drained, and `machine drain --wait` returned at once.
 They were wiped, as the guide allows, and 206 of a finished run's 1,502 files were lost. So it was with one renamed machine whose partner had died.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** A drain waited for the copies that the ledger credits to that name. Until a file's repair is committed the ledger names the old holders, although the file is served from the renamed folder.
 The same held for the old copies on a machine that had been away or drained, once their new holders were off.

@@ -3,7 +3,7 @@
 **How it showed.** One holder of a finished run died, and the other came back with its disk under a new name. The operator said `machine gone` of both old names, as the guide asked.
 The result was still served. Then the renamed machine was off for four seconds. The run's readings were given up, and deleted when it was back. A run of an earlier version was left with no result.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** The ledger learns of a new holder only when a repair is committed, which takes a second machine and some time. Until then it named only holders that were written off, so the first silence counted as loss.
 

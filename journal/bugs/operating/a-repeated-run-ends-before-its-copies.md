@@ -2,7 +2,7 @@
 
 **How it showed.** `run --dir` had finished on one machine. The same command with `--machines 2` gave the result at once, with no warning, and `verify` then found 603 files on only one machine (P8, P68).
 
-**Found by.** A tester of the core.
+**Found by.** An independent test of the core.
 
 **Cause.** The second copies are made in the background, and `run` stops its cluster as soon as it has the result. A cluster that is left up makes them.
 

@@ -3,7 +3,7 @@
 **How it showed.** Two machines came back under other names and were drained. Each was paused or rebooted once during the repair, never both together, and each `machine drain --wait` returned during that silence.
 Both were wiped, and 817 of a finished run's 1,002 files were lost.
 
-**Found by.** A tester of the fix for [a renamed machine's drain](a-renamed-machine-was-drained-at-once.md).
+**Found by.** An independent test of the fix for [a renamed machine's drain](a-renamed-machine-was-drained-at-once.md).
 
 **Cause.** The copies that stand in for absent holders were counted from the machine's list, which is forgotten when it falls silent. A silent machine was then held back only if a file was on no machine at all.
 So each of the two was let go for the sake of the other's copy.

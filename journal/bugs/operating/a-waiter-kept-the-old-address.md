@@ -2,7 +2,7 @@
 
 **How it showed.** The job came back on another host and finished the run. The command that had been waiting still tried the old address. `watch` did the same.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** A client read the folder's `cluster.toml` once. Only the nodes read it again.
 

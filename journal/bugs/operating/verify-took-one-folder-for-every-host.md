@@ -2,7 +2,7 @@
 
 **How it showed.** Three machines on three hosts had the same `data_dir`. `verify --config` called files of a sound cluster missing, or one and the same (P68).
 
-**Found by.** A tester of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
 **Cause.** It took a machine to be on this host if its folder's path exists here.
 

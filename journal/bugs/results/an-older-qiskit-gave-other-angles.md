@@ -38,7 +38,7 @@ A formula is refused if both its accounts are false, or if it has a complex step
 
 **How it showed.** With Qiskit 2.3.0, a QPY file that a newer Qiskit had written took `rx(2 * a - (a + 2))` for `rx(0)`, and gave ⟨Z⟩ = 1 for 0.454.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** That Qiskit cancels two terms with the same operands, whatever their operators are, and its loader builds each formula anew. So it does in sums, such as `(a - 2) + 2**a`. The loaded circuit has nothing left to check.
 

@@ -3,7 +3,7 @@
 **How it showed.** A GHZ state of 400 qubits had 10 kicked steps at cap 48, with a field of 1e-3 that tells its branches apart. Its ⟨Z⟩ differed from those of
 `--exact-readout` by 1.7e-3, and `readout_mismatch` was 1.9e-4. The truncation error was 4.3.
 
-**Found by.** A tester of the core.
+**Found by.** An independent test of the core.
 
 **Cause.** Truncation takes slightly more from one branch than from the other, all along the chain. Over one stretch that is within the allowance, so each boundary accepts it.
 But a cat state never forgets the weights of its branches, so the mismatches add up. The result gave only the largest.

@@ -3,7 +3,7 @@
 **How it showed.** After `run --dir`, the folder's cluster was started and given another circuit. Once it was down again, `report --dir` showed the first run.
 It did so even if that had been deleted, and `run --dir` had finished the other circuit there.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** With no cluster running, `report` read the copy in `DIR/result.json` and did not ask whose it was. Only a result of the same program could replace that copy.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Three runs of one job stopped at gate 897, each with the reference's truncation error of 0.050 in its result. Their statuses said 0.25, 0.31 and 0.21, and their timelines went on to gate 1,366.
 
-**Found by.** A tester who checked clients' records against every promise.
+**Found by.** A check of clients' records against every promise.
 
 **Cause.** Sites run ahead of the reading that stops the run. The last frame of the timeline, which status shows, was made from the sites.
 

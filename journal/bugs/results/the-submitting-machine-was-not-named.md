@@ -5,7 +5,7 @@
 **How it showed.** A QPY file with `StatePreparation` gates was submitted from a machine with another processor. The cluster gave ⟨Z⟩ = 0.139 and the reference on a node 0.039, under equal fingerprints.
 The same command with the same key from a third machine was refused, with the advice to repeat the command.
 
-**Found by.** A tester who attacked the fix of [the coordinator's bits](coordinator-compiles-other-bits.md).
+**Found by.** An attack on the fix of [the coordinator's bits](coordinator-compiles-other-bits.md).
 
 **Cause.** That fix has `submit` compile such a file itself. The coordinator then gets a finished program, and did not learn that its bits depend on who made it.
 The same had always held for large files, and for `run` and the primitives on a server.

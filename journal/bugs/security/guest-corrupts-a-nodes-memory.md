@@ -4,7 +4,7 @@
 at layer 2⁵⁰, put the node's report out of bounds, so the leader would have dropped it for all its runs. A piece with a negative site went to and fro for ever.
 By reading, a negative index, a false shape, or an environment of the wrong size also made the kernel write beyond its arrays.
 
-**Found by.** A developer, by fuzzing a guest's packets and by reading.
+**Found by.** Fuzzing a guest's packets, and reading.
 
 **Cause.** No field of a payload had a bound, and the kernel trusts indices and shapes.
 

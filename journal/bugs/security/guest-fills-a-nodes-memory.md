@@ -1,6 +1,6 @@
 # A guest could fill a node's memory
 
-**Found by.** A tester who attacked the earlier fixes, by reading.
+**Found by.** An attack on the earlier fixes, by reading.
 
 A node read a packet whole, up to 1 TiB, before it looked at whose run it was, and held one that came before its plan for 5 s.
 So a guest could have a node killed for lack of memory. There were three more ways: a frame of one-byte values decodes to 70 times its size, each stream

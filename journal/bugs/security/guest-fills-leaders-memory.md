@@ -1,6 +1,6 @@
 # A guest could fill the leader's memory
 
-**Found by.** A developer, by reading, while fixing the other bugs of guests.
+**Found by.** Reading, while fixing the other bugs of guests.
 
 Each report of a guest was bounded, at 16 MiB, but their sum was not. The leader kept every name that a file keeper
 listed, the last report of each of up to 2,048 guest nodes, and half a report for each open stream.

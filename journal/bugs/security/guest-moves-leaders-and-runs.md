@@ -1,6 +1,6 @@
 # A guest could keep the leadership moving, and suspend the runs of others
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **Leadership.** A guest that answered only the followers made each leader reach one node fewer than they did, so every leader handed over.
 Now a coordinator that has handed over for the sake of guests alone counts no guests for an hour, unless it leads (`protocol/leader/handover.py`).

@@ -5,7 +5,7 @@
 **How it showed.** With `--at-barriers`, a program that was compiled without its barriers gave only the last point, and one that was compiled for `every_layers` gave those points instead.
 One that was compiled for both had a barrier's point among those of `--every-layers`.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** A program has one list of barriers, and its header did not say whether the circuit's own were among them.
 

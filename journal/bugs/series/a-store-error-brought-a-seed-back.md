@@ -2,7 +2,7 @@
 
 **How it showed.** A folder's run was deleted, and the next `run --dir` failed once to read the store. It then drew the deleted run's shots again. We saw this only with an injected error.
 
-**Found by.** A tester of the core, by reading.
+**Found by.** Reading the core.
 
 **Cause.** The command [draws a new salt](one-key-gave-one-seed.md) if the store has no run with its key. It passed over a failed reading, and left the complaint to the coordinator, which may have had none.
 

@@ -16,7 +16,7 @@
 
 **How it showed.** `H.coeffs[0] = 4` after `Estimator.run` changed that job's value, to -0.416 for 0.878. And errors that were added to a noise model after a `Sampler` or an `Estimator` was made were missing from its later jobs.
 
-**Found by.** A tester of the clients and connectors.
+**Found by.** An independent test of the clients and connectors.
 
 **Cause.** Qiskit's copy of a gate shares an evolution's operator and formula, an empty definition, and the blocks of control flow in a definition. The primitives read their model only once, though the `Backend` reads it at each run.
 

@@ -5,7 +5,7 @@
 **How it showed.** Three steps of a `PauliEvolutionGate` with `QDrift`, and then its annotated inverse three times, gave 1.86 for a sum of ⟨Z⟩ that must be 3.
 So did an inverse that came first, lay in another block or loop, or had a parameter as its time. After one plain step, 39 steps under an annotated control all repeated that step's draw.
 
-**Found by.** A tester who attacked the fix of [the draws](qdrift-is-drawn-at-each-compilation.md).
+**Found by.** An attack on the fix of [the draws](qdrift-is-drawn-at-each-compilation.md).
 
 **Cause.** That fix gave each place of a gate its own draw, and tied every annotated operation to the last plain place of its base, whatever its modifiers. That is right only for one gate that is followed by one inverse.
 

@@ -5,7 +5,7 @@
 **How it shows.** On six nodes, one researcher submitted six narrow runs, and then another a wide one. They had four nodes and two, and still so after six minutes. In the other order each had three.
 With the scheduler alone, where the six runs have a node each, the wide run gets only a part of one node. Only speed is at stake.
 
-**Found by.** A tester of the promises (P59).
+**Found by.** An independent test of the promises (P59).
 
 **Cause.** The shares are right, but `_keep_own_nodes` in `placement/scheduler.py` never moves a run that has one node. So runs whose shares fall to half a thread are not packed together,
 and a wide run takes further nodes only if they are empty.

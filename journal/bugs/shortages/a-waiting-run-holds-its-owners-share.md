@@ -11,7 +11,7 @@ and so counted as that one.
 **The first fix starved the large run instead.** It admitted both, but only while the owner was within her equal share. Whenever a later run of hers had nodes, the large one lost its share, and with that its place
 in the line for turns. With a steady stream of later runs it got no node in 1,000 ticks, where it had had 330.
 
-**Found by.** A tester who attacked the fix.
+**Found by.** An attack on the fix.
 
 **Fix,** in `protocol/placement/shares.py`. Such a run counts as running between its turns, and comes first among its owner's runs of the same priority, so it keeps its share. Her next run starts beside it. Whole turns stay.
 

@@ -8,7 +8,7 @@ The run is failed with `the bonds have outgrown the memory`. It keeps its checkp
 **Cause.** A task that needs more than it declares leaves just the same record, and such a run must end. A healthy run could leave it in two ways.
 
 - *Fixed:* a shortage lasted through the node's wait of a second, and ended just before its last measurement. The task was refused though there was room. It now goes ahead (`Budget._make_room`), at no cost.
-  At first that could still mark the node as low on memory, as a tester who attacked the fix found by reading. It no longer does.
+  At first that could still mark the node as low on memory, as an attack on the fix found by reading. It no longer does.
 - *Open:* an allocation fails within a task. On Linux, another program's use of memory does not do that, unless overcommitting is turned off. So it takes a limit that comes and goes within a task, five times over.
 
 **What was tried.** A count of 16, in the simulator, on one node. A run whose task always needs more than it declares then failed after 188 s, where it took 12 s. Other runs may be suspended for each of those attempts.

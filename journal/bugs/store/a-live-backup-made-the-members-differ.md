@@ -3,7 +3,7 @@
 **How it showed.** A coordinator's folder was copied with `cp -a` while it served, and later put back. The store served. Commits that it then confirmed were on one member
 and not on the other two, and were gone once that one restarted.
 
-**Found by.** A tester who followed the operator's guide with mistakes ([the walk](../../testing/operators-walk.md)).
+**Found by.** Following the operator's guide with mistakes ([the walk](../../testing/operators-walk.md)).
 
 **Cause.** The log was copied first and the database a moment later, so the database had entries 338 and 339 and the log ended at 337. etcd then skipped the new entries
 of those numbers. One made a leader, so that leader's commits passed their condition on some members only. Nothing checks that members agree.

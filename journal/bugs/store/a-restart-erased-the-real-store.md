@@ -4,7 +4,7 @@
 one at a time, as the guide asks of every restart. Each came up serving, and afterwards no disk had the real store: all runs and tokens were lost.
 The same befell a newer store that was put back in place of a backup. And when it was put back on only two coordinators, members of the two stores were started together, and etcd crashed again and again.
 
-**Found by.** A tester who followed the operator's guide with mistakes ([the walk](../../testing/operators-walk.md)).
+**Found by.** Following the operator's guide with mistakes ([the walk](../../testing/operators-walk.md)).
 
 **Cause.** A member that starts while the others serve gives up its disk and copies theirs (`start_rules.py`, rule 1). Nothing asked whether theirs was the same store.
 etcd's own ids cannot tell, as they follow from the addresses.

@@ -3,7 +3,7 @@
 **How it showed.** Bars are worked out whenever a result is fetched, so those of a finished run grew with the upgrade: 2.5e-8 for 5.7e-9 in the kept cluster of
 b0c0a14. But `tolerance_met` came from the decision in the ledger, so a result could say that it was met beside bars that were above it.
 
-**Found by.** A tester who attacked the earlier fixes.
+**Found by.** An attack on the earlier fixes.
 
 **Fix.** The result holds the decision against its own bars, and otherwise says that the tolerance was not met.
 

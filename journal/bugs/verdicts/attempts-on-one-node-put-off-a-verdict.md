@@ -4,7 +4,7 @@ Nothing was lost, and no answer was wrong.
 
 **How it showed.** On a crowded host, two runs kept running out of memory on two machines. They had no verdict after 420 s, and 31 and 22 restarts. Other owners' small runs queued behind them for up to a minute at a time.
 
-**Found by.** A tester who attacked the fix for [a slow machine that passed for an absent one](../shortages/a-slow-machine-passed-for-an-absent-one.md).
+**Found by.** An attack on the fix for [a slow machine that passed for an absent one](../shortages/a-slow-machine-passed-for-an-absent-one.md).
 
 **Cause.** If the cuts move in every attempt, a verdict takes 16 attempts on all nodes that get no further. Many attempts began while one machine seemed slow, and so went without it. Each of those set the count back to 0.
 

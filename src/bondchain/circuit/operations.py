@@ -77,9 +77,8 @@ class Parsed(NamedTuple):
     standard_names: set[str]  # Of the standard gates that it uses. They tell whether it was transpiled.
     events: EventList | None = None  # If it is dynamic.
     is_portable: bool = False  # Every processor reads the same bits. Qiskit and LAPACK do not see to that.
-    repeats: tuple[
-        Repeat, ...
-    ] = ()  # The outermost, in rows. Only a unitary circuit that is not fused has any.
+    # The outermost, in rows. Only a unitary circuit that is not fused has any.
+    repeats: tuple[Repeat, ...] = ()
     is_joined: bool = False  # It has one batch, from a `Joiner`, whose matrices the compiler may overwrite.
 
 

@@ -1,14 +1,18 @@
 """The list of commands."""
 
-from functools import partial
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial, wraps
 from importlib import import_module
 from importlib.metadata import version
+from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 from typer.core import TyperGroup
 
 from bondchain.cli.groups import with_groups_expanded
+from bondchain.errors import BadInput
 
 # The commands, by panel of the help and by module. Each is the function or the group of that name in its
 # module, unless the whole module is one group, called `app`.
@@ -21,6 +25,7 @@ _COMMANDS = {
     "For operators": {"operate": "cluster token machine", "store": "store", "slurm": "slurm"},
     "On separate machines": {"machines": "keys arithmetic node coordinator"},
 }
+_LISTS_OF_INPUT_FILES = "circuits", "observables", "parameters", "noise_model", "sources"
 
 
 class _PlainHelp(TyperGroup):
@@ -54,6 +59,23 @@ def _options_before_a_command(
     pass
 
 
+def _sparing_its_inputs(command: Callable[..., object]) -> Callable[..., object]:
+    """The command refuses an `--out` that it also reads. The result of `--after` may replace the earlier."""
+
+    @wraps(command)
+    def checked(**given: Any) -> object:
+        if (out := given.get("out")) and out.is_file():
+            for path in (Path(each) for name in _LISTS_OF_INPUT_FILES for each in given.get(name) or ()):
+                with suppress(OSError):  # Whoever reads it will say what is wrong.
+                    if out.samefile(path):
+                        raise BadInput(
+                            f"--out would overwrite {path}, which is an input.", "name another file."
+                        )
+        return command(**given)
+
+    return checked
+
+
 def app_for(first_word: str) -> typer.Typer:
     """With only the command that the word names, if it names one: loading the others takes time."""
     app = typer.Typer(
@@ -80,5 +102,5 @@ def app_for(first_word: str) -> typer.Typer:
                 each.callback = each.callback and with_groups_expanded(each.callback)
             app.add_typer(command, name=name, rich_help_panel=panel)
         else:
-            app.command(rich_help_panel=panel)(with_groups_expanded(command))
+            app.command(rich_help_panel=panel)(_sparing_its_inputs(with_groups_expanded(command)))
     return app

@@ -137,7 +137,10 @@ def revoke_machine(
     client.declare(name, "revoked")
     if _is_coordinator(name, client, config_file):
         print(f"{name} is a coordinator, so it still has the keys of the store and the API.", file=sys.stderr)
-        print("To shut it out of those, give the cluster new keys: see docs/operating.md.", file=sys.stderr)
+        print(
+            "To shut it out of those, give the cluster new keys: see docs/operating/security.md.",
+            file=sys.stderr,
+        )
 
 
 def _is_coordinator(name: str, client: Client, config_file: Path | None) -> bool:

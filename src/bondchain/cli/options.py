@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import sys
 from collections.abc import Callable
 from functools import cache, partial
@@ -172,6 +173,10 @@ GivenTuning = Annotated[Tuning, MadeBy(_make_tuning)]
 
 
 def _parse_caps(text: str) -> list[int]:
+    if re.search(r"\d,0\d", text):  # As in 1,024, which would pass for the caps 1 and 24.
+        raise BadInput(
+            f"the bond cap cannot be {text[:60]!r}: a comma parts two caps.", "write thousands as in 1024."
+        )
     try:
         return [int(word) for word in text.split(",")]
     except ValueError:

@@ -14,6 +14,9 @@ MOST_NAMED_STRAYS = 20
 
 def prune(
     client: Connected,
+    # This frees the room of the runs that the store does not know. It is off because they may be a newer
+    # store's jobs, which would be lost for good. Turn it on once no other store will be put back.
+    # Journal: journal/saving/harmless-backups.md.
     strays: Annotated[
         bool, Option("--strays", help="Also erase the runs that the store does not know, with their results.")
     ] = False,

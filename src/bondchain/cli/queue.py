@@ -161,8 +161,9 @@ def resume(
     run: RunArgument,
     client: Connected,
     new_arithmetic: options.NewArithmetic = False,
-    # It ends a wait for files, as after a restore. It is off, as they may only be on a disk that is late.
-    # See journal/bugs/backups/a-backup-strands-the-runs-under-way.md.
+    # This ends a wait for saved files, by computing them again. It is off because they may only be on a disk
+    # that is late. Turn it on if they will not come back, as after a restore of the store.
+    # Journal: journal/bugs/backups/a-backup-strands-the-runs-under-way.md.
     recompute: Annotated[
         bool, Option("--recompute", help="Compute again the saved work that cannot be fetched.")
     ] = False,

@@ -14,7 +14,7 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.client.connection import PROBE_EVERY_S, Headers, LeaderConnection, NotEnded
+from bondchain.client.connection import PROBE_EVERY_S, Headers, LeaderConnection, NotEnded, decode_answer
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_operator_token
 from bondchain.config.servers import (
@@ -121,7 +121,7 @@ class Client:
                     f"{server}/runs", files=files, headers=ticket, timeout=LONGEST_CALL_S
                 )
 
-        run = msgspec.json.decode(self._connection.insist(send, is_change=True), type=answers.Receipt).id
+        run = decode_answer(self._connection.insist(send, is_change=True), answers.Receipt).id
         if submission.ladder:
             self._wanted_ladders[run] = submission.ladder
         return run
@@ -333,7 +333,7 @@ class Client:
     def prune(self, strays: bool = False, dry_run: bool = False, run: str | None = None) -> answers.Pruned:
         """Erase leftovers, and with `strays` the runs that the store does not know: of one `run`, or all."""
         answer = self._connection.call("POST", "store", "prune", body=answers.Pruning(strays, dry_run, run))
-        return msgspec.json.decode(answer, type=answers.Pruned)
+        return decode_answer(answer, answers.Pruned)
 
     def create_token(self, user: str, operator: bool = False) -> str:
         """Make a token for this user, and return it. The cluster keeps only its digest. For operators."""

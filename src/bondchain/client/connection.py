@@ -40,6 +40,7 @@ DEPOSED_AFTER_S = 5.0  # A leader whose store is slow may doubt itself for a mom
 MOST_LOST_LEADERS = 5  # Whose work does not count against a call. It may be what brings them down.
 STALE_AFTER_S = 3.0  # About the time that a change of leader takes.
 CALL_S = 60.0
+ROOM_APPEARS_WITHIN_S = 3.0  # On the leader's disk, after a run has been deleted.
 
 T = TypeVar("T")
 Headers = dict[str, str]
@@ -101,7 +102,7 @@ class LeaderConnection:
         self.http.close()
 
     def get(self, kind: type[T], *path: str, **options: Any) -> T:
-        return msgspec.json.decode(self.call("GET", *path, **options), type=kind)
+        return decode_answer(self.call("GET", *path, **options), kind)
 
     def call(
         self,
@@ -144,28 +145,35 @@ class LeaderConnection:
         The time for which a leader has worked on the call before it was lost does not count.
         Each try of a change first fetches a ticket (runtime/tickets.py). That is a step of its own, or a try
         that was given up could go on to get a fresh one.
+        A leader whose disk takes nothing lets another lead. We wait for that only if we know of another.
         """
         problems: dict[str, str] = {}  # The last of each server.
-        failure = Unreachable
+        failure, patience_s = Unreachable, self._patience_s
+        tries_in_doubt = 0  # Those that were sent, and may have taken effect.
         failing_since_s, silent_after_s, overdue_tries, lost_leaders = None, SILENT_AFTER_S, 0, 0
         while True:
             server = self._servers[0]
             failing_s = time.monotonic() - failing_since_s if failing_since_s else 0.0
-            if failing_s >= self._patience_s and overdue_tries >= len(self._servers):
+            if failing_s >= patience_s and overdue_tries >= len(self._servers):
                 reasons = "".join(f"\n  {server}: {problem}" for server, problem in problems.items())
-                raise failure(f"the cluster cannot answer now.{reasons}")
+                verb = "save the submission" if failure is NotSaved else "answer"
+                given_up = failure(f"the cluster cannot {verb} now.{reasons}")
+                given_up.is_in_doubt = tries_in_doubt > 0
+                raise given_up
             all_have_failed = len(problems) >= len(self._servers)
             has_waited = failing_s >= min(STALE_AFTER_S, self._patience_s)
             is_overdue = not self._patience_s or (all_have_failed and has_waited)
             overdue_tries += is_overdue
-            named_leader, began_s, is_lost = None, time.monotonic(), False
+            named_leader, began_s, is_lost, patience_s = None, time.monotonic(), False, self._patience_s
             try:
                 needs_leader = not (or_stale and is_overdue)
                 make = partial(self._while_alive, server, silent_after_s, needs_leader)
                 response = make(partial(self.http.get, f"{server}/me")) if is_change else httpx.Response(204)
                 if response.is_success:
                     ticket = {TICKET_HEADER: response.headers.get(TICKET_HEADER, "")} if is_change else {}
+                    tries_in_doubt += 1
                     response = make(partial(send, server, is_overdue, ticket))
+                    tries_in_doubt -= response.status_code in (429, 507)
             except httpx.HTTPError as error:
                 check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
@@ -185,6 +193,10 @@ class LeaderConnection:
                         raise NotEnded(detail) if answers.NOT_ENDED in detail else Conflict(detail)
                     raise NotThere(detail) if response.status_code == 404 else BadInput(detail)
                 if response.status_code == 507:
+                    if len(self._servers) == 1:
+                        patience_s = min(patience_s, ROOM_APPEARS_WITHIN_S)
+                    elif failure is not NotSaved:
+                        log.warning("The disk of %s does not take the submission. Trying again.", server)
                     failure = NotSaved
                 problems[server] = _detail(response)
                 named_leader = response.headers.get(answers.LEADER_HEADER)
@@ -285,6 +297,16 @@ def _leave_connections_to_the_parent() -> None:
 
 _open_connections = weakref.WeakSet[LeaderConnection]()
 os.register_at_fork(after_in_child=_leave_connections_to_the_parent)
+
+
+def decode_answer(content: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(content, type=kind)
+    except msgspec.DecodeError as error:
+        raise BadInput(
+            f"the cluster's answer cannot be read: {error}.",
+            "check the server's URL, and install the same release of bondchain as the cluster has.",
+        ) from None
 
 
 def _detail(response: httpx.Response) -> str:

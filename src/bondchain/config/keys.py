@@ -33,7 +33,9 @@ if TYPE_CHECKING:
 
 TOKEN, AUTHORITY = "operator.token", "authority.pem"
 WARN_OF_EXPIRY_DAYS = 2 * 365
-_NEW_KEYS = "check this machine's date. If it is right, give the cluster new keys: see docs/operating.md."
+_NEW_KEYS = (
+    "check this machine's date. If it is right, give the cluster new keys: see docs/operating/security.md."
+)
 
 log = logging.getLogger(__name__)
 

@@ -28,7 +28,14 @@ from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.frontend.state import KeptState, SavedState, State
 from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
 from bondchain.launch.copies import wait_for_second_copies
-from bondchain.launch.one_host import SAVE_WITHIN_S, HostCluster, HostOptions, keep_result, keys_of_rungs
+from bondchain.launch.one_host import (
+    SAVE_WITHIN_S,
+    HostCluster,
+    HostOptions,
+    check_can_be_extended,
+    keep_result,
+    keys_of_rungs,
+)
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, write_sites
@@ -134,7 +141,11 @@ def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
 
 
 def _without_passing_names(listed: MemberList, job: JobDescription) -> MemberList:
-    """A job is resumed only if its list is the same, and Qiskit numbers the names of circuits as it goes."""
+    """Give every circuit object the same name.
+
+    A job is resumed only if its list is the same, but Qiskit's default names, such as circuit-44, change from
+    one call to the next.
+    """
     if all(isinstance(member.circuit, Path) for member in job.members):
         return listed
     return replace(listed, members=tuple(replace(member, name="circuit") for member in listed.members))
@@ -154,7 +165,7 @@ def _checked(path: Path) -> Iterator[IO[bytes]]:
 
 
 def shards_for_members(job: JobDescription) -> tuple[bytes, ...]:
-    """As the small members of a job get their start state and their bra."""
+    """The job's start state and its bra, in the form in which small members get them."""
     return _as_shards(job.start_state) + ((BRA_FOLLOWS, *_as_shards(job.bra)) if job.bra else ())
 
 
@@ -230,9 +241,8 @@ class Execution:
         self._job, self._display, self._tuning = job, display, tuning or Tuning()
         self._feed = SeriesFeed(on_points if job.request.wants_series else None)
         self._began_s = self._shown_s = time.monotonic()
-        self._heard_s = (
-            self._began_s
-        )  # When the cluster last answered, or the user was told that it does not.
+        # When the cluster last answered, or the user was told that it does not.
+        self._heard_s = self._began_s
         self._run = ""  # Its id on the cluster, once it has one.
         self._last_status: Status | None = None  # The newest that the cluster has given.
         self._done: Status | None = None  # Its status there, once it has given its result.
@@ -263,6 +273,8 @@ class Execution:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
         if host.folder and (ladder := self._job.ladder) and (keys := keys_of_rungs(host.folder, key, ladder)):
             return self._rung_by_rung(host, keys)
+        if host.folder and self._job.ladder and not host.new_arithmetic:
+            check_can_be_extended(host.folder, key, self._job.ladder)
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
             pool.start_ahead()
@@ -320,7 +332,10 @@ class Execution:
         return result
 
     def _with_either_route(self, resume: Callable[[], Result], identity: str | None = None) -> Result:
-        """A saved run is known by its program, which may be one that was not woven."""
+        """Resume the job. If the folder has another program, compile it without weaving and try again.
+
+        A saved run is recognised by its program, and releases before 0.3 wove no circuit.
+        """
         try:
             return resume()
         except Conflict:
@@ -438,7 +453,11 @@ class Execution:
         return replace(policy.combine(Decision(()), results), arithmetic=own_arithmetic(policy.scope))
 
     def _patience(self, limit_s: float) -> _Patience:
-        """A start state would have to be sent. Its bonds are grown already, so the mean pace tells most."""
+        """When to leave this process for a cluster.
+
+        A cluster would have to be sent the start state, so that time is added to the limit. Such a state's
+        bonds have grown already, so its pace is steady, and is best measured over a longer window.
+        """
         sending_s = SENDING_S * start.entry_count if (start := self._job.start_survey) else 0.0
         return _Patience(limit_s + sending_s, window_s=sending_s)
 

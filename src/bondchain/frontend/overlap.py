@@ -21,9 +21,8 @@ def overlap(bra: Any, ket: Any) -> complex:
     charges. Both are loaded here. To leave them on a cluster, use `ket.read(bra=bra).overlap`.
     """
     is_own = bra is ket
-    bra, ket = (
-        State(each.sites, each.label) for each in map(State.of, (bra, ket))
-    )  # Each is read only once.
+    # Each is read only once.
+    bra, ket = (State(each.sites, each.label) for each in map(State.of, (bra, ket)))
     _check_same_size(bra, ket, "ket")
     if (bra.lacks_phase or ket.lacks_phase) and not is_own:
         warnings.warn(

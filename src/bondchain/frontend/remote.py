@@ -32,6 +32,8 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
         try:
             return job.send(client, path, replace(submission, noise=noise), members)
         except Unreachable as error:
+            if not error.is_in_doubt:
+                raise
             raise Unreachable(
                 f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
                 f"submit again with --key {submission.key}"

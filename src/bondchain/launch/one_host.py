@@ -31,12 +31,15 @@ import msgspec
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, NotSaved, Unreachable
+from bondchain.protocol.leader.binding import those_with_equal_bits
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.migration import version_of
+from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.results.arithmetic import Scope
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
-from bondchain.runtime.net import slow_link
+from bondchain.runtime.net.link_setting import wanted_link
 from bondchain.runtime.store.backup import SALT_FILE
 from bondchain.runtime.store.folder import check_is_whole
 from bondchain.runtime.store.reserve import Reserve
@@ -202,6 +205,26 @@ def keys_of_rungs(folder: Path, key: str, ladder: Ladder) -> dict[int, str]:
     return {}
 
 
+def check_can_be_extended(folder: Path, key: str, ladder: Ladder) -> None:
+    """Refuse to extend a finished ladder whose arithmetic this host lacks.
+
+    The extension would only pause, and the folder would give no result until that was cancelled.
+    """
+    try:
+        ledger = read_ledger(partial(read_store, folder))
+    except (BadInput, Unreachable):  # Starting the cluster will tell what is wrong, if anything is.
+        return
+    job = ledger.job(name) if (name := ledger.find(OPERATOR_NAME, key)) else None
+    if job is None or job.phase != "done" or job.spec.ladder in (None, ladder):
+        return
+    if not those_with_equal_bits(job, ledger.runs[job.id], [own_arithmetic(Scope.COMPILER)]):
+        raise BadInput(
+            f"{folder} has a finished run with other caps or another tolerance, and this host does not have "
+            "the arithmetic that computed it. The run stays as it is.",
+            "add --new-arithmetic to extend it all the same, or give this run its own --dir.",
+        )
+
+
 def keep_result(folder: Path, status: Status, result: Result) -> None:
     """It is only a copy, which the same command would make again. So it never replaces another's file."""
     path = folder / RESULT_FILE
@@ -252,7 +275,7 @@ def start(folder: Path, options: HostOptions, attached: bool) -> tuple[Config, c
     The supervisor may have been started already, to import ahead. So it gets its folder over that socket,
     together with the open log, the lock, and the claims on its ports.
     """
-    slow_link.wanted_link()  # Better to refuse a bad one here than in every node.
+    wanted_link()  # Better to refuse a bad one here than in every node.
     folder = folder.absolute()
     with (
         lock(folder) as held,

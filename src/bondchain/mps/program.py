@@ -137,13 +137,13 @@ class Header(Struct, frozen=True, omit_defaults=True):
 
 
 def gates_by_bond(step_counts: Array) -> Array:
-    """From those of each site, which are on its left bond or its right."""
+    """How many gates each bond has, given how many each site has on its two bonds together."""
     signs = (-1) ** np.arange(len(step_counts) - 1)
     return np.asarray(signs * np.cumsum(signs * step_counts[:-1]))
 
 
 def is_order(order: Sequence[int], qubit_count: int) -> bool:
-    """Is it empty, or does it have each qubit once?"""
+    """Whether an order of the qubits is valid: it is empty, or it has each qubit once."""
     return not order or (len(order) == qubit_count and sorted(order) == list(range(qubit_count)))
 
 
@@ -232,10 +232,9 @@ class Program:
             raise Corrupt("the program's index contradicts itself")
         self.trajectory = Trajectory(places=index.header.places)
         self._shared_pages = PageCache[tuple[int, int]]()
-        self._checked_pages: dict[
-            int, int
-        ] = {}  # By site: the last. Checking recipes costs more than decoding.
-        self.opening_s = 0.0  # The sum over the pages that were opened. A node limits how fast it may rise.
+        # For each site, the page that was checked last. Checking recipes costs more than decoding them.
+        self._checked_pages: dict[int, int] = {}
+        self.opening_s = 0.0  # The time spent in opening pages. A node limits that in each tick.
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
         self.is_packed = magic == PACKED_MAGIC
         if self.is_packed:

@@ -170,7 +170,7 @@ def read_order(file: IO[bytes]) -> tuple[int, ...]:
 
 
 def read_texts(file: IO[bytes], *names: str) -> list[str]:
-    """One that the shard lacks is empty."""
+    """The shard's texts with these names. One that it lacks is returned as an empty string."""
     with zipfile.ZipFile(file) as shard:
         found = {
             name: _read_array(shard, name, ["u1"], 1) for name in names if f"{name}.npy" in shard.NameToInfo

@@ -29,9 +29,8 @@ SAMPLE_SHARE = 0.6  # Of the time for the plan.
 LEAST_SAMPLE_S = 2.0  # Workers must start first. A sample that has had no result by then is given up.
 STEADY_ROUNDS = 8  # After so many results from each worker, the first half is left out of the pace.
 OTHERS_ROOM = 2.5  # Each further member that is under way holds so many times the least that it needs.
-RESULT_GROWTH = (
-    8  # A result takes so many times its encoded size, while the job's is put together and written.
-)
+# A result takes so many times its encoded size, while the job's is put together and written.
+RESULT_GROWTH = 8
 ONE_CORE = Hardware(1, 1, np.inf)
 
 

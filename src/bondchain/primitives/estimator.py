@@ -30,12 +30,8 @@ from bondchain.results.ladder import check_trust
 from bondchain.results.result import Result
 
 PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's BackendEstimatorV2.
-_SURELY_UNITARY = (
-    Barrier,
-    Delay,
-    PauliEvolutionGate,
-    UnitaryGate,
-)  # Any other gate's definition may hold a reset.
+# Any other gate's definition may hold a reset.
+_SURELY_UNITARY = (Barrier, Delay, PauliEvolutionGate, UnitaryGate)
 
 
 @dataclass(slots=True)

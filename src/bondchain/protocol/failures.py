@@ -161,9 +161,8 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
     """What the store remembers about a run's failures, so that a new leader need not learn it again."""
 
     level: Level = Level.CLEAR
-    count: int = (
-        0  # Of the failures held against it since it last gained ground, or of its tries if set aside.
-    )
+    # Of the failures held against it since it last gained ground, or of its tries if set aside.
+    count: int = 0
     # This is of its whole life. The other fields are about its present trouble only.
     quarantine_count: int = 0
     failed_layer: int = 0  # The furthest layer that it was working on when an attempt was lost.

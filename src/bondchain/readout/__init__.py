@@ -37,7 +37,7 @@ To add a kind of reading:
 The reference and every cluster now compute it, in any layout. To let a researcher ask for it and see it:
 
 4. Add a row of the same name to `READINGS` in frontend/options.py. That makes the flag and the keyword.
-5. Give `Result` a field of the same name in results/result.py, and `Series` too if it is read at every point.
+5. Give `Result` a field of the same name in results/fields.py, and `Series` too if it is read at every point.
 
 It may import mps/ and system/.
 """

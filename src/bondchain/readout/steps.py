@@ -186,9 +186,8 @@ class WalkState(_Body):
     arrays: tuple[Array, ...] = ()
     environments: tuple[Environment | None, ...] = ()
     are_hermitian: tuple[bool, ...] = ()  # For each of those.
-    left_behind: tuple[
-        BraHalf | None, ...
-    ] = ()  # For the sites of the step that made it. It does not travel.
+    # For the sites of the step that made it. It does not travel.
+    left_behind: tuple[BraHalf | None, ...] = ()
 
     @property
     def nbytes(self) -> int:

@@ -361,7 +361,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
     magnification: float = 1.0  # The factor in that logarithm which is due to one trajectory's outcomes.
     wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
-    # The worst at any boundary of any reading. 0 for an exact readout: see stretches.py.
+    # The sum over the boundaries of the worst reading. 0 for an exact readout: see stretches.py.
     readout_mismatch: float = 0.0
     warnings: list[str]
     qubit_count: int

@@ -338,6 +338,7 @@ class Disk:
         return "unknown"
 
     def record_drain(self, drain_id: str) -> None:
+        self._system.sync_all()  # Or a power cut could bring back erased files, which no drain has moved.
         partial = f"{MARKS}/drain/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:

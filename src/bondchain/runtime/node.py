@@ -18,7 +18,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
@@ -64,7 +64,6 @@ TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
 MEASURE_EVERY_S = 0.5  # Memory, and the backlogs of links.
 FREE_MEMORY_AFTER_S = 5.0  # Without a run. The next of a busy queue would only take it all again.
-LARGE_TASK_BYTES = 2**26  # A smaller task seldom waits for its memory.
 
 log = logging.getLogger(__name__)
 
@@ -83,7 +82,7 @@ class NodeProcess:
         """The node listens on `port`, and may use `share_bytes` of the machine's memory."""
         if (threads := threads_that_fit(machine.threads)) < machine.threads:
             log.warning("`ulimit -v` leaves room for only %d of %d threads", threads, machine.threads)
-        limit_heaps(2 * threads - 1)  # With one, cores that run small gates would queue for its lock.
+        limit_heaps(2 * threads - 1)  # With only one heap, small gates would queue for its lock.
         self._trust = trust = Trust(load_credentials(config, machine, name))
         self._file_system = file_system_of(config, machine)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
@@ -160,12 +159,18 @@ class NodeProcess:
         return bool(self._node.shares_with(guest.runs))
 
     def _count_partners(self, guest: Holder) -> int:
-        """All may have a stream here at once, as each sends what it has read to the owner of site 0."""
+        """How many nodes with this guest's certificate share a run with us.
+
+        All of them may have a stream here at once, as each sends what it has read to the owner of site 0.
+        """
         plans = (share.attempt.plan for share in self._node.run_shares.values())
         return len({name for plan in plans for name in plan.participants if guest.runs(name)})
 
     def find_room(self, guest: Holder, needed_bytes: int) -> bool:
-        """It may wait as a task does. But it keeps no reservation, or a guest could hold up all tasks."""
+        """Wait for memory for a guest's packet, as a task would, and say whether there is enough.
+
+        The memory is not kept reserved, or a guest could hold up all tasks.
+        """
         try:
             if needed_bytes > room_bytes():
                 self._budget.reserve(needed_bytes)
@@ -214,7 +219,10 @@ class NodeProcess:
             self._feed(message)
 
     def _is_due(self, message: Message) -> bool:
-        """A packet of an attempt that is over would only hold up those behind it. Any thread may ask."""
+        """Whether a queued message should still be sent. Any thread may ask.
+
+        A packet of an attempt that is over would only hold up those behind it.
+        """
         if not isinstance(message, Envelope):
             return True
         share = self._node.run_shares.get(message.run)
@@ -337,12 +345,11 @@ class NodeProcess:
             self._recorder.end(slot)
 
     @contextmanager
-    def _waiting(self, task: Task, needed_bytes: int) -> Iterator[None]:
-        """A large task may have to wait until another ends. Meanwhile its core helps that one."""
-        is_large = isinstance(task, ComputeTask) and needed_bytes >= LARGE_TASK_BYTES
+    def _waiting(self, task: Task) -> Iterator[None]:
+        """The task waits for the memory of another, which may need its core in order to end."""
         self._awaiting_memory.add(task)
         try:
-            with _without_core(self._node.identity.threads) if is_large else nullcontext():
+            with kernel.without_core():
                 yield
         finally:
             self._awaiting_memory.remove(task)
@@ -350,15 +357,6 @@ class NodeProcess:
     def _task_cpu_s(self) -> float:
         clocks = (time.pthread_getcpuclockid(worker.ident or 0) for worker in self._workers)
         return sum(map(time.clock_gettime, clocks)) + float(kernel.helpers_cpu_s()) + pool.cpu_s()
-
-
-@contextmanager
-def _without_core(cores: int) -> Iterator[None]:
-    kernel.hold_core(0)
-    try:
-        yield
-    finally:
-        kernel.hold_core(cores)
 
 
 def _die_alike(death: WorkerDied) -> NoReturn:

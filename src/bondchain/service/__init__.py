@@ -8,6 +8,7 @@
     pruning.py     erasing leftovers and strays at an operator's word
     assembling.py  putting a result together
     submitting.py  from an upload to a confirmed run
+    preparing.py   from an upload's parts to the job's spec and its checked files
     compiling/     whose upload is compiled next, and on which coordinator
     same_job.py    finding a job again when its command makes other files
     checkpoints.py which checkpoint stands for a job

@@ -20,9 +20,11 @@ from msgspec import msgpack
 from bondchain.mps.basis import Axis, in_users_basis
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
+from bondchain.protocol.cluster.reach import out_of_reach
 from bondchain.protocol.files import FetchError, input_name, size_of
 from bondchain.protocol.ledger import Ledger, StatePart
 from bondchain.protocol.names import job_of, short_id
+from bondchain.protocol.run.stalls import name_some
 from bondchain.readout.request import Request
 from bondchain.reference.start import StateNote, read_note
 from bondchain.reference.state import SiteFacts, StateLabel, StateSurvey
@@ -71,9 +73,23 @@ class KeptStates:
             if (job := term.ledger.job(name)).spec.owner != user:
                 raise Forbidden(f"run {given} belongs to somebody else, and only its owner may use its state")
             shards = kept_shards(term.ledger, name)
+        self.check_is_in_reach(name)
         note = self._note_of(tuple(job.program_and_request), tuple(shard.file for shard in shards))
         by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
         return TakenState(name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)))
+
+    def check_is_in_reach(self, name: str) -> None:
+        """The refusal is one to ask again after, since the files may come back at any moment."""
+        with self._process.leading() as term:
+            found = out_of_reach(self._process.roster, term.ledger, name) if name in term.ledger.runs else []
+        for each in found:
+            if each.part == "kept state":
+                raise NotLeader(
+                    f"the state of run {name} cannot be fetched: no machine that answers has "
+                    f"{each.file_count:,} of its files, which were saved on {name_some(each.machines)}.\n"
+                    "  To fix: have the operator bring those machines or disks back. After "
+                    f"`bondchain machine gone NAME` for each, run {name} computes the state again."
+                )
 
     def taken_before(self, user: str, key: str, part: StatePart, given: str) -> TakenState | None:
         """What the job with this key has of that run. A repeat may come after the run is deleted."""

@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -19,38 +18,26 @@ from msgspec.structs import replace
 from starlette.requests import Request
 
 from bondchain.circuit import options
-from bondchain.circuit.sandbox.parent import (
-    check_state,
-    rewrite_series,
-    survey_state,
-    warm_up,
-)
-from bondchain.errors import BadInput, CompilerLost, Corrupt
-from bondchain.mps.program import Header, Program
+from bondchain.circuit.sandbox.parent import warm_up
+from bondchain.errors import BadInput, CompilerLost
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
-from bondchain.protocol.ledger import Inputs, Spec, StatePart
-from bondchain.protocol.placement.forecast import expected_fill
-from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
-from bondchain.reference.fingerprint import own_arithmetic
-from bondchain.reference.start import NOTE_SUFFIX, StateNote
-from bondchain.reference.state import StateSurvey, check_needs_no_state
-from bondchain.results.ladder import MOST_RESULTS
-from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
+from bondchain.protocol.ledger import Spec
+from bondchain.readout.request import MAX_TEXT
+from bondchain.reference.state import StateSurvey
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import NO_ROOM
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
-from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
 from bondchain.service.compiling import followers
 from bondchain.service.compiling.slots import CompileSlots
-from bondchain.service.compiling.tasks import CompileCircuit, CompileList, ListShots
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
-from bondchain.service.kept_states import KeptStates, TakenState
+from bondchain.service.kept_states import KeptStates
 from bondchain.service.phases import Phases
+from bondchain.service.preparing import Preparation
 from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
@@ -64,21 +51,13 @@ FORM = {
     "series": bytes | None,
 }
 UNDER_WAY_PER_USER = 16
-MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
 MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
+LOOK_FOR_STATES_EVERY_S = 2.0  # Meanwhile. Each look goes through all files of the runs that kept them.
 REMEMBERED_UPLOADS = 256
 REMEMBERED_IDENTITIES = 4096
 
 Sent = tuple[str, bytes]  # A user, and the digest of what they uploaded.
-
-
-class GivenState(NamedTuple):
-    """One that came as shards in the upload, or else that a run has kept."""
-
-    survey: StateSurvey
-    paths: list[Path]
-    kept: TakenState | None = None
 
 
 class Repeats:
@@ -184,13 +163,18 @@ class Submissions:
 
     async def submit(self, caller: Caller, request: Request) -> str:
         """Return the job's id, once its inputs are durable."""
+        may_be_queued = asyncio.Event()
         try:
-            return await self.disk_probe.guard(partial(self._submit, caller, request))
+            return await self.disk_probe.guard(partial(self._submit, caller, request, may_be_queued))
         except CompilerLost as error:
             raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
             if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None
+            if may_be_queued.is_set():
+                raise NotLeader(
+                    f"the leader's disk has failed, so the run is not confirmed: {error}"
+                ) from None
             # The store may meet a full disk first. It then names the cause in the same words.
             cause = "the disk or quota is full, or nearly so: " if error.errno in NO_ROOM else ""
             raise DiskTrouble(
@@ -216,7 +200,9 @@ class Submissions:
             raise Busy(f"you have {UNDER_WAY_PER_USER} submissions under way already")
         self._under_way[user] += 1
 
-    async def _submit(self, caller: Caller, request: Request, is_given_up: asyncio.Event) -> str:
+    async def _submit(
+        self, caller: Caller, request: Request, may_be_queued: asyncio.Event, is_given_up: asyncio.Event
+    ) -> str:
         most_bytes = math.inf if caller.operator else self._limits.upload_bytes
         ticket = ticket_of(request, self._process.term().name)  # Only the leader takes an upload.
         check_size(size := int(request.headers.get("content-length", 0)), most_bytes)
@@ -228,7 +214,7 @@ class Submissions:
             await on_thread(self._make_room, folder, share, size)
             upload = await receive(request, share, most_bytes)
             await check_token_again(request)
-            sent = caller.user, await on_thread(upload.digest)
+            sent = caller.user, upload.digest()
             async with self._repeats.after_earlier_try(sent):
                 if job := self._repeats.confirmed_job(sent):
                     await on_thread(self._note_repeat, job, ticket)
@@ -238,17 +224,27 @@ class Submissions:
                 await check_token_again(request)
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
+                may_be_queued.set()
                 job = await on_thread(self._process.ask, Submit(spec, folder), ticket)
-                within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
-                phase = await self._phases.outlast(job, ["staging"], within_s)
-            if phase in ("staging", None):
-                raise NotLeader(
-                    "the circuit could not be saved on enough machines, so the run is not confirmed"
-                )
+                await self._wait_until_confirmed(job, spec)
             return job
         finally:
             self._under_way[caller.user] -= 1
             self._threads.submit(self._clean_up, folder, share)
+
+    async def _wait_until_confirmed(self, job: str, spec: Spec) -> None:
+        """That the files of a kept state are gone may show only now, when a machine tries to copy them."""
+        deadline_s = time.monotonic() + CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
+        on_thread = partial(asyncio.get_running_loop().run_in_executor, self._threads)
+        next_phase = partial(self._phases.outlast, job, ["staging"], LOOK_FOR_STATES_EVERY_S)
+        while (phase := await next_phase()) == "staging" and time.monotonic() < deadline_s:
+            for source in spec.kept_from.values():
+                await on_thread(self._kept_states.check_is_in_reach, source)
+        if phase in ("staging", None):
+            inputs = "circuit and its states" if spec.inputs.start or spec.inputs.bra else "circuit"
+            raise NotLeader(
+                f"the {inputs} could not be saved on enough machines, so the run is not confirmed"
+            )
 
     def _note_repeat(self, job: str, ticket: int) -> None:
         """It needs no command, but overtakes earlier calls about the job as one would."""
@@ -267,7 +263,7 @@ class Submissions:
 
     def _prepare_in_turn(self, caller: Caller, upload: Upload, folder: str) -> Spec:
         """Even decoding the settings waits for the turn: they can take ten times their size in memory."""
-        with self._slots.take(caller.user):
+        with self._slots.take(caller.user), upload.checked():
             return self._prepare(caller, upload, folder)
 
     def _prepare(self, caller: Caller, upload: Upload, folder: str, weaves: bool = True) -> Spec:
@@ -280,11 +276,15 @@ class Submissions:
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
         identity = self.identities.of(caller.user, submission.key)
-        spec = self._spec_of(caller, upload, submission, identity, folder, weaves)
-        compiled_with = "+".join(
-            each for each in dict.fromkeys((submission.compiled_with, spec.compiled_with)) if each
+        limits = options.CompileLimits(
+            time_s=self._limits.compile_s,
+            memory_bytes=self._limits.compile_bytes,
+            # A small circuit can unfold into gigabytes, which are copied once.
+            file_bytes=shutil.disk_usage(upload.folder).free // 2,
+            folder=bytes(upload.folder.absolute()),
         )
-        spec = replace(spec, identity=identity, compiled_with=compiled_with)
+        services = self._process.disk, self._compilers, self._kept_states
+        spec = Preparation(*services, caller, upload, folder, submission, identity, limits).spec(weaves)
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )
@@ -295,145 +295,6 @@ class Submissions:
         if weaves and is_lone_circuit and is_key_of_other_files(self._process, spec):
             return self._prepare(caller, upload, folder, weaves=False)  # That job's program may not be woven.
         return spec
-
-    def _spec_of(
-        self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str, weaves: bool
-    ) -> Spec:
-        began_s, free_bytes = time.monotonic(), shutil.disk_usage(upload.folder).free
-        limits = options.CompileLimits(
-            time_s=self._limits.compile_s,
-            memory_bytes=self._limits.compile_bytes,
-            file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
-            folder=bytes(upload.folder.absolute()),
-        )
-        start = self._given_state(caller, submission, "start", upload.parts.get("state", []), limits)
-        bra = self._given_state(caller, submission, "bra", upload.parts.get("bra", []), limits)
-        prepare = (
-            self._prepare_list if "members" in upload.parts else partial(self._prepare_one, weaves=weaves)
-        )
-        spec = prepare(caller, upload, submission, identity, folder, limits, start, bra)
-        spec = replace(spec, inputs=replace(spec.inputs, bra=self._shards_of(bra, None, folder, limits)))
-        if "series" in upload.parts:
-            if "members" in upload.parts or not (start and submission.request.wants_series):
-                raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
-            rewrite_series(upload.only("series"), limits)
-            series = content_of(self._keep(upload.only("series"), folder, ".series"))
-            spec = replace(spec, inputs=replace(spec.inputs, earlier_series=series))
-        states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
-        kept_from = {part: each.kept.source for part, each in states.items() if each and each.kept}
-        return replace(spec, compile_s=time.monotonic() - began_s, kept_from=kept_from)
-
-    def _prepare_one(
-        self,
-        caller: Caller,
-        upload: Upload,
-        submission: Submission,
-        identity: str,
-        folder: str,
-        limits: options.CompileLimits,
-        given: GivenState | None,
-        bra: GivenState | None,
-        weaves: bool,
-    ) -> Spec:
-        disk, path = self._process.disk, upload.folder / "program"
-        is_trusted = submission.freshly_compiled and caller.operator
-        header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
-        header, depends_on_host = (
-            (header, False) if header else self._compile(upload, path, submission, limits, given, bra, weaves)
-        )
-        compiled_with = own_arithmetic() if depends_on_host else ""
-        digests = (each.survey.digest if each else "" for each in (given, bra))
-        submission = replace(submission, request=settled(submission.request, identity, header, *digests))
-        if bra:
-            bra.survey.check_suits_as_bra(header)
-        if not given:
-            check_needs_no_state(header)
-        start = self._shards_of(given, header, folder, limits)
-        if submission.keep_state:
-            check_has_one_state(submission.request, header)
-        if is_averaged(submission.request, header):
-            members = upload.folder / "shots"
-            task = ListShots(submission.request, submission.truncation, bool(start))
-            outline = self._compilers.do(task, (path, members), limits, ListOutline)
-            spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
-            return replace(spec, compiled_with=compiled_with)
-        program = self._keep(path, folder, ".program")
-        raw = packed(submission.request)
-        request = disk.write(folder, ".request", lambda file: file.write(raw))
-        if submission.ladder:
-            submission.ladder.check_size(submission.request, header)
-        return Spec(
-            owner=caller.user,
-            key=submission.key,
-            name=submission.name,
-            inputs=Inputs(content_of(program), content_of(request), submission.truncation, start),
-            site_count=header.site_count,
-            gate_count=header.gate_count,
-            tuning=submission.tuning,
-            keep_state=submission.keep_state,
-            ladder=submission.ladder,
-            compiled_with=compiled_with,
-            fill=expected_fill(header),
-        )
-
-    def _prepare_list(
-        self,
-        caller: Caller,
-        upload: Upload,
-        submission: Submission,
-        identity: str,
-        folder: str,
-        limits: options.CompileLimits,
-        given: GivenState | None,
-        bra: GivenState | None,
-    ) -> Spec:
-        if submission.ladder or submission.keep_state:
-            raise BadInput(
-                "a list has no ladder or final state of its own.", "submit such a circuit by itself."
-            )
-        programs, members, truncation = upload.only("circuit"), upload.only("members"), submission.truncation
-        if is_trusted := submission.freshly_compiled and caller.operator:
-            outline = ListOutline.of(decode_list(members.read_bytes()))
-        else:
-            check_size(members.stat().st_size, MOST_LIST_BYTES)
-            sources, programs = programs, upload.folder / "program"
-            task = CompileList(
-                truncation,
-                identity,
-                submission.noise,
-                bool(submission.names_a_shot),
-                given.survey if given else None,
-                bra.survey if bra else None,
-            )
-            outline = self._compilers.do(task, (sources, members, programs), limits, ListOutline)
-            check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
-        start = self._shards_of(given, None, folder, limits)
-        spec = self._spec_of_members(caller, submission, folder, (programs, members), outline, start)
-        return replace(spec, compiled_with="" if is_trusted else own_arithmetic())
-
-    def _spec_of_members(
-        self,
-        caller: Caller,
-        submission: Submission,
-        folder: str,
-        programs_and_list: tuple[Path, Path],
-        outline: ListOutline,
-        start: tuple[Shard, ...] = (),
-    ) -> Spec:
-        if outline.result_share > MOST_RESULTS and not caller.operator:  # The leader puts them together.
-            raise BadInput(
-                "the results of the circuits or shots would be too large together.",
-                f"submit about {MOST_RESULTS / outline.result_share:.0%} of them at a time, or ask for less.",
-            )
-        programs, members = programs_and_list
-        files = self._keep(programs, folder, ".program"), self._keep(members, folder, ".request")
-        inputs = Inputs(
-            content_of(files[0]), content_of(files[1]), submission.truncation, start, member=SMALL_MEMBERS
-        )
-        sizes = outline.site_count, outline.gate_count
-        return Spec(
-            caller.user, submission.key, submission.name, inputs, *sizes, submission.tuning, outline=outline
-        )
 
     def _check_quota(self, user: str, key: str) -> None:
         """Nothing is ever deleted to make room: only its owner knows which result can go."""
@@ -453,87 +314,6 @@ class Submissions:
                 "  To fix: fetch the results that you need, then `bondchain delete` some runs."
             )
 
-    def _compile(
-        self,
-        upload: Upload,
-        out: Path,
-        submission: Submission,
-        limits: options.CompileLimits,
-        start: GivenState | None,
-        bra: GivenState | None,
-        weaves: bool,
-    ) -> options.Written:
-        """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
-        circuit = upload.only("circuit")
-        chosen = options.CompileOptions.to_read(
-            submission.request,
-            bool(submission.names_a_shot),
-            start=start.survey.outline if start else None,
-            bra=bra.survey.outline if bra else None,
-            max_bond=None if submission.ladder else submission.truncation.max_bond,
-            name=submission.name,
-            allow_includes=False,
-            noise=submission.noise,
-            weaves=weaves,
-        )
-        request = replace(submission.request, probes=True) if submission.ladder else submission.request
-        request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)
-        return self._compilers.do(CompileCircuit(chosen, request), (circuit, out), limits, options.Written)
-
-    def _given_state(
-        self,
-        caller: Caller,
-        submission: Submission,
-        part: StatePart,
-        paths: list[Path],
-        limits: options.CompileLimits,
-    ) -> GivenState | None:
-        if not (run := getattr(submission, f"{part}_from")):
-            return GivenState(survey_state(paths, limits), paths) if paths else None
-        if paths:
-            raise BadInput(
-                f"the form has shards of a state, and {part}_from names one too.", "give only one."
-            )
-        kept = self._kept_states.taken_before(caller.user, submission.key, part, run)
-        kept = kept or self._kept_states.take(caller.user, run)
-        if (
-            getattr(submission.request, f"{part}_digest") or kept.note.survey.digest
-        ) != kept.note.survey.digest:
-            raise Refused(f"run {run} no longer keeps the state that the circuit was compiled for")
-        return GivenState(kept.note.survey, [], kept)
-
-    def _shards_of(
-        self, given: GivenState | None, header: Header | None, folder: str, limits: options.CompileLimits
-    ) -> tuple[Shard, ...]:
-        """Nodes only ever see what we wrote ourselves, from sites that passed the checks.
-
-        A list has no one header. Its state, like a kept one, gets a note: see reference/start.py.
-        """
-        if given is None:
-            return ()
-        if given.kept:
-            if header:
-                given.survey.check_suits(header, f"the state of run {given.kept.source}")
-            return self._note_as_shard(given.kept.note, folder), *given.kept.shards
-        shards = [
-            Shard(content_of(self._keep(path, folder, ".npz")), sites)
-            for path, sites in zip(given.paths, check_state(given.paths, header, limits), strict=True)
-            if sites
-        ]
-        shards += [] if header else [self._note_as_shard(StateNote(given.survey), folder)]
-        return tuple(sorted(shards, key=lambda shard: shard.sites))
-
-    def _note_as_shard(self, note: StateNote, folder: str) -> Shard:
-        name = self._process.disk.write(folder, NOTE_SUFFIX, lambda file: file.write(note.encoded()))
-        return Shard(content_of(name), ())
-
-    def _keep(self, path: Path, folder: str, suffix: str) -> str:
-        """Make a checked file durable, under the name of its content."""
-        with path.open("rb") as file:
-            name = self._process.disk.write(folder, suffix, partial(shutil.copyfileobj, file))
-        path.unlink()
-        return name
-
 
 class _NoiseAlone(msgspec.Struct):
     noise: msgspec.Raw = msgspec.Raw()
@@ -546,12 +326,3 @@ def _decode_submission(raw: bytes) -> Submission:
         raise BadInput(f"the submission has more than {MOST_VALUES:,} values.", "ask for fewer quantities.")
     submission: Submission = decode(raw, Submission, "the submission")
     return submission
-
-
-def _take_as_it_is(program: Path, out: Path) -> Header | None:
-    """None if it is no program after all."""
-    with suppress(Corrupt), program.open("rb") as file:
-        header = Program(file).header
-        program.rename(out)
-        return header
-    return None

@@ -4,6 +4,8 @@ import asyncio
 import errno
 import re
 import shutil
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -26,6 +28,7 @@ class Upload:
 
     folder: Path
     parts: dict[str, list[Path]] = field(default_factory=dict)  # By the part's name, which may be repeated.
+    hashers: dict[Path, blake3] = field(default_factory=dict)  # Each has had its part's bytes as they came.
 
     def only(self, name: str) -> Path:
         if len(paths := self.parts.get(name, [])) != 1:
@@ -34,14 +37,30 @@ class Upload:
 
     def digest(self) -> bytes:
         """Two uploads have the same one only if they have the same parts."""
-        hasher = blake3()
-        for name, paths in self.parts.items():
-            for path in paths:
-                hasher.update(repr((name, path.stat().st_size)).encode())
-                with path.open("rb") as file:  # In pieces, as a mapped file would count as our memory.
-                    while piece := file.read(2**20):
-                        hasher.update(piece)
-        return hasher.digest()
+        digests = [(name, self.hashers[path].digest()) for name in self.parts for path in self.parts[name]]
+        return blake3(repr(digests).encode()).digest()
+
+    @contextmanager
+    def checked(self) -> Iterator[None]:
+        """Raise OSError if the disk has changed a part. A damaged circuit may well be a valid one.
+
+        Whoever uses the parts may move or rewrite them, but a circuit that is compiled stays as it is. So
+        that is checked again afterwards, and also before its sender is blamed for it.
+        """
+        self.check(self.hashers)
+        try:
+            yield
+        finally:
+            self.check(filter(Path.exists, self.parts.get("circuit", ())))
+
+    def check(self, paths: Iterable[Path]) -> None:
+        for path in paths:
+            hasher = blake3()
+            with path.open("rb") as file:  # In pieces, as a mapped file would count as our memory.
+                while piece := file.read(2**20):
+                    hasher.update(piece)
+            if hasher.digest() != self.hashers[path].digest():
+                raise OSError(errno.EIO, "it gave back other bytes than were written")
 
 
 def check_size(size: int, most_bytes: float) -> None:
@@ -98,7 +117,9 @@ async def receive(request: Request, share: DiskShare, most_bytes: float) -> Uplo
                 paths.append(share.folder / f"upload{len(paths)}{kept_name[0] if kept_name else ''}")
                 paths[-1].touch(exist_ok=False)
                 upload.parts.setdefault(event.name or "", []).append(paths[-1])
+                upload.hashers[paths[-1]] = blake3()
             elif event:
+                upload.hashers[paths[-1]].update(event)
                 with paths[-1].open("ab") as file:
                     file.write(event)
 

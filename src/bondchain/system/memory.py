@@ -47,9 +47,8 @@ class _CgroupFiles(NamedTuple):
     mount: str
     limit: str
     use: str
-    cache_keys: tuple[
-        str, ...
-    ]  # In memory.stat: the cache of files, which counts as used but can be dropped.
+    # In memory.stat: the cache of files, which counts as used but can be dropped.
+    cache_keys: tuple[str, ...]
 
 
 _CGROUP_V2 = _CgroupFiles(
@@ -186,22 +185,37 @@ class Budget:
         raises OutOfMemory.
         """
         with self._next_in_line, self._released:
-            if time.monotonic() - self._measured_s > UNCHECKED_S:
-                self._allowance_bytes = 0
-            while needed_bytes > self._allowance_bytes:
-                room = room_bytes() - self._reserved_bytes
-                if room < needed_bytes and self._reserved_bytes:
-                    self._released.wait()
-                    continue
-                if room < needed_bytes:
+            while not self._take_if_it_fits(needed_bytes):
+                if not self._reserved_bytes:
                     room = self._make_room(needed_bytes if least_bytes is None else least_bytes)
-                    needed_bytes = min(needed_bytes, room)
-                unchecked = max(UNCHECKED_BYTES, int(UNCHECKED_SHARE * min(room, self._share_bytes)))
-                self._allowance_bytes = max(needed_bytes, min(room, unchecked))
-                self._measured_s = time.monotonic()
-            self._allowance_bytes -= needed_bytes
-            self._reserved_bytes += needed_bytes
+                    self._renew_allowance(needed_bytes := min(needed_bytes, room), room)
+                    self._take(needed_bytes)
+                    break
+                self._released.wait()
             return needed_bytes
+
+    def reserve_at_once(self, needed_bytes: int) -> bool:
+        """Reserve all these bytes if that takes no waiting, and overtakes no task that waits."""
+        with self._released:
+            return not self._next_in_line.locked() and self._take_if_it_fits(needed_bytes)
+
+    def _take_if_it_fits(self, needed_bytes: int) -> bool:
+        if time.monotonic() - self._measured_s > UNCHECKED_S:
+            self._allowance_bytes = 0
+        if needed_bytes > self._allowance_bytes:
+            if (room := room_bytes() - self._reserved_bytes) < needed_bytes:
+                return False
+            self._renew_allowance(needed_bytes, room)
+        self._take(needed_bytes)
+        return True
+
+    def _renew_allowance(self, needed_bytes: int, room: int) -> None:
+        unchecked = max(UNCHECKED_BYTES, int(UNCHECKED_SHARE * min(room, self._share_bytes)))
+        self._allowance_bytes, self._measured_s = max(needed_bytes, min(room, unchecked)), time.monotonic()
+
+    def _take(self, needed_bytes: int) -> None:
+        self._allowance_bytes -= needed_bytes
+        self._reserved_bytes += needed_bytes
 
     def enlarge(self, reserved_bytes: int, needed_bytes: int, least_bytes: int) -> int | None:
         """For a task under way: let it allocate so many more bytes, or None if it would wait for others.

@@ -37,20 +37,22 @@ class Reservation:
     def run(
         self,
         task: Callable[[], T],
-        waiting: Callable[[int], AbstractContextManager[object]] = nullcontext,
+        waiting: Callable[[], AbstractContextManager[object]] = nullcontext,
         is_slight: bool = False,
     ) -> T:
         """The task must be one that can begin again. Raises OutOfMemory if it does not even fit alone.
 
-        Each wait for so many bytes lies inside `waiting`. A task that `is_slight` takes what it has declared
+        If it has to wait, it does so inside `waiting`. A task that `is_slight` takes what it has declared
         from the reserve that the budget leaves free, and comes to the budget only if it claims more.
         """
         if is_slight:
             with suppress(_MustWait, MemoryError), granting(self._most_bytes, _refuse):
                 return task()
         while True:
-            with waiting(self._most_bytes):
-                self._reserved_bytes = self._budget.reserve(self._most_bytes, self._least_bytes)
+            self._reserved_bytes = self._most_bytes
+            if not self._budget.reserve_at_once(self._most_bytes):
+                with waiting():
+                    self._reserved_bytes = self._budget.reserve(self._most_bytes, self._least_bytes)
             self._granted_bytes, self._spent_bytes = self._reserved_bytes, 0
             try:
                 with suppress(_MustWait), granting(self._granted_bytes, self._ask):

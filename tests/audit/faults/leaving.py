@@ -4,6 +4,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 
 from tests.audit.cluster import GRACE_S, wait_for
 from tests.audit.faults import DISK, GENTLE, fault
@@ -190,17 +191,18 @@ def drain_unseen(nemesis: Nemesis) -> None:
         nemesis.declare(victim, "serving")
 
 
-@fault("a drained machine is called gone, and serves again", DISK, GENTLE)
-def serve_after_gone(nemesis: Nemesis) -> None:
-    """It is off when it is told to serve, and comes back with the disk that says DRAINED."""
+@fault("a drained machine is called gone, and serves again", DISK, GENTLE, states=("gone", "serving"))
+@fault("a drained machine is told to serve, and called gone", DISK, GENTLE, states=("serving", "gone"))
+def serve_and_call_gone(nemesis: Nemesis, states: tuple[str, str]) -> None:
+    """It is off when both are said, and comes back with the disk that says DRAINED."""
     if not drain_until_it_says_so(nemesis, [victim := nemesis.pick("worker")]):
         nemesis.declare(victim, "serving")
         return
     with nemesis.off(victim):
-        if not wait_for(lambda: nemesis.declare(victim, "gone"), 30, 1):
-            nemesis.trouble(f"{victim} could not be declared gone")
-        time.sleep(GRACE_S)
-        nemesis.declare(victim, "serving")
+        for after_s, state in zip((0, GRACE_S), states, strict=True):
+            time.sleep(after_s)
+            if not wait_for(partial(nemesis.declare, victim, state), 30 if state == "gone" else 0, 1):
+                nemesis.trouble(f"{victim} could not be declared {state}")
     says_drained = (nemesis.cluster.files(victim) / "DRAINED").exists
     if not wait_for(lambda: not says_drained(), 60) or nemesis.machine(victim)["state"] != "serving":
         nemesis.trouble(f"{victim} was still drained 60 s after `machine serve`")

@@ -1,4 +1,4 @@
-"""Lenders that are killed, paused or cut off, in each phase of a loan.
+"""Lenders that are killed, paused, cut off or drained, or that hang or miscalculate, in each phase of a loan.
 
 A run gets lenders only while no other run can use those nodes, so most researchers suspend theirs meanwhile.
 A phase lasts for milliseconds. To meet it, the workers run a copy of the package that ends in TRAP, by which
@@ -7,18 +7,19 @@ a lender stops itself there if a file tells it to. Who lends what is left to the
 
 import signal
 import time
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 import psutil
 
-from tests.audit.cluster import GRACE_S, Cluster, send, wait_for
+from tests.audit.cluster import ANY_WORKER, GRACE_S, Cluster, send, wait_for
 from tests.audit.faults import fault
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.load import ENDED, POLL_S
 from tests.audit.record import Line
 
 CATCH_WITHIN_S = 60
+HANG_S = 20  # A node whose own gate hangs for so long costs its run a restart.
 PHASES = (
     "before its offer",
     "as a first request comes",
@@ -53,6 +54,20 @@ def _finish(self, task, result, finish=Lender.finish):
         _reach(self, "as an answer leaves", 0.001)
     finish(self, task, result)
 Lender.hear, Lender.next_task, Lender.finish = _hear, _next_task, _finish
+import time as _time, bondchain.mps.loans.steps as _steps
+def _pack_answer(report, arrays, pack=_steps.pack):
+    hung, wrong = (_pathlib.Path({folder!r}) / f"{{how}}-{{_os.getpid()}}" for how in ("hung", "wrong"))
+    if hung.exists():
+        hung.with_suffix(".met").touch()
+    while hung.exists():
+        _time.sleep(0.1)
+    if wrong.exists() and arrays and arrays[-1][0].size:
+        wrong.with_suffix(".met").touch()
+        spoilt = arrays[-1][0].copy().reshape(-1)
+        spoilt[len(spoilt) // 128 * 16 : len(spoilt) // 64 * 16] = 0
+        arrays = [*arrays[:-1], [spoilt]]
+    return pack(report, arrays)
+_steps.pack = _pack_answer
 """
 
 # It takes the lender's machine and process, and the machines that own sites. It tells whether it harms that
@@ -63,8 +78,7 @@ Harm = Callable[[Nemesis, str, psutil.Process, list[str]], AbstractContextManage
 def lay_traps(cluster: Cluster) -> None:
     """Call it before the workers start."""
     (folder := cluster.folder / "traps").mkdir()
-    for machine in cluster.workers:
-        cluster.alter_code(machine, "protocol/node/lender.py", TRAP.format(folder=str(folder)))
+    cluster.alter_code(ANY_WORKER, "protocol/node/lender.py", TRAP.format(folder=str(folder)))
 
 
 @contextmanager
@@ -93,6 +107,39 @@ def _cut_off(nemesis: Nemesis, machine: str, lender: psutil.Process, owners: lis
         yield True
 
 
+@contextmanager
+def _sicken(nemesis: Nemesis, lender: psutil.Process, how: str) -> Iterator[None]:
+    (sign := nemesis.cluster.folder / "traps" / f"{how}-{lender.pid}").touch()
+    send(signal.SIGCONT, [lender])
+    yield
+    sign.unlink()
+    with suppress(FileNotFoundError):
+        sign.with_suffix(".met").unlink()
+        nemesis.record.add("sick step", how=how)
+
+
+@contextmanager
+def _hang(nemesis: Nemesis, machine: str, lender: psutil.Process, owners: list[str]) -> Iterator[bool]:
+    """Its steps never end, while its node goes on answering."""
+    with _sicken(nemesis, lender, "hung"):
+        yield False
+
+
+@contextmanager
+def _spoil(nemesis: Nemesis, machine: str, lender: psutil.Process, owners: list[str]) -> Iterator[bool]:
+    """An eighth of the last array in each of its answers is zero, under a checksum that is right."""
+    with _sicken(nemesis, lender, "wrong"):
+        yield False
+
+
+@contextmanager
+def _drain(nemesis: Nemesis, machine: str, lender: psutil.Process, owners: list[str]) -> Iterator[bool]:
+    send(signal.SIGCONT, [lender])
+    nemesis.declare(machine, "draining")
+    yield False
+    nemesis.declare(machine, "serving")
+
+
 def _machines(nodes: list[str]) -> list[str]:
     return sorted({node.rpartition("-")[0] for node in nodes})
 
@@ -100,8 +147,8 @@ def _machines(nodes: list[str]) -> list[str]:
 class _Borrowing:
     """The visitor's runs of the job whose gates are lent. When one ends, the next is submitted."""
 
-    def __init__(self, nemesis: Nemesis) -> None:
-        self._visitor, self._job = nemesis.visitor, nemesis.load.catalogue["lent gates"]
+    def __init__(self, nemesis: Nemesis, kind: str) -> None:
+        self._visitor, self._job = nemesis.visitor, nemesis.load.catalogue[kind]
         self._traps = nemesis.cluster.folder / "traps"
         self._submit()
 
@@ -148,15 +195,26 @@ class _Borrowing:
         return None
 
 
-@fault("kill lenders", harm=_kill)
-@fault("pause lenders", harm=_pause)
-@fault("cut off lenders", harm=_cut_off)
-def harm_lenders(nemesis: Nemesis, harm: Harm) -> None:
-    """One after another, once in each phase."""
+@fault("kill lenders", harms=[_kill] * len(PHASES))
+@fault("pause lenders", harms=[_pause] * len(PHASES))
+@fault("cut off lenders", harms=[_cut_off] * len(PHASES))
+@fault("lenders hang", harms=[_hang] * 2, lengths_s=[HANG_S])
+@fault("lenders answer wrongly", harms=[_spoil], lengths_s=[3 * GRACE_S])
+@fault("drain lenders", harms=[_drain] * 2)
+@fault("lenders of dense gates come to harm", harms=[_kill, _pause, _cut_off], kind="dense lent gates")
+@fault("lenders come to harm as the cluster fills", harms=[_kill, _pause, _cut_off], is_crowded=True)
+def harm_lenders(
+    nemesis: Nemesis,
+    harms: Sequence[Harm],
+    kind: str = "lent gates",
+    lengths_s: Sequence[float] = (GRACE_S / 2, 3 * GRACE_S),
+    is_crowded: bool = False,
+) -> None:
+    """One after another, each in another phase."""
     nemesis.line["missed"] = True
     with nemesis.load.lull():
-        borrowing = _Borrowing(nemesis)
-        for phase in nemesis.rng.sample(PHASES, len(PHASES)):
+        borrowing = _Borrowing(nemesis, kind)
+        for harm, phase in zip(harms, nemesis.rng.sample(PHASES, len(harms)), strict=True):
             if not (caught := borrowing.catch(phase, needs_own_machine=harm is _cut_off)):
                 nemesis.record.add("lender missed", phase=phase)
                 continue
@@ -164,8 +222,11 @@ def harm_lenders(nemesis: Nemesis, harm: Harm) -> None:
             machine, owners = node.rpartition("-")[0], _machines(borrowing.status()["nodes"])
             nemesis.line["victims"].append(machine)
             nemesis.line["missed"] = False
-            with harm(nemesis, machine, process, owners or nemesis.everybody(machine)) as is_whole:
-                for_s = nemesis.rng.choice([GRACE_S / 2, 3 * GRACE_S])
+            with (
+                nemesis.load.rush() if is_crowded else nullcontext(),
+                harm(nemesis, machine, process, owners or nemesis.everybody(machine)) as is_whole,
+            ):
+                for_s = nemesis.rng.choice(lengths_s)
                 wait_for(lambda: borrowing.status()["state"] in ENDED, for_s, POLL_S)
             victim = machine if is_whole else node
             nemesis.record.add("lender harmed", run=borrowing.run, victim=victim, phase=phase, began=began)

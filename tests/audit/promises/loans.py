@@ -7,10 +7,10 @@ from tests.audit.trial import Trial
 NOTICED_WITHIN_S = 10  # A restart that comes later after a harm is not put down to a range on its victim.
 
 
-def _has_lost_an_owner(trial: Trial, layouts: list[Line], restart: Line) -> bool:
+def _has_lost_an_owner(trial: Trial, layouts: list[Line], event: Line) -> bool:
     """The leader may give sites to a lender just as that is harmed. A victim is a node or a machine."""
     for harm in trial.lines["lender harmed"]:
-        if harm["began"] < restart["time"] < harm["time"] + NOTICED_WITHIN_S:
+        if harm["began"] < event["time"] < harm["time"] + NOTICED_WITHIN_S:
             earlier = [layout for layout in layouts if layout["time"] < harm["began"]]
             since = earlier[-1:] + layouts[len(earlier) :]
             owners = {each["node"] for layout in since for each in layout["ranges"]}
@@ -21,19 +21,30 @@ def _has_lost_an_owner(trial: Trial, layouts: list[Line], restart: Line) -> bool
 
 @promise
 def lenders_cost_no_restart(trial: Trial) -> Breaches:
-    """These runs meet no other fault. Their results must also tell that gates were lent."""
+    """Nor does a run pause for a silent lender.
+
+    These runs meet no other fault. Their results must also tell that gates were lent.
+    """
     trial.counts.update(f"lenders harmed {harm['phase']}" for harm in trial.lines["lender harmed"])
     trial.counts.update(f"no lender was met {miss['phase']}" for miss in trial.lines["lender missed"])
+    trial.counts.update(f"lenders with a step that was {step['how']}" for step in trial.lines["sick step"])
     for run in dict.fromkeys(harm["run"] for harm in trial.lines["lender harmed"]):
         layouts = list[Line]()
         for event in trial.histories[run]:
+            lately = {"began": event["time"] - NOTICED_WITHIN_S, "time": event["time"]}
             if event["event"] == "layout":
                 layouts.append(event)
             elif event["event"] == "suspended":  # It has given way to other runs.
                 layouts = []
+            elif event["event"] == "paused" and "no answer from" in event["reason"]:
+                if (
+                    layouts
+                    and not _has_lost_an_owner(trial, layouts, event)
+                    and not trial.has_stalled_in(lately)
+                ):
+                    yield f"{trial.title(run)} paused for {event['reason']!r} {trial.when(event['time'])}"
             elif event["event"] == "restart":
                 ended = [layout for layout in layouts if layout["attempt"] == event["attempt"] - 1]
-                lately = {"began": event["time"] - NOTICED_WITHIN_S, "time": event["time"]}
                 if _has_lost_an_owner(trial, ended, event):
                     trial.counts["restarts for a lender that had just been given sites"] += 1
                 elif ended and not trial.has_stalled_in(lately):

@@ -17,8 +17,11 @@ OF_NO_RUN = "lock", "revocations", "identity/*/*.mark"
 def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
     """Once all runs have ended, and an operator has pruned: files of deleted runs, working copies, uploads
     and old checkpoints. Pruning lets go only what an earlier leader has named.
+
+    A cancelled run keeps its inputs and readings, but never makes one again. So if no copy of one is intact,
+    the damaged ones stay, as they may yet be taken back.
     """
-    states = {each["run"]: each["state"] for each in runs}
+    states, intact = {each["run"]: each["state"] for each in runs}, holders(disks)
     folders = {
         file.rpartition("/")[0] for files in disks.values() for file in files if "/checkpoint-" in file
     }
@@ -28,7 +31,8 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
             is_spare = "/checkpoint-" in file and (
                 states.get(job) == "cancelled" or sum(job_of(each) == job for each in folders) > 1
             )
-            is_spare |= file.endswith((".damaged", ".unreadable"))
+            is_all_that_is_left = states.get(job) == "cancelled" and file.rpartition(".")[0] not in intact
+            is_spare |= file.endswith((".damaged", ".unreadable")) and not is_all_that_is_left
             is_of_no_run = any(fnmatchcase(file, pattern) for pattern in OF_NO_RUN)
             if (job not in states or "work/" in file or "/begun-" in file or is_spare) and not is_of_no_run:
                 yield f"{file[:40]}...{file[-18:]} stays on {machine}"

@@ -5,6 +5,7 @@ import re
 from collections import Counter
 from itertools import pairwise
 
+from tests.audit.cluster import COORDINATORS
 from tests.audit.promises import Breaches, promise
 from tests.audit.record import Line
 from tests.audit.trial import ENDED, Trial
@@ -40,16 +41,24 @@ def pauses_give_a_reason(trial: Trial) -> Breaches:
             yield f"{trial.title(call['run'])}: its count of gates cannot be, {trial.when(call['time'])}"
 
 
+def _follows_harm_to_two_coordinators(trial: Trial, outage: Line) -> bool:
+    """Since the cluster was last whole. One that is back has no vote until it has caught up."""
+    whole_at = max(
+        (each["time"] for each in trial.lines["whole"] if each["time"] < outage["time"]), default=0
+    )
+    victims = {name for fault in trial.faults_between(whole_at, outage["time"]) for name in fault["victims"]}
+    return len(victims & set(COORDINATORS)) > 1
+
+
 def _times_without_a_quorum(trial: Trial) -> list[tuple[float, float]]:
-    """From when most coordinators were switched off, until a leader next answers after their start."""
-    led = [call for call in trial.answers("status") if not call["body"]["stale"]]
+    """Each lasts until a leader next answers. Either one fault has switched most coordinators off, or two of
+    them were harmed and etcd was seen to answer no read."""
+    led = [call["began"] for call in trial.answers("status") if not call["body"]["stale"]]
+    seen = [each for each in trial.lines["no quorum"] if _follows_harm_to_two_coordinators(trial, each)]
+    trial.counts["losses of the quorum that were seen at etcd"] += len(seen)
     return [
-        (
-            each["began"],
-            min((call["began"] for call in led if call["began"] > each["time"]), default=math.inf),
-        )
-        for each in trial.faults
-        if each["fault"] in TAKE_THE_QUORUM
+        (each["began"], min((began for began in led if began > each["time"]), default=math.inf))
+        for each in seen + [fault for fault in trial.faults if fault["fault"] in TAKE_THE_QUORUM]
     ]
 
 
@@ -151,10 +160,13 @@ def work_resumes_in_time(trial: Trial) -> Breaches:
                 yield f"{trial.title(run)} waited {waited_s:.0f} s {what}, from {trial.when(since)}"
 
 
-def _seen_without_nodes(trial: Trial, run: str, since: float) -> float:
-    """When the leader first said, to a call that began after `since`, that the run has no nodes."""
+def _seen_without_nodes(trial: Trial, run: str, attempt: int, since: float) -> float:
+    """When the leader first said, to a call that began after `since`, that the run has no nodes.
+
+    An event is dated before its commit, so a later status may still be from before that attempt began.
+    """
     calls = (call for call in trial.statuses(run) if call["began"] > since and not call["body"]["nodes"])
-    return min((call["time"] for call in calls), default=math.inf)
+    return min((call["time"] for call in calls if call["body"]["attempt"] >= attempt), default=math.inf)
 
 
 @promise
@@ -170,7 +182,9 @@ def gentle_faults_cost_no_rollback(trial: Trial) -> Breaches:
             if event["event"] == "layout":
                 laid_out_at[attempt] = event["time"]
             if event["event"] == "restart" and ended_attempt != attempt - 1:
-                given_up_by = _seen_without_nodes(trial, run, laid_out_at.get(attempt - 1, math.inf))
+                given_up_by = _seen_without_nodes(
+                    trial, run, attempt - 1, laid_out_at.get(attempt - 1, math.inf)
+                )
                 rollbacks.append((run, event, min(event["time"], isolated_at, given_up_by), given_up_by))
     for fault, following in pairwise([*trial.faults, {"began": math.inf}]):
         until = min(fault["time"] + 2, following["began"])

@@ -1,4 +1,4 @@
-"""Where second copies go, on a cluster of the lab's size."""
+"""Where second copies go, on a cluster of the full size."""
 
 from collections import Counter
 

@@ -90,3 +90,16 @@ def test_nodes_with_cheap_ranges_lend_too_after_those_with_none() -> None:
     driver = planned(HOT_REGION, crew(4))
     driver.layout = lay_out(["n0", "n1", "n2"], [0, 100, 300, 400])
     assert lenders_of(driver) == {"n1": ["n3", "n0", "n2"]}
+
+
+def test_sites_that_no_node_has_yet_reported_are_not_taken_for_hot_spots() -> None:
+    """Just after a load, a site may be on its way to a neighbour. It is guessed to be dense."""
+    state = peak(120, 32768, 90, 0.04)
+    workers = [replace(worker, threads=8) for worker in crew(47, LinkSpeed(7e-4, 1e8))]
+    driver, unseen = planned(state, workers), [53, 85, 91]
+    layout = driver.layout
+    guessed = replace(state, bonds=state.bonds.copy(), fills=np.full(120, 0.04), is_measured=False)
+    guessed.bonds[unseen], guessed.fills[unseen] = 32768 * 0.04**0.5, 1.0
+    driver.run(guessed, for_s=15)
+    assert len(driver.layout.ranges) == len(layout.ranges), driver.reasons
+    assert driver.layout == layout

@@ -1,12 +1,12 @@
 import time
 
-from bondchain.runtime.net import link_meter, slow_link
+from bondchain.runtime.net import link_meter, link_setting
 from bondchain.runtime.net.stream import StreamListener
 from tests.trusts import trust_of
 
 
 def test_a_slow_link_is_not_taken_for_a_faster_one_and_a_bad_address_does_no_harm(monkeypatch):
-    monkeypatch.setenv(slow_link.VARIABLE, "0.05,20")
+    monkeypatch.setenv(link_setting.VARIABLE, "0.05,20")
     monkeypatch.setattr(link_meter, "FIRST_PAUSE_S", 0.1)
     listener = StreamListener(trust_of("m1"), "127.0.0.1", "127.0.0.1", 0)
     listener.start({link_meter.SERVICE: link_meter.answer})

@@ -7,7 +7,8 @@ from bondchain.errors import BadInput
 from bondchain.mps.site import zero_site
 from bondchain.protocol.messages import Envelope, OldValues
 from bondchain.protocol.node.link import Link, size_bytes
-from bondchain.runtime.net.slow_link import VARIABLE, slowed_if_wanted
+from bondchain.runtime.net.link_setting import VARIABLE
+from bondchain.runtime.net.slow_link import slowed_if_wanted
 
 
 def test_packets_keep_their_order_and_never_come_early(monkeypatch):

@@ -3,6 +3,9 @@
 import subprocess
 import sys
 import threading
+from contextlib import contextmanager
+
+import pytest
 
 from tests.faults.caller import Caller
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
@@ -57,15 +60,16 @@ def tick(term, tick=Term.tick):
         threading.Event().wait()
     tick(term)
 
-Term.tick, snapshots.WATCHED_FOR_S = tick, 3600
+Term.tick, snapshots.WATCHED_FOR_S = tick, float(sys.argv[2])
 run_coordinator(Config.load(pathlib.Path(sys.argv[1])), "c0")
 """
 
 
-def test_a_job_that_is_being_watched_has_a_status_during_a_tick_but_only_for_its_owner(tmp_path):
-    cluster = Cluster(tmp_path, loopback_hosts(["c0", "m0"]), 1.0)
-    operator, stranger = cluster.operator(), Caller("eve", cluster.servers, "e" * 43, None, cluster.record)
-    command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-c", SLOW_LEADER, tmp_path / "cluster.toml"]
+@contextmanager
+def job_during_an_endless_tick(cluster, config, watched_for_s):
+    """Gives the job's status from before that tick. The user eve has a token, and no job."""
+    operator, script = cluster.operator(), [sys.executable, "-c", SLOW_LEADER, config, str(watched_for_s)]
+    command = ["setpriv", "--pdeathsig=KILL", *script]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as leader:
         # With no machine to save it on, the job stays unconfirmed, and its submission gets no answer.
         submitter = threading.Thread(target=cluster.operator().submit, args=["key", Job("lab", 4, 4, 4)])
@@ -75,8 +79,23 @@ def test_a_job_that_is_being_watched_has_a_status_during_a_tick_but_only_for_its
             before = wait_for("the job", lambda: (call := operator.status("r1"))["code"] == 200 and call)
             print(file=leader.stdin, flush=True)
             assert "busy\n" in leader.stdout
-            during = wait_for("a status", lambda: (call := operator.status("r1"))["code"] == 200 and call, 30)
-            assert during["body"] == before["body"]
-            wait_for("a refusal", lambda: stranger.status("r1")["code"] == 403, 30)
+            yield before
         finally:
             leader.kill()
+
+
+def test_a_job_that_is_being_watched_has_a_status_during_a_tick_but_only_for_its_owner(tmp_path):
+    cluster = Cluster(tmp_path, loopback_hosts(["c0", "m0"]), 1.0)
+    operator, stranger = cluster.operator(), Caller("eve", cluster.servers, "e" * 43, None, cluster.record)
+    with job_during_an_endless_tick(cluster, tmp_path / "cluster.toml", watched_for_s=3600) as before:
+        during = wait_for("a status", lambda: (call := operator.status("r1"))["code"] == 200 and call, 30)
+        assert during["body"] == before["body"]
+        wait_for("a refusal", lambda: stranger.status("r1")["code"] == 403, 30)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/clients/a-starved-leader-answers-too-late.md")
+def test_a_job_that_nobody_has_been_watching_has_a_status_during_a_tick_too(tmp_path):
+    """A starved leader spends half its time in ticks, and a crowd asks about many such jobs."""
+    cluster = Cluster(tmp_path, loopback_hosts(["c0", "m0"]), 1.0)
+    with job_during_an_endless_tick(cluster, tmp_path / "cluster.toml", watched_for_s=-1):
+        assert cluster.operator().status("r1")["code"] == 200

@@ -6,9 +6,13 @@ from bondchain.protocol.leader.commands import Declare
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
+from tests.simulation.harm.poison import Poison, Poisoner
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
+from tests.simulation.harness.world import Breach
+from tests.simulation.test_blame import begin, verdict_of
+from tests.simulation.test_planted_bugs import BUGS, plant
 
 USUAL_NODES = "n1", "n2", "n3", "n4"
 
@@ -82,3 +86,33 @@ def test_a_run_with_a_checkpoint_keeps_it_and_its_arithmetic():
         )
         cluster.world.run_for(60)
         assert cluster.saved.manifests and "bound to arithmetic odd" in cluster.status().reason
+
+
+def crashing_run_at_its_verdict(odd_count):
+    """It is bound to the odd machines, which have most threads. Two usual ones stand idle beside them."""
+    with scene(machine_count=2) as cluster:
+        for _ in range(odd_count):
+            odd = cluster.add_machine("odd")
+            cluster.add_node(odd)
+            cluster.add_node(odd)
+        cluster.world.run_for(5)
+        begin(cluster, Poisoner(cluster, Poison("crashes", site=4, clock=None)))
+        cluster.until(lambda: verdict_of(cluster.run))
+        assert cluster.run.arithmetic == "odd"
+        return cluster.run
+
+
+def test_a_run_that_crashes_the_only_machine_of_its_arithmetic_is_set_aside():
+    run = crashing_run_at_its_verdict(odd_count=1)
+    assert run.failure_history.is_set_aside and "on m2. " in run.failure_history.verdict
+
+
+def test_a_second_machine_of_its_arithmetic_gives_the_proof_that_fails_it():
+    run = crashing_run_at_its_verdict(odd_count=2)
+    assert run.phase == "failed" and "on m2, m3. " in run.reason
+
+
+def test_the_observer_objects_if_it_is_set_aside_in_spite_of_that_machine(monkeypatch):
+    plant(monkeypatch, *BUGS["a run set aside for its first failure"][1:])
+    with pytest.raises(Breach, match="was set aside"):
+        crashing_run_at_its_verdict(odd_count=2)

@@ -349,3 +349,38 @@ def test_serve_ends_the_drain_of_a_machine_that_was_said_to_be_gone_since():
         switch_on(cluster, ["m2"])
         cluster.world.run_for(60)
         assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
+
+
+def test_no_power_cut_brings_erased_files_back_to_a_disk_that_says_drained():
+    """They were not moved, and a backup may list them."""
+    with scene(machine_count=3) as cluster:
+        cluster.submit(depth=200, checkpoint_every_s=0.1)
+        cluster.finish()
+        volume = cluster.machines["m2"].volume
+        assert any("checkpoint-" in name for name in volume.synced_entries.keys() - volume.entries.keys())
+        assert drain(cluster, "m2").drained
+        moved = files_of_runs(cluster, "m2")
+        switch_off(cluster, ["m2"])
+        assert files_of_runs(cluster, "m2") == moved
+
+
+def test_a_drained_machine_that_was_called_gone_does_not_serve_for_a_moment_when_it_returns():
+    """A `machine serve` in that moment would find no drain to end, and the next commit would undo it."""
+    with scene(machine_count=3) as cluster:
+        assert drain(cluster, "m2").drained
+        switch_off(cluster, ["m2"])
+        cluster.world.run_for(5)
+        command(cluster, Declare("m2", "gone"))
+        see_commit, states = cluster.store._on_commit, []
+
+        def recording(*commit):
+            see_commit(*commit)
+            states.append(cluster.observer.ledger.cluster.machines.get("m2", "serving"))
+
+        cluster.store._on_commit = recording
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(10)
+        assert set(states) - {"gone"} == {"draining"}
+        command(cluster, Declare("m2", "serving"))
+        cluster.world.run_for(20)
+        assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")

@@ -206,3 +206,18 @@ def test_so_is_that_machines_which_leave_together_count_on_each_other(monkeypatc
         leave_for_good(cluster, leavers)
         with pytest.raises(Breach, match="wiping loses nothing"):
             check_no_file_is_lost(cluster, forfeited=())
+
+
+@pytest.mark.xfail(reason="journal/bugs/disks/a-rescued-file-was-given-up.md", raises=pytest.fail.Exception)
+def test_files_that_were_handed_over_are_not_given_up_while_their_new_holders_are_off():
+    leavers = ["m1", "m2", "m3"]
+    with scene(machine_count=7, grace_s=60.0) as cluster:
+        save_on(cluster, leavers)
+        leave_for_good(cluster, leavers)
+        assert all(len(holders_of(cluster, file)) >= 2 for file in confirmed_files(cluster))
+        switch_off(cluster, ["m4", "m5", "m6"])
+        cluster.world.run_for(5)
+        declare(cluster, "gone", *leavers)
+        cluster.world.run_for(10)
+        if count := cluster.world.tally["history: retired"] + cluster.world.tally["history: lost"]:
+            pytest.fail(f"{count} verdicts of loss")

@@ -16,6 +16,7 @@ from bondchain.protocol.leader import commit_count, tidying
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Retune, Revoke
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
 from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.messages import Envelope
 from bondchain.protocol.migration import upgraded
 from bondchain.protocol.names import short_id
 from bondchain.readout.point import Point
@@ -625,3 +626,25 @@ def test_a_backup_that_is_put_back_under_running_nodes_gets_the_right_answer(job
         points = [untimed(msgpack.decode(cluster.observer._read(file), type=Point)) for file in files]
         assert points == workload.points
         assert all(cluster.machines[machine].volume.holds(name) for machine, name in confirmed)
+
+
+def test_late_packets_of_an_attempt_that_the_backup_begins_again_are_ignored(monkeypatch):
+    """Both stores begin an attempt 1 of the same run, with plans of the same version."""
+    with scene(machine_count=2) as cluster:
+        send, sent = cluster.network.send, []
+
+        def recording(source, address, message):
+            if isinstance(message, Envelope) and message.packet.payload:
+                sent.append((source, address, message))
+            send(source, address, message)
+
+        with monkeypatch.context() as patched:
+            patched.setattr(cluster.network, "send", recording)
+            told = Story(cluster, "a plain run", "confirmed")
+        told.restart_with(told.backup)
+        cluster.until(lambda: ledger_of(cluster).runs[told.job].plan)
+        assert sent
+        for each in sent:
+            send(*each)
+        until_done(cluster, told.job)
+        assert ledger_of(cluster).runs[told.job].attempt == 1

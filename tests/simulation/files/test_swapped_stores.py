@@ -12,7 +12,7 @@ from tests.simulation.harness.world import Breach
 from tests.simulation.promises.other_stores import PROMISE
 from tests.simulation.test_planted_bugs import plant
 
-ONCE_FAILED = [9_100_000_000_000_100_082]
+ONCE_FAILED = [9_100_000_000_000_100_082, 9_100_000_000_000_930_076, 9_100_000_000_000_931_156]
 
 
 @pytest.mark.parametrize("seed", [*range(BACKUPS_FROM, BACKUPS_FROM + 60), *ONCE_FAILED])

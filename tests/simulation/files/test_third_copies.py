@@ -7,7 +7,9 @@ from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.leader.commands import Declare
 from bondchain.schemas.refusals import NotLeader
 from tests.simulation.files.test_absent_disks import command, save
+from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
 from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.processes import Process
 from tests.simulation.harness.scripted import scene
 from tests.simulation.test_saving import switch_off, switch_on
 
@@ -65,6 +67,55 @@ def test_it_is_made_again_and_the_file_outlasts_any_two_machines_at_once():
             holders = [cluster.machines[each] for each in cluster.saved.copies[point]]
             assert len(holders) == 3 and not any(each.outages for each in holders)
         assert not cluster.world.tally["history: lost"]
+
+
+def test_files_with_one_copy_left_are_repaired_before_the_others_get_their_third():
+    with scene(machine_count=7, grace_s=3.0, disk_s=0.05) as cluster:
+        cluster.submit(depth=10)
+        cluster.finish()
+        fail_over_with_kept_runs(cluster, "r1", 200)
+        cluster.world.run_for(15)
+        [point] = cluster.saved.point_files
+        switch_off(cluster, [each for each in cluster.saved.copies[point] if each != "m0"][:2])
+        cluster.world.run_for(25)  # The repairs scatter the files over the other five machines.
+        left = [each for each in cluster.machines.values() if not each.outages]
+        names = [name for saved in cluster.observer.ledger.saved.values() for name in saved.copies]
+
+        def files_with(count):
+            copies = (sum(each.volume.holds(name) for each in left if not each.outages) for name in names)
+            return sum(each == count for each in copies)
+
+        switch_off(cluster, [each.name for each in left[1:3]])
+        exposed_count, whole_count = files_with(1), files_with(3)
+        assert 0 < 2 * exposed_count < files_with(2)
+        cluster.until(lambda: not files_with(1), within_s=60)
+        if (made_count := files_with(3) - whole_count) > exposed_count:
+            pytest.fail(f"{made_count} third copies were made while some of {exposed_count} files had one")
+
+
+def test_a_repair_that_is_stuck_holds_up_third_copies_for_one_turn_only(monkeypatch):
+    fetch = Process._fetch
+
+    def fetch_all_but_one(process, *arguments):
+        if "'r7/points/" in repr(arguments):
+            raise OSError("its holder does not answer")
+        return fetch(process, *arguments)
+
+    monkeypatch.setattr(Process, "_fetch", fetch_all_but_one)
+    with scene(machine_count=6, grace_s=3.0, disk_s=0.05) as cluster:
+        cluster.submit(depth=10)
+        cluster.finish()
+        fail_over_with_kept_runs(cluster, "r1", 120)
+        cluster.world.run_for(10)
+        [point] = cluster.saved.point_files
+        switch_off(cluster, [each for each in cluster.saved.copies[point] if each != "m0"][:2])
+        cluster.world.run_for(100)
+        left = [each for each in cluster.machines.values() if not each.outages]
+        names = [name for saved in cluster.observer.ledger.saved.values() for name in saved.copies]
+        copy_counts = [sum(each.volume.holds(name) for each in left) for name in names]
+        assert copy_counts.count(1) == 1
+        if 2 in copy_counts:
+            pytest.fail(f"{copy_counts.count(2)} of {len(names)} files still have no third copy")
 
 
 def test_one_that_cannot_be_read_is_made_again_within_two_rounds_of_checking():

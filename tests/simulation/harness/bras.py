@@ -18,7 +18,7 @@ from tests.simulation.harness.workloads import SHAPES, ListWorkload, Workload, b
 
 @cache
 def draw_workload_with_bra(number, limits):
-    """One in four is a list. The `limits` only keep apart references that other stretches give other bits."""
+    """One in four is a list. `limits` are those in force that decide bits: the cache must tell them apart."""
     random = Random(f"bra {number}")
     count, symmetry = random.randint(3, 10), random.choice([None, *KINDS])
     bits, max_bond = "".join(random.choices("01", k=count)), random.choice([2, 4])

@@ -26,6 +26,7 @@ from tests.simulation.harness.heirs import Ancestor
 from tests.simulation.harness.large_bonds import large_bonds
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
+    FIXED,
     OF_BATCHES,
     OF_EVACUATIONS,
     SHORT_STRETCHES,
@@ -111,7 +112,7 @@ def play(world, as_first_release=False):
     seed, node_count = world.seed, node_count_of(world.seed)
     draw, limits = _workloads_and_limits(world)
     if world.has_bras:
-        draw = partial(draw_workload_with_bra, limits=str(list(map(limits.get, SHORT_STRETCHES))))
+        draw = partial(draw_workload_with_bra, limits=str(list(map(limits.get, SHORT_STRETCHES | FIXED))))
     fills_nodes = seed >= FULL_NODES_FROM
     has_leavers = LEAVERS_FROM <= seed < FULL_NODES_FROM
     # The faults of a gentle seed give no reason to roll a run back.

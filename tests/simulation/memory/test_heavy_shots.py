@@ -182,7 +182,6 @@ def test_circuits_that_are_all_too_heavy_for_one_small_node_move_to_the_others(m
 
 @STILL_OPEN
 def test_a_heavy_circuit_of_a_list_that_has_error_bars_is_run_too(monkeypatch):
-    """A point of a sweep that travels as its angles is no better off."""
     perform, workload = NodeProcess._perform, ListWorkload([Workload(6, brickwork(6, 8), Request())])
     listed = decode_list(workload.request_bytes)
     with_bars = replace(listed.members[0], ladder=Ladder((1, workload.truncation.max_bond)))

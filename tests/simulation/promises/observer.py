@@ -201,7 +201,8 @@ class Observer:
         history = run.failure_history
         if history.is_set_aside and not (before and before.failure_history.is_set_aside):
             poison = self.poisons.get(run.spec.key)
-            machines = self._cluster.machines.keys() - self.ledger.cluster.machines.keys()
+            serving = self._cluster.machines.keys() - self.ledger.cluster.machines.keys()
+            machines = {name for name in serving if self._cluster.machines[name].arithmetic == run.arithmetic}
             is_due = poison and poison.may_be_set_aside(history, machines)
             require(is_due, "only speed may degrade", f"{run.id} was set aside: {history.verdict}")
         if run.phase == "done" and not run.spec.outline:

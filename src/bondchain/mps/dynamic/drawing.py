@@ -6,7 +6,7 @@ that the products which every trajectory needs again can be remembered.
 
 import math
 from collections.abc import Sequence
-from functools import cached_property, lru_cache
+from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,32 +30,43 @@ _LEFT_QUBIT_AT = [weights_of(np.outer(value, [1, 0]), np.outer(value, [0, 1])) f
 
 
 class Densities:
-    """The density matrices of two neighbours, if the chain is canonical there. Each is found when needed."""
+    """The density matrices of two neighbours, if the chain is canonical there. Each is found when needed.
+
+    They are no `cached_property`, which in Python 3.11 has one lock for all instances: see `Kernel.holding`.
+    """
 
     def __init__(self, left: Site, right: Site, threads: int) -> None:
         self._left, self._right, self._threads = left, right, threads
+        self._weighted_left: BlockTensor | None = None
+        self._of_left: Array | None = None
+        self._of_pair: Array | None = None
 
-    @cached_property
     def _weighted(self) -> BlockTensor:
-        tensor = self._left.tensor
-        claim(16 * tensor.data.size * (2 + tensor.is_single))
-        parts = tensor.data.astype(complex, copy=False).view(float)
-        weighted = parts * np.repeat(self._left.schmidt, _row_lengths(tensor.table))
-        spend(weighted.nbytes)
-        return BlockTensor(tensor.shape, tensor.table, weighted.view(complex))
+        if self._weighted_left is None:
+            tensor = self._left.tensor
+            claim(16 * tensor.data.size * (2 + tensor.is_single))
+            parts = tensor.data.astype(complex, copy=False).view(float)
+            weighted = parts * np.repeat(self._left.schmidt, _row_lengths(tensor.table))
+            spend(weighted.nbytes)
+            self._weighted_left = BlockTensor(tensor.shape, tensor.table, weighted.view(complex))
+        return self._weighted_left
 
-    @cached_property
+    @property
     def of_left(self) -> Array:
-        work = Contractions()
-        joined = work.join(self._weighted, self._weighted)
-        return np.asarray(work.run(self._threads).numbers[joined])
+        if self._of_left is None:
+            work, weighted = Contractions(), self._weighted()
+            joined = work.join(weighted, weighted)
+            self._of_left = np.asarray(work.run(self._threads).numbers[joined])
+        return self._of_left
 
-    @cached_property
+    @property
     def of_pair(self) -> Array:
-        work = Contractions()
-        halves = [work.product(self._weighted, self._right.tensor, weights) for weights in _LEFT_QUBIT_AT]
-        joined = [[work.join(ket, bra) for bra in halves] for ket in halves]
-        return np.asarray(work.run(self._threads).numbers[np.array(joined)].swapaxes(1, 2).reshape(4, 4))
+        if self._of_pair is None:
+            work, weighted = Contractions(), self._weighted()
+            halves = [work.product(weighted, self._right.tensor, weights) for weights in _LEFT_QUBIT_AT]
+            joined = np.array([[work.join(ket, bra) for bra in halves] for ket in halves])
+            self._of_pair = np.asarray(work.run(self._threads).numbers[joined].swapaxes(1, 2).reshape(4, 4))
+        return self._of_pair
 
     def weights(self, before: bytes, kraus: tuple[bytes, ...]) -> list[float]:
         """What each Kraus operator leaves of the state, after the matrix `before`."""

@@ -51,7 +51,7 @@ from bondchain.mps.loans.steps import (
     digest_of,
     take_step,
 )
-from bondchain.mps.native import single_threaded
+from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
@@ -159,7 +159,7 @@ class Round:
         """The next round, or the new sites. None if the gate must run whole after all."""
         assert not self.missing, "a round cannot end before its steps"
         gate, reports = self._gate, self._reports.values()
-        with self._next_lock, single_threaded(), np.errstate(all="ignore"):
+        with kernel.holding(self._next_lock), single_threaded(), np.errstate(all="ignore"):
             if self._next is None and (following := self._unless_in_doubt(threads)):
                 gate.cpu_s += sum(report.cpu_s for report in reports)
                 gate.path_s += max(report.path_s for report in reports)
@@ -214,7 +214,7 @@ class Round:
         return order, [self._rows[other] for other in others]
 
     def _take(self, number: int, report: StepReport, arrays: list[Array], is_own: bool) -> None:
-        with self._locks[number], single_threaded(), np.errstate(all="ignore"):
+        with kernel.holding(self._locks[number]), single_threaded(), np.errstate(all="ignore"):
             if number not in self._reports:
                 if not report.has_failed and not self._keep(number, report, arrays, is_own):
                     self._is_in_doubt = True

@@ -16,6 +16,7 @@
     strays.py        the runs on the disks that the store does not know
     evacuation.py    copying all files of one disk elsewhere, the least replaceable first
     racks.py         which machines should hold a file's copies
+    room.py          keeping copies off disks that are short of room
     scrubbing.py     looking over the files of runs that are not running
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other

@@ -15,6 +15,7 @@ from zlib import crc32
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import Ring, able_outside, share_a_rack, spread_first
+from bondchain.protocol.cluster.room import DiskRoom
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, size_of
 from bondchain.protocol.ledger import Copies, Manifest
@@ -33,6 +34,7 @@ class Replicator:
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
+        self.room = DiskRoom(roster)
         self.disk_slack_s = 0.0  # How much longer than usual a copy may take, because writes are slow now.
         # These three go by the receiving machine and the file's name.
         self.transfers: dict[tuple[str, str], Transfer] = {}
@@ -49,6 +51,7 @@ class Replicator:
         self._raced = {name: machines for name, machines in self._raced.items() if (ANYWHERE, name) in needed}
         # A copy that is listed again after an absence may be another file, and must be read again.
         self._checks = {key for key in self._checks if self._roster.machines.has(*key)}
+        self.room.begin(self.transfers)
         self.transfers = {}
 
     def bring(self, name: str, machine: str, original: FileCopy | None = None) -> bool:
@@ -108,7 +111,7 @@ class Replicator:
         first_machine = original.machine if original else next(iter(holders), "")
         ring = ring or Ring(roster)
         best_spare = partial(
-            self._best_spare, ring, first_machine, turn, holders, self._prefers_other_rack(name)
+            self._best_spare, name, ring, first_machine, turn, holders, self._prefers_other_rack(name)
         )
         while len(chosen) < roster.machines.copy_count and (best := best_spare(chosen)):
             chosen.append(best)
@@ -193,6 +196,7 @@ class Replicator:
 
     def _best_spare(
         self,
+        name: str,
         ring: Ring,
         anchor: str,
         turn: int,
@@ -200,7 +204,10 @@ class Replicator:
         prefers_other_rack: bool,
         chosen: list[str],
     ) -> str | None:
-        """The machine for the next copy: the first of the anchor's partners with the least against it."""
+        """The machine for the next copy: the first of the anchor's partners with the least against it.
+
+        If that one is short of room, one with no more against it may stand in.
+        """
         roster, machines = self._roster, self._roster.machines
         has_rack = bool(chosen and machines.rack(chosen[0]))
         do_racks_matter = has_rack and ring.has_several_racks
@@ -220,7 +227,17 @@ class Replicator:
                 spares.append(machine)
                 if not any(drawbacks(machine)[:-1]):
                     break
-        return spares[0] if len(spares) == 1 else min(spares, key=drawbacks, default=None)
+        best = spares[0] if len(spares) == 1 else min(spares, key=drawbacks, default=None)
+        if best is None or best in holders:
+            return best
+
+        def will_do(machine: str) -> bool:
+            can_hold_it = machines.is_listed(machine) and machines.counts(machine)
+            return (
+                can_hold_it and machines.is_apart(machine, chosen) and drawbacks(machine) <= drawbacks(best)
+            )
+
+        return self.room.choose(name, best, ring.partners(anchor, turn), will_do)
 
     def _choose_source(self, name: str, machine: str, sources: list[FileCopy]) -> FileCopy:
         """Spread the load, and move on each second from a source that fails.

@@ -37,6 +37,7 @@ class Review:
             replicator,
         )
         self._ring = Ring(roster)
+        replicator.room.state_bytes = sum(map(size_of, files_of(draft.saved.manifests[:1])))
         self._safe: Copies = {}  # For each file that needs no repair, the holders that can be trusted.
         self._share_a_rack = cache(partial(share_a_rack, roster))
 

@@ -142,12 +142,14 @@ class DiskWatch:
         if not back and written_off == cluster.written_off:
             return {}
         machines = {name: state for name, state in cluster.machines.items() if name not in back}
-        # Only `machine serve` may end a drain. A disk that is drained will tell of that again.
-        drain_ids = {
-            name: each
-            for name, each in cluster.drain_ids.items()
-            if name not in back or each == cluster.ended_drain_ids.get(name)
-        }
+        # Only `machine serve` may end a drain, so a machine that is back with its drained disk stays drained.
+        drain_ids = dict(cluster.drain_ids)
+        for name in back:
+            if name in drain_ids and drain_ids[name] != cluster.ended_drain_ids.get(name):
+                if self._roster.machines[name].drain_id == drain_ids[name]:
+                    machines[name] = "draining"
+                else:
+                    del drain_ids[name]  # If that disk turns up later, it tells of the drain again.
         return self._ledger.cluster_with(machines=machines, written_off=written_off, drain_ids=drain_ids)
 
     def _lacks_a_missing_file(self, machine: str, but_for_noted: bool = False) -> bool:

@@ -129,7 +129,10 @@ class Term:
                 self._emit(order)
 
     def _tidy(self) -> None:
-        """A fault may lie with a run or with a machine, and neither is harmed by a folder that stays."""
+        """Decide what each machine may erase.
+
+        An exception here is blamed on no run and no machine, since it only leaves a folder in place.
+        """
         for name in self._roster.machines:
             with self._containment.tolerate("the tidying of folders"):
                 self.tidier.look_at(name)
@@ -211,7 +214,10 @@ class Term:
         return changes
 
     def _note_workers(self) -> Changes:
-        """A later leader must know whose memory a run could wait for, even if those machines are off."""
+        """Record which machines compute, and the memory of the largest node.
+
+        A later leader must know whose memory a run could wait for, even if those machines are off.
+        """
         cluster, known = self.ledger.cluster, self._roster.nodes.values()
         nodes = [node for node in known if node.identity.threads and not node.identity.guest]
         new = sorted({node.identity.machine for node in nodes}.difference(cluster.workers))
@@ -284,7 +290,10 @@ class Term:
         return changes
 
     def _note_growth(self) -> Changes:
-        """From then on, one copy is not enough even while a leader hears no other machine."""
+        """Record that the cluster has had a second machine.
+
+        From then on, one copy of a file is not enough, even while a leader hears no other machine.
+        """
         is_news = self._roster.machines.has_grown and not self.ledger.cluster.has_grown
         return self.ledger.cluster_with(has_grown=True) if is_news else {}
 

@@ -67,9 +67,10 @@ class Upkeep:
     def agenda(self, ledger: Ledger, under_way: Iterable[str]) -> list[str]:
         """The runs to look at now: those that are staging or under way, and a few of the others."""
         agenda = {name: None for name in [*self.staging, *under_way] if name in ledger.runs}
-        copying = (name for name, replicator in self.replicators.items() if replicator.transfers)
-        repairing = [name for name in copying if name in ledger.runs and name not in agenda]
-        agenda |= dict.fromkeys(self._scrubber.next_runs(ledger, repairing))
+        busy = (name for name, replicator in self.replicators.items() if replicator.transfers)
+        copying = [name for name in busy if name in ledger.runs and name not in agenda]
+        repairing = [name for name in copying if name in self._reviews and self._reviews[name].is_urgent]
+        agenda |= dict.fromkeys(self._scrubber.next_runs(ledger, copying, repairing))
         self.replicators = {name: each for name, each in self.replicators.items() if name in agenda}
         self._reviews = {name: each for name, each in self._reviews.items() if name in agenda}
         return list(agenda)
@@ -134,7 +135,10 @@ class Upkeep:
             for file in draft.run.program_and_request:
                 replicator.bring(file, roster.own_machine)
         self._reviews[name] = _LastLook(self._clock.now_s, files_version, bool(replicator.transfers))
-        review.add_spare_copies()
+        if draft.run.plan or self._scrubber.may_make_spare_copies(name):
+            review.add_spare_copies()
+        if replicator.transfers and not draft.run.plan:
+            self._scrubber.note_copying(name)
 
     def review_soon(self, run: str) -> None:
         self._reviews.pop(run, None)

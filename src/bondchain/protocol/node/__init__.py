@@ -13,7 +13,7 @@ to a site, at a cut and elsewhere.
     │  └─ Account       accounts.py     follows one lender, and says when to give up on it
     ├─ Lender           lender.py       does parts of other nodes' gates
     ├─ Pace             pace.py         measures the node's speed, for both
-    ├─ BatchShare       batches.py      in place of the next, for the small members of a list
+    ├─ BatchShare       batches.py      in place of a RunShare, for the small members of a list
     └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
        ├─ Control       control.py      after a failure, shows that the machine can compute
        ├─ WorkClock     work_clock.py   times the work that has been done since a checkpoint

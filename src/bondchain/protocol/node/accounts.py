@@ -30,9 +30,8 @@ class Account:
         self._ends, self.lender = (node.name, lender.name, incarnation), lender
         self.loans: dict[int, tuple[LentGate, Part]] = {}  # By number.
         self.offer: LoanOffer | None = None
-        self.is_quiet = (
-            False  # It has let a gate wait in vain. No other waits for it until it is heard again.
-        )
+        # It has let a gate wait in vain. No other waits for it until it is heard again.
+        self.is_quiet = False
         self._listed: tuple[int, ...] = ()  # The loans in the last list,
         self._listed_s = 0.0  # and when that was sent.
         self._stepped_s = 0.0  # When it last showed new work, or was sent a request.

@@ -27,9 +27,8 @@ SENDING_S_PER_BYTE, ACCEPTING_S_PER_BYTE = 0.8e-9, 1.6e-9
 WORTH_MORE_PARTS = 0.98  # A deal that lends more may take only this share of the time.
 # The leader orders the lenders differently for each borrower. Noise in their speeds should not undo that.
 HANDICAP_PER_PLACE = 0.04
-LONE_EXPONENT = (
-    0.3  # Four threads made one component of side 1,300 2.3 times as fast, and its whole gate 3.6.
-)
+# Four threads made one component of side 1,300 2.3 times as fast, and its whole gate 3.6.
+LONE_EXPONENT = 0.3
 
 
 class Hand(Struct, frozen=True):

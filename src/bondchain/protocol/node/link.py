@@ -179,10 +179,11 @@ class Links:
         """The envelope's payload, if it has one that is new and meant for us."""
         peer = envelope.sender, envelope.sender_joined
         receiver = envelope.receiver, envelope.receiver_joined
-        if envelope.attempt != self._attempt.plan.attempt or receiver != self._own_end:
+        plan = self._attempt.plan
+        if (envelope.attempt, envelope.tag) != (plan.attempt, plan.tag) or receiver != self._own_end:
             return None  # From before a restart: that history no longer exists.
         if not self._takes_part(*peer):
-            return None  # It left only after we had acknowledged all its payloads.
+            return None  # The sender has left the attempt, and we had acknowledged all its payloads by then.
         payload, due = self.by_peer[peer].receive(envelope.packet, self._clock.now_s)
         for packet in due:
             self._post(peer, packet)
@@ -203,7 +204,7 @@ class Links:
 
     def _post(self, peer: tuple[str, int], packet: Packet) -> None:
         run, plan, (name, joined) = self._attempt.run, self._attempt.plan, peer
-        envelope = Envelope(run, plan.attempt, plan.version, *self._own_end, name, joined, packet)
+        envelope = Envelope(run, plan.attempt, plan.version, *self._own_end, name, joined, packet, plan.tag)
         self._attempt.node.effects.append(Send(plan.participants[name].address, envelope))
 
 

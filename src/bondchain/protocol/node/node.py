@@ -50,9 +50,8 @@ HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later
 UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
 SLIGHT_BYTES = 96 * 2**20  # A node always leaves more than this free: see system/memory.py.
 URGENT_THREADS = 2  # Beyond a node's own, for packing requests and accepting answers. They share the cores.
-PARTS_UP_TO_SHARE = (
-    0.8  # Parts of gates are planned only while they leave a node's memory no fuller than this.
-)
+# Parts of gates are planned only while they leave a node's memory no fuller than this.
+PARTS_UP_TO_SHARE = 0.8
 
 
 class Node:
@@ -152,7 +151,7 @@ class Node:
 
     def _follow(self, orders: Orders) -> None:
         if orders.sequence_number <= self.orders.sequence_number:
-            return  # Overtaken, or from a leader that has been deposed.
+            return  # Newer orders have come already, or these are from a leader that has been deposed.
         is_new_term = orders.sequence_number[0] != self.orders.sequence_number[0]
         self._context.has_news |= is_new_term
         self.orders, self._coordinator_heard_s = orders, self._clock.now_s
@@ -243,12 +242,15 @@ class Node:
         return max(taken_count, len(self._running)) < threads
 
     def _start_lent_steps(self) -> None:
-        """They get the threads that the node's own work leaves. That work never waits for them in turn."""
+        """Give the threads that the node's own work leaves free to parts of other nodes' gates.
+
+        The node's own work never has to wait for those parts.
+        """
         while self._lender.waiting and self.compute_task_count < self.identity.threads:
             self._context.effects.append(self._lender.next_task())
 
     def _hand(self) -> Hand:
-        """What the node could do, by its own runs alone."""
+        """The node's speed, its work under way and its free memory, counting only its own runs."""
         work_s = sum(task.left_s for task in self._running if not isinstance(task, PartTask))
         used_bytes = sum(task.memory_bytes for task in self._running if not isinstance(task, PartTask))
         used_bytes += sum(share.held_bytes() for share in self.run_shares.values())
@@ -266,7 +268,10 @@ class Node:
         return Hand(self._pace.speed_for_others, hand.work_s, hand.later_s, room_bytes)
 
     def _give_spare_threads(self) -> None:
-        """No thread may fall free for minutes. So each run that has none gets one more, and shares a core."""
+        """Give an extra thread, which shares a core, to each run that has none.
+
+        Otherwise it could wait for minutes, until another run's long gate has ended.
+        """
         served = {task.run for task in (*self._running, *self._borrower.gates)}
         for run, share in self.run_shares.items():
             if run not in served and (share.ready_count or share.control.is_ready):
@@ -276,7 +281,11 @@ class Node:
         return {task.run for task in self._running if task.is_watched}
 
     def _is_slight(self, task: Task) -> bool:
-        """Long tasks may hold all memory for minutes. Runs that need next to none do not wait for them."""
+        """Whether the task may use the node's reserve of memory, and so need not wait.
+
+        Another run's long tasks may hold all other memory for minutes. The reserve is enough if the runs
+        without such tasks need next to none between them.
+        """
         large_runs = self._runs_with_long_tasks()
         if not large_runs or task.run in large_runs:
             return False
@@ -398,7 +407,11 @@ class Node:
             self._context.has_news = True
 
     def _report_on(self, share: RunShare) -> RunReport:
-        """The leader drops a whole report for one value out of bounds, and a guest could cause one."""
+        """Describe one run, and check the values if guests take part in it.
+
+        A guest's packets could put a value out of bounds, for which the leader would drop the node's whole
+        report.
+        """
         try:
             report = share.report()
             report.long_tasks = tuple(self._tasks.long_ones(share).values())

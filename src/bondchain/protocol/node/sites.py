@@ -96,7 +96,7 @@ class NodeSites:
         self._backlog += tracked_sites[start:]
 
     def _place(self, tracked_sites: list[TrackedSite], leaving: dict[str, list[TrackedSite]]) -> None:
-        """Those that must be sent are added to `leaving`, under the node that they go to."""
+        """Queue or park one site, or add it to `leaving` under the node to which it must be sent."""
         going_on, parked_before = [], len(self._parked)
         for tracked in tracked_sites:
             index = tracked.site.index
@@ -164,7 +164,10 @@ class NodeSites:
                 self.points.finish(point, result)
 
     def take_back(self, task: tasks.ComputeTask) -> None:
-        """It was stopped because this node leaves. What it worked on goes to the new owner as it was."""
+        """Take back what a task was working on, when it is stopped because this node leaves.
+
+        That goes to the new owner as it was before the task.
+        """
         self._running_tasks -= 1
         match task:
             case tasks.RunGate():
@@ -209,7 +212,7 @@ class NodeSites:
         self.gates.waits_for_disk = self.saver.is_disk_behind(self.tracked_sites())
 
     def let_go(self, failed_task_count: int) -> None:
-        """The attempt has failed. Whatever still refers to its gates must not keep the next from fitting."""
+        """Free the memory of a failed attempt, so that references to it cannot keep the next from fitting."""
         if self._running_tasks == failed_task_count:
             self.gates.drop_all()
 

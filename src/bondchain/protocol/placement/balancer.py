@@ -161,6 +161,8 @@ class Balancer:
     def _is_time_to_plan(self, now_s: float, chain: ChainState, workers: Sequence[Worker]) -> bool:
         if len(workers) == 1 or (self._balance and self.is_reading(chain)):
             return False
+        if not chain.is_measured:  # A site that is guessed to be dense would pass for a hot spot.
+            return False
         is_calm = not self._regret_s and math.isclose(_size(chain, workers), self._last_size, rel_tol=0.01)
         return now_s - self._last_plan_s >= _pause_s(workers) * (CALM_PAUSES if is_calm else 1)
 
@@ -249,7 +251,10 @@ class Balancer:
         return min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
 
     def _can_bear_vain_move(self, least_left_s: float = 0.0) -> bool:
-        """This goes by the least time that the run could take, since its hot spots may end at any moment."""
+        """Whether the run is long enough that a move which gains nothing would hardly matter.
+
+        This goes by the least time that the run could take, since its hot spots may end at any moment.
+        """
         return self._commit_s <= BEARABLE_LOSS * (self._last_plan_s - self._first_plan_s + least_left_s)
 
     def _worth_moving_to(
@@ -279,7 +284,7 @@ class Balancer:
     ) -> Move | None:
         self.nodes_reason = "it has run out of memory, so it fills all the nodes that it is given alike"
         sizes, workers = self._shortages.sizes, in_order_of(old, workers)
-        if forced_by != _FIRST_LAYOUT or not sizes.any():  # The chain's are only guesses until it is loaded.
+        if forced_by != _FIRST_LAYOUT or not sizes.any():  # Until the sites are loaded, `chain` only guesses.
             sizes = np.maximum(sizes, chain.sizes_bytes)
         if old and not forced_by and is_even(old, workers, sizes):
             return None

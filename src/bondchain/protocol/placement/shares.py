@@ -59,9 +59,8 @@ class Claim(Struct, frozen=True):
     is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
     unused: frozenset[str] = frozenset()  # Those of its nodes that hold none of its sites.
     work_left_s: float = math.inf  # On one core, as far as can be told.
-    would_lose_reading: bool = (
-        False  # A reading cannot be saved in parts, and its next turn would begin with it.
-    )
+    # A reading cannot be saved in parts, and its next turn would begin with it.
+    would_lose_reading: bool = False
     harmful_job: str = ""  # Its job, if another run of that has done harm. This one may do the same.
     lender_threads: int = 0  # So many more would help its large gates: see lenders.py.
 

@@ -4,7 +4,7 @@
     controller.py    beginning and ending an attempt, for both kinds of run
     chain.py         steering the attempts of one chain: saving them, and moving their cuts
     arithmetic.py    what becomes of saved work under another arithmetic
-    batches.py       the same for the small members of a list, which are dealt out in batches
+    batches.py       steering the small members of a list, which are dealt out in batches
     begun_batches.py  checkpoints of the batches that take long
     participants.py  the nodes that take part in an attempt
     lending.py       the nodes that only lend it their cores

@@ -63,9 +63,8 @@ class BatchController(Controller):
         self._pace, self._observed = MovingRate(PACE_WINDOW_S), Saved()
         self._unsaved = self._gaps([])
         self._checkpoints = BatchCheckpoints(roster, self.replicator)
-        self._begun_gates: dict[
-            Batch, float
-        ] = {}  # How many are done in each unsaved batch, in this attempt.
+        # How many are done in each unsaved batch, in this attempt.
+        self._begun_gates: dict[Batch, float] = {}
         self._left_s, self._attempt = 0.0, run.attempt
         self.observe(run, saved)
         if run.plan:

@@ -197,7 +197,10 @@ class RunController(Controller):
         return None
 
     def _may_lose_more(self, workers: list[Worker]) -> bool:
-        """Machines fail in groups. Just after a loss, a worker that is late is awaited for a moment."""
+        """Whether to put off a restart for a moment, because a worker is late just after a loss.
+
+        Machines often fail in groups, so that worker may be lost too.
+        """
         roster = self._roster
         if roster.clock.now_s - self._lost_s > SILENT_AFTER_S / 2:
             return False
@@ -265,7 +268,8 @@ class RunController(Controller):
         must_save = self._owes_final_state(draft)
         is_done = draft.saved.is_read and not must_save
         if just_saved and draft.saved.newest_layer > draft.run.failure_history.failed_layer:
-            self.health.shorten_patience()  # One that is short of the trouble does not show that it is over.
+            # Only a checkpoint beyond the last failure shows that the trouble is over.
+            self.health.shorten_patience()
         if just_saved or is_done:
             if is_done and (layer := draft.saved.read_through) < self._program.depth:
                 gate_index = int(self._program.layer_starts[layer])

@@ -140,6 +140,7 @@ class Checkpoints:
             return False
 
         shards = [shard for report in reports.values() for shard in report.shards]
+        self._replicator.room.state_bytes = progress.state_bytes
         copies = self._copy_shards(reports, turn=draft.run.checkpoint_count)
         is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
         if not (is_whole and copies):

@@ -10,6 +10,7 @@ The run goes on in any case: its answer needs no checkpoint, and somebody may ma
 import numpy as np
 
 from bondchain.mps.cost import site_bytes
+from bondchain.protocol.cluster.room import free_bytes
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import KEPT_MANIFESTS
 from bondchain.protocol.placement.forecast import ChainState
@@ -58,20 +59,13 @@ def warning(
 
 def _room_bytes(roster: Roster) -> float:
     """How many more bytes can be saved, each with all its copies."""
-    machines, free_bytes = roster.machines, dict[str, int]()
-    for name in machines.storage_machines():
-        keeper = machines[name].keeper
-        free = (
-            roster.nodes[keeper.name].report.free_disk_bytes
-            if keeper and keeper.name in roster.nodes
-            else None
-        )
-        if free is None:
-            return np.inf
-        free_bytes[machines[name].host or name] = free  # Pretend machines share their host's disk.
-    if not free_bytes:
+    machines = roster.machines
+    by_machine = {name: free_bytes(roster, name) for name in machines.storage_machines()}
+    if not by_machine or np.inf in by_machine.values():
         return np.inf
-    total_bytes = sum(free_bytes.values())
-    if len(free_bytes) == 1 or machines.copy_count == 1:
+    # Pretend machines share their host's disk.
+    by_disk = {machines[name].host or name: free for name, free in by_machine.items()}
+    total_bytes = sum(by_disk.values())
+    if len(by_disk) == 1 or machines.copy_count == 1:
         return total_bytes / machines.copy_count
-    return min(total_bytes / 2, total_bytes - max(free_bytes.values()))  # No disk can take both copies.
+    return min(total_bytes / 2, total_bytes - max(by_disk.values()))  # No disk can take both copies.

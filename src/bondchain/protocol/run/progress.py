@@ -44,10 +44,8 @@ READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first 
 
 WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
 WEIGH_EVERY_S = 0.5  # Or more often at the start, when bonds change fastest.
-FIRST_GROWTH_S, FIRST_GROWTH = (
-    2.0,
-    2,
-)  # In these first seconds, only so much growth is believed.
+# In these first seconds, only so much growth is believed.
+FIRST_GROWTH_S, FIRST_GROWTH = (2.0, 2)
 LEAST_STEP_SHARE = 0.1  # A step of the last reading is at least about this share of its site's part in it.
 
 

@@ -1,6 +1,7 @@
 """What a stall is, and the reasons that people are given when a run cannot start or cannot save.
 
-The stalls of an attempt that is under way are found in health.py. docs/operating.md lists all the reasons.
+The stalls of an attempt that is under way are found in health.py.
+docs/operating/troubleshooting.md lists all the reasons.
 """
 
 from collections.abc import Sequence

@@ -9,7 +9,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 
-from bondchain.runtime.net.slow_link import wanted_link
+from bondchain.runtime.net.link_setting import wanted_link
 from bondchain.runtime.net.stream import Stream, Trust, call
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.system.supervisor import start_thread

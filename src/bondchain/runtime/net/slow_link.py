@@ -8,26 +8,20 @@ Orders, reports and copies of files are not slowed. The node's measurement of it
 """
 
 import math
-import os
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from queue import SimpleQueue
 
-from bondchain.errors import BadInput
 from bondchain.protocol.loans import LoanMessage
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.protocol.node.link import size_bytes
 from bondchain.runtime.net.encoding import INLINE_BYTES, portions
+from bondchain.runtime.net.link_setting import wanted_link
 from bondchain.runtime.net.stream import Stream
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.system.supervisor import start_thread
 
-# This shows on one host how a run would fare on separate machines: 1,2 measured as 0.88 Gbit/s and 2.4 ms. It
-# is off because it only slows a run. Turn it on for tests and benchmarks, and never for real work. Journal:
-# journal/balancing/measured-links.md.
-VARIABLE = "BONDCHAIN_LINK"
 AHEAD_S = 0.002  # Bytes may be handed over so long before their turn, as to a socket's buffer.
 
 Deliver = Callable[[Message], object]
@@ -36,16 +30,6 @@ Deliver = Callable[[Message], object]
 def slowed_if_wanted(deliver: Deliver) -> Deliver:
     link = wanted_link()
     return SlowLink(deliver, link) if link else deliver
-
-
-def wanted_link() -> LinkSpeed | None:
-    if not (text := os.environ.get(VARIABLE)):
-        return None
-    with suppress(ValueError):
-        gbit_per_s, round_trip_ms = map(float, text.split(","))
-        if gbit_per_s > 0 and 0 <= round_trip_ms < math.inf:
-            return LinkSpeed(round_trip_ms / 2000, gbit_per_s * 1e9 / 8)
-    raise BadInput(f"{VARIABLE} cannot be {text!r}.", "give Gbit/s and a round trip in ms, such as 1,2.")
 
 
 class Wire:

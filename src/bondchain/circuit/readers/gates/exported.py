@@ -32,9 +32,8 @@ def qiskits_name(operation: Any) -> str | None:
         return None
     probe = synthesis.generic_state(2**operation.num_qubits)
     found, wanted = applied_to(operation, probe), applied_to(gate, probe)
-    is_same = (
-        np.linalg.norm(found - np.vdot(wanted, found) * wanted) < _PRINTED_DIGITS
-    )  # Exports drop phases.
+    # Exports drop phases.
+    is_same = np.linalg.norm(found - np.vdot(wanted, found) * wanted) < _PRINTED_DIGITS
     return parts["name"] if is_same else None
 
 

@@ -35,13 +35,8 @@ _REVERSED = {f"__r{name}__": f"__{name}__" for name in ("sub", "truediv", "pow")
 _PRINTED = {name.replace("arc", "a"): function for name, function in _FUNCTIONS.items()} | {"conj": float}
 _SIGNS = dict(zip((ast.Add, ast.Sub, ast.Mult, ast.Div), _OPERATORS.values(), strict=True))
 _INEXACT_TEXT = re.compile(r"(sin|cos|tan|exp|log)\(|\*\*")
-_ERRORS = (
-    ArithmeticError,
-    ValueError,
-    TypeError,
-    KeyError,
-    RuntimeError,
-)  # As a complex or undefined step gives.
+# As a complex or undefined step gives.
+_ERRORS = (ArithmeticError, ValueError, TypeError, KeyError, RuntimeError)
 _ANY = Parameter("any")
 _ROUNDING = 1e-13  # Two orders of working out an angle may differ by so much.
 _LOST_TERM = 1e-6  # More than merging an expression's constants can explain.

@@ -38,7 +38,7 @@ _SORTS = {
     ast.AngleType: Sort.ANGLE,
 }
 ONLY_PART_IS_READ = (
-    "only part of OpenQASM 3 is read: do without arrays, `extern` and calibrations. See docs/formats.md."
+    "only part of OpenQASM 3 is read: do without arrays, `extern` and calibrations. See docs/inputs.md."
 )
 
 

@@ -86,7 +86,7 @@ class NeedsInputs(Refusal):
         super().__init__("this needs the value of an input.", "give the inputs values, with --parameters.")
 
 
-def unsupported(what: str, fix: str = "write it in another way. See docs/formats.md.") -> Refusal:
+def unsupported(what: str, fix: str = "write it in another way. See docs/inputs.md.") -> Refusal:
     return Refusal(f"{what} is not supported.", fix)
 
 

@@ -1,0 +1,57 @@
+"""Keeping copies off the disks that are short of room, while others have more.
+
+A machine has to write the shards of its own sites, but their second copies can go anywhere. Placed by the
+ring alone (racks.py), they fill the disks of some owners while half of all the room is free. So a disk is
+*short* by whatever it lacks of an even share of all that the run's checkpoints take, and a copy that is meant
+for such a disk goes to the one that is least short. Where no disk is short, the ring's choice stands.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.files import Transfer, size_of
+from bondchain.protocol.ledger import KEPT_MANIFESTS
+
+
+def free_bytes(roster: Roster, machine: str) -> float:
+    """As its file keeper last found. Infinite if that is not known."""
+    keeper = roster.machines[machine].keeper
+    node = roster.nodes.get(keeper.name) if keeper else None
+    return math.inf if node is None or node.report.free_disk_bytes is None else node.report.free_disk_bytes
+
+
+class DiskRoom:
+    """A choice stands while its file is being copied, because that very copy makes its disk look fuller."""
+
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self.state_bytes = 0.0  # Of one checkpoint of the run.
+        self._choices: dict[tuple[str, str], str] = {}  # By the ring's choice and the file's name.
+        self._incoming_bytes = Counter[str]()
+
+    def begin(self, transfers: Mapping[tuple[str, str], Transfer]) -> None:
+        """Begin a pass. The `transfers` are those of the last one, by receiving machine and name."""
+        needed = {name for _, name in transfers}
+        self._choices = {key: machine for key, machine in self._choices.items() if key[1] in needed}
+        self._incoming_bytes.clear()
+        for (machine, name), transfer in transfers.items():
+            if transfer.address:
+                self._incoming_bytes[machine] += size_of(name)
+
+    def choose(self, name: str, usual: str, partners: Iterable[str], will_do: Callable[[str], bool]) -> str:
+        """The machine for a copy of this file: the `usual` one, or one of the partners that will do."""
+        chosen = self._choices.get((usual, name))
+        if chosen is None or not (chosen == usual or will_do(chosen)):
+            others = filter(will_do, partners) if self._shortage_bytes(usual, name) else ()
+            chosen = min([usual, *others], key=lambda machine: self._shortage_bytes(machine, name))
+            self._choices[usual, name] = chosen
+            self._incoming_bytes[chosen] += size_of(name)
+        return chosen
+
+    def _shortage_bytes(self, machine: str, name: str) -> float:
+        machines = self._roster.machines
+        share_bytes = (KEPT_MANIFESTS + 1) * machines.copy_count * self.state_bytes / len(machines)
+        wanted_bytes = share_bytes + self._incoming_bytes[machine] + size_of(name)
+        return max(0.0, wanted_bytes - free_bytes(self._roster, machine))

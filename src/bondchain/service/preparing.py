@@ -1,0 +1,243 @@
+"""From the parts of an upload to the spec of a job, and the checked files that it names."""
+
+import shutil
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from bondchain.circuit import options
+from bondchain.circuit.sandbox.parent import check_state, rewrite_series, survey_state
+from bondchain.errors import BadInput, Corrupt
+from bondchain.mps.program import Header, Program
+from bondchain.protocol.ledger import Inputs, Spec, StatePart
+from bondchain.protocol.placement.forecast import expected_fill
+from bondchain.readout.request import check_has_one_state, is_averaged, settled
+from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.reference.start import NOTE_SUFFIX, StateNote
+from bondchain.reference.state import StateSurvey, check_needs_no_state
+from bondchain.results.ladder import MOST_RESULTS
+from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
+from bondchain.runtime.disk import Disk
+from bondchain.schemas.answers import Caller
+from bondchain.schemas.refusals import Refused
+from bondchain.schemas.shards import Shard, content_of
+from bondchain.schemas.submission import Submission
+from bondchain.service.compiling.followers import Compilers
+from bondchain.service.compiling.tasks import CompileCircuit, CompileList, ListShots
+from bondchain.service.kept_states import KeptStates, TakenState
+from bondchain.service.upload import Upload, check_size
+from bondchain.system.shortage import packed
+
+MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
+
+
+class GivenState(NamedTuple):
+    """One that came as shards in the upload, or else that a run has kept."""
+
+    survey: StateSurvey
+    paths: list[Path]
+    kept: TakenState | None = None
+
+
+@dataclass
+class Preparation:
+    """The work on one upload. It blocks, and raises BadInput and the refusals of schemas/refusals.py."""
+
+    disk: Disk
+    compilers: Compilers
+    kept_states: KeptStates
+    caller: Caller
+    upload: Upload
+    folder: str  # The upload's, as the disk names it. The job's input files are left there.
+    submission: Submission
+    identity: str  # The job's seeds follow from it.
+    limits: options.CompileLimits
+
+    def spec(self, weaves: bool) -> Spec:
+        began_s, parts = time.monotonic(), self.upload.parts
+        start = self._given_state("start", parts.get("state", []))
+        bra = self._given_state("bra", parts.get("bra", []))
+        spec = self._of_list(start, bra) if "members" in parts else self._of_circuit(start, bra, weaves)
+        inputs = replace(spec.inputs, bra=self._shards_of(bra, None))
+        if "series" in parts:
+            if "members" in parts or not (start and self.submission.request.wants_series):
+                raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
+            self.upload.check([series := self.upload.only("series")])
+            rewrite_series(series, self.limits)
+            inputs = replace(inputs, earlier_series=self._keep(series, ".series"))
+        states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
+        compilers = dict.fromkeys((self.submission.compiled_with, spec.compiled_with))
+        return replace(
+            spec,
+            inputs=inputs,
+            identity=self.identity,
+            compiled_with="+".join(each for each in compilers if each),
+            compile_s=time.monotonic() - began_s,
+            kept_from={part: each.kept.source for part, each in states.items() if each and each.kept},
+        )
+
+    @property
+    def _is_trusted(self) -> bool:
+        return self.submission.freshly_compiled and self.caller.operator
+
+    def _of_circuit(self, given: GivenState | None, bra: GivenState | None, weaves: bool) -> Spec:
+        submission, path = self.submission, self.upload.folder / "program"
+        header = _take_as_it_is(self.upload.only("circuit"), path) if self._is_trusted else None
+        header, depends_on_host = (header, False) if header else self._compile(path, given, bra, weaves)
+        compiled_with = own_arithmetic() if depends_on_host else ""
+        digests = (each.survey.digest if each else "" for each in (given, bra))
+        request = settled(submission.request, self.identity, header, *digests)
+        if bra:
+            bra.survey.check_suits_as_bra(header)
+        if not given:
+            check_needs_no_state(header)
+        start = self._shards_of(given, header)
+        if submission.keep_state:
+            check_has_one_state(request, header)
+        if is_averaged(request, header):
+            members = self.upload.folder / "shots"
+            task = ListShots(request, submission.truncation, bool(start))
+            outline = self.compilers.do(task, (path, members), self.limits, ListOutline)
+            return replace(self._of_members(path, members, outline, start), compiled_with=compiled_with)
+        files = self._keep(path, ".program"), self._write(packed(request), ".request")
+        if submission.ladder:
+            submission.ladder.check_size(request, header)
+        return Spec(
+            owner=self.caller.user,
+            key=submission.key,
+            name=submission.name,
+            inputs=Inputs(*files, submission.truncation, start),
+            site_count=header.site_count,
+            gate_count=header.gate_count,
+            tuning=submission.tuning,
+            keep_state=submission.keep_state,
+            ladder=submission.ladder,
+            compiled_with=compiled_with,
+            fill=expected_fill(header),
+        )
+
+    def _of_list(self, given: GivenState | None, bra: GivenState | None) -> Spec:
+        submission = self.submission
+        if submission.ladder or submission.keep_state:
+            raise BadInput(
+                "a list has no ladder or final state of its own.", "submit such a circuit by itself."
+            )
+        programs, members = self.upload.only("circuit"), self.upload.only("members")
+        if self._is_trusted:
+            outline = ListOutline.of(decode_list(members.read_bytes()))
+        else:
+            check_size(members.stat().st_size, MOST_LIST_BYTES)
+            sources, programs = programs, self.upload.folder / "program"
+            task = CompileList(
+                submission.truncation,
+                self.identity,
+                submission.noise,
+                bool(submission.names_a_shot),
+                given.survey if given else None,
+                bra.survey if bra else None,
+            )
+            outline = self.compilers.do(task, (sources, members, programs), self.limits, ListOutline)
+            check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
+        spec = self._of_members(programs, members, outline, self._shards_of(given, None))
+        return replace(spec, compiled_with="" if self._is_trusted else own_arithmetic())
+
+    def _of_members(
+        self, programs: Path, members: Path, outline: ListOutline, start: tuple[Shard, ...]
+    ) -> Spec:
+        caller, submission = self.caller, self.submission
+        if outline.result_share > MOST_RESULTS and not caller.operator:  # The leader puts them together.
+            raise BadInput(
+                "the results of the circuits or shots would be too large together.",
+                f"submit about {MOST_RESULTS / outline.result_share:.0%} of them at a time, or ask for less.",
+            )
+        files = self._keep(programs, ".program"), self._keep(members, ".request")
+        inputs = Inputs(*files, submission.truncation, start, member=SMALL_MEMBERS)
+        sizes = outline.site_count, outline.gate_count
+        return Spec(
+            caller.user, submission.key, submission.name, inputs, *sizes, submission.tuning, outline=outline
+        )
+
+    def _compile(
+        self, out: Path, start: GivenState | None, bra: GivenState | None, weaves: bool
+    ) -> options.Written:
+        """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
+        submission, circuit = self.submission, self.upload.only("circuit")
+        chosen = options.CompileOptions.to_read(
+            submission.request,
+            bool(submission.names_a_shot),
+            start=start.survey.outline if start else None,
+            bra=bra.survey.outline if bra else None,
+            max_bond=None if submission.ladder else submission.truncation.max_bond,
+            name=submission.name,
+            allow_includes=False,
+            noise=submission.noise,
+            weaves=weaves,
+        )
+        request = replace(submission.request, probes=True) if submission.ladder else submission.request
+        request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)
+        task = CompileCircuit(chosen, request)
+        return self.compilers.do(task, (circuit, out), self.limits, options.Written)
+
+    def _given_state(self, part: StatePart, paths: list[Path]) -> GivenState | None:
+        if not (run := getattr(self.submission, f"{part}_from")):
+            return GivenState(survey_state(paths, self.limits), paths) if paths else None
+        if paths:
+            raise BadInput(
+                f"the form has shards of a state, and {part}_from names one too.", "give only one."
+            )
+        kept = self.kept_states.taken_before(self.caller.user, self.submission.key, part, run)
+        kept = kept or self.kept_states.take(self.caller.user, run)
+        compiled_for = getattr(self.submission.request, f"{part}_digest")
+        if compiled_for and compiled_for != kept.note.survey.digest:
+            raise Refused(f"run {run} no longer keeps the state that the circuit was compiled for")
+        return GivenState(kept.note.survey, [], kept)
+
+    def _shards_of(self, given: GivenState | None, header: Header | None) -> tuple[Shard, ...]:
+        """Nodes only ever see what we wrote ourselves, from sites that passed the checks.
+
+        A list has no one header. Its state, like a kept one, gets a note: see reference/start.py.
+        """
+        if given is None:
+            return ()
+        if given.kept:
+            if header:
+                given.survey.check_suits(header, f"the state of run {given.kept.source}")
+            return self._note_as_shard(given.kept.note), *given.kept.shards
+        self.upload.check(given.paths)  # Compiling may have taken minutes.
+        checked = check_state(given.paths, header, self.limits)
+        shards = [
+            Shard(self._keep(path, ".npz"), sites)
+            for path, sites in zip(given.paths, checked, strict=True)
+            if sites
+        ]
+        shards += [] if header else [self._note_as_shard(StateNote(given.survey))]
+        return tuple(sorted(shards, key=lambda shard: shard.sites))
+
+    def _note_as_shard(self, note: StateNote) -> Shard:
+        return Shard(self._write(note.encoded(), NOTE_SUFFIX), ())
+
+    def _write(self, content: bytes | bytearray, suffix: str) -> str:
+        """Make these bytes durable, and return the name of their content."""
+        return content_of(self.disk.write(self.folder, suffix, lambda file: file.write(content)))
+
+    def _keep(self, path: Path, suffix: str) -> str:
+        """Likewise for a checked file, which is then removed from its old place."""
+        with path.open("rb") as file:
+            name = self.disk.write(self.folder, suffix, partial(shutil.copyfileobj, file))
+        path.unlink()
+        return content_of(name)
+
+
+def _take_as_it_is(program: Path, out: Path) -> Header | None:
+    """None if it is no program after all."""
+    with suppress(Corrupt), program.open("rb") as file:
+        header = Program(file).header
+        program.rename(out)
+        return header
+    return None
