@@ -1089,3 +1089,12 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 |---|---|---|---|
 | The simulator's `Observer._check_run` | Of the machines that serve, only those with the run's arithmetic are passed to `Poison.may_be_set_aside` | [No other may compute for the run](../bugs/tests/a-machine-that-rounds-otherwise-counted-as-a-witness.md), as the same observer requires. `test_the_observer_objects_if_it_is_set_aside_in_spite_of_that_machine` is new | The check was wrong. With one arithmetic it counts the same machines as before. It takes each machine's from the simulator, and a healthy run still may never be set aside |
 | The simulator's `play`, in seeds with bras | Workloads are also told apart by the limits in `FIXED` | [A seed's story depended on the seeds before it](../bugs/tests/seeds-with-bras-shared-their-programs.md). Each now gets the workloads that it gets when it runs alone | As strict. Only the key of a cache changed, and no draw or assertion |
+
+## Tests that failed by chance
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The trap `gate` | While it is armed, only tasks take sites out of a busy loop | [It could miss its site](../bugs/tests/a-tick-hid-a-site-from-a-trap.md) | PENDING |
+| Scenes, and the operator's procedures | The leader uses starved machines | [Other tests decided their layouts](tests-that-fail-by-chance.md#nodes-that-the-host-starves) | PENDING |
+| `test_growing_draining_and_rebooting_cost_no_work` | Its grace period is 600 s, and was 5 s | The same. A step that needs the grace period now hangs the test | PENDING |
+| The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | PENDING |

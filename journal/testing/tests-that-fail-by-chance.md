@@ -24,14 +24,20 @@ One such test can refuse a good change, so we went looking for them.
 The search also met one failure that was certain. To bound what guests can make a machine hold, the file service hung up on any name
 longer than one TLS record, and `test_garbage.py` expects an answer. Now only guests have that bound.
 
-## What was left
+## Nodes that the host starves
 With its nodes starved in this way on an overloaded host, `test_growing_draining_and_rebooting_cost_no_work` once waited in vain for all three
 machines to work together. The leader moved off one after another, twice for just over 30 s. That is how long it avoids a machine with slow cores.
 
 It was starved in the same way once more, with status recorded. The leader again left one machine after another, and each time status said that this one
 `is starved of CPU time`, with 0% of a core, which was true. That try failed at the test's demand for no restart: a starved node had been silent for longer than the
-grace period. So the cluster does what it promises, and the test needs a host that does not starve some nodes and spare others. It has not been seen to fail
-without such help, and is unchanged.
+grace period. So the cluster does what it promises, and the test needs a host that does not starve some nodes and spare others.
+
+The test no longer needs such a host. Under the traps the leader uses a starved machine like any other, as every scene that names a layout assumes. The campaign, which starves machines on purpose, does not have that trap.
+And the test's grace period is now one that it cannot outlast. Freezing a node for 9 s made the old test fail at will, at its demand for no restart, and the new one passes with that.
+
+## A trap that was not sprung
+
+[A tick could hide a site from it](../bugs/tests/a-tick-hid-a-site-from-a-trap.md).
 
 ## A claim that was within a megabyte of its limit
 

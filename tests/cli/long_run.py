@@ -3,6 +3,7 @@
 import json
 import os
 import threading
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -51,7 +52,8 @@ class LongRun:
         assert json.loads(out.read_text())["state_digest"] == expected["state_digest"]
 
     def _creep(self) -> None:
-        for layer in range(LAYERS):
-            self._traps.put("hold", layer=layer)
-            if self._finishing.wait(0.2):
-                return
+        with suppress(FileNotFoundError):  # A test that needs no result has ended, and its folder is gone.
+            for layer in range(LAYERS):
+                self._traps.put("hold", layer=layer)
+                if self._finishing.wait(0.2):
+                    return

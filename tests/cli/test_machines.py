@@ -16,8 +16,10 @@ from bondchain.config.cluster import Config
 from tests.cli.long_run import LongRun
 from tests.command import BONDCHAIN, bondchain
 from tests.etcd_cluster import eventually
+from tests.faults.scene import PATIENT_S
 
 HEADS = "head1", "head2", "head3"
+GRACE_S = 5
 
 
 class Site(LongRun):
@@ -28,10 +30,10 @@ class Site(LongRun):
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         super().__init__(folder, ("--config", self.config))
 
-    def set_up(self) -> None:
+    def set_up(self, grace_s: float = GRACE_S) -> None:
         heads = (f'[[coordinators]]\nname = "{h}"\nhost = "{self.subnet}.{h[-1]}"\n' for h in self.heads)
         self.config.write_text(
-            f'store = "etcd"\ngrace_s = 5\n[defaults]\nfirst_node_port = 7410\n{"".join(heads)}'
+            f'store = "etcd"\ngrace_s = {grace_s}\n[defaults]\nfirst_node_port = 7410\n{"".join(heads)}'
         )
         self("keys")
         for name in self.heads:
@@ -82,16 +84,18 @@ class Site(LongRun):
 
 
 @pytest.fixture
-def site(tmp_path: Path) -> Iterator[Site]:
+def site(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Site]:
     site = Site(tmp_path)
     try:
-        site.set_up()
+        site.set_up(getattr(request, "param", GRACE_S))
         yield site
     finally:
         site.stop(*site.processes, how=signal.SIGKILL)
 
 
+@pytest.mark.parametrize("site", [PATIENT_S], indirect=True)
 def test_growing_draining_and_rebooting_cost_no_work(site: Site) -> None:
+    """No step may wait for the grace period, and a node that the host holds up must not pass for dead."""
     site.start("c", 13)
     site.await_nodes("a", "b", "c")
 

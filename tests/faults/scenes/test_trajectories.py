@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from bondchain.mps.dynamic.recipes import Staircase
 from tests.faults.cluster import wait_for
 from tests.faults.jobs import Job
@@ -11,7 +13,9 @@ from tests.mps.dynamic.chains import random_chain
 JOB = Job("trajectory", qubits=24, layers=30, max_bond=16, seed=5)
 
 
-def test_nodes_die_in_the_middle_of_both_staircases(tmp_path: Path) -> None:
+@pytest.mark.parametrize("are_tasks_late", [False, True])
+def test_nodes_die_in_the_middle_of_both_staircases(tmp_path: Path, are_tasks_late: bool) -> None:
+    """Site 14 leaves the native loop only once. A tick must not hide it from the trap in a late task."""
     gates = random_chain(JOB.seed, JOB.qubits, JOB.layers).gates
 
     def step_on_bond_8(staircase: Staircase, after: int) -> int:
@@ -21,6 +25,8 @@ def test_nodes_die_in_the_middle_of_both_staircases(tmp_path: Path) -> None:
     rightward = step_on_bond_8(Staircase.RIGHTWARD, after=200)
     leftward = step_on_bond_8(Staircase.LEFTWARD, after=rightward + 50)
     with scene(tmp_path, job=JOB) as s:
+        if are_tasks_late:
+            s.traps.put("late tasks")
         for attempt, (layer, ahead) in enumerate([(rightward, "^m2-0 .*site=14,"), (leftward, "^m0-0 ")], 2):
             saved = s.save_at(layer)  # The staircase stands on m1, and is about to reach the victim.
             s.traps.arm("gate", "kill", where=ahead)

@@ -8,6 +8,7 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     shuffle      {}: the leader draws a random layout five times a second.
     sizes        {}: the leader draws the swings of each layout, and the nodes the sizes of their tiles.
     loans        {"owners": machines}: only these own sites, and gates on small bonds are lent.
+    late tasks   {}: a thread that has run gates in the native loop is held up before it takes their sites.
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
     small nodes  {}: nodes see how little memory they use. Otherwise they pass for large, as "oom kill" needs.
 
@@ -159,6 +160,12 @@ def gate(perform, task, disk):
     return result
 
 
+@wrap("bondchain.protocol.node.gates", "GateQueue.take")
+def gate_is_not_hidden(take, gates):
+    """That trap sees only the sites that a task returns, so no other thread may take them out first."""
+    return [] if gates._threads_in_loop and (FOLDER / "gate").exists() else take(gates)
+
+
 @wrap("bondchain.runtime.tasks", "perform")
 def harm(perform, task, disk):
     """Any task that runs gates; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
@@ -186,6 +193,14 @@ def harm_is_seen(advance, loop, pace, spent, most_sites):
 def harm_is_not_hidden(take, gates):
     """Nor does another thread take those sites out first."""
     return [] if gates._program.site_count == 13 and gates._threads_in_loop else take(gates)
+
+
+@wrap("bondchain.mps.gate", "raise_if_failed")
+def late_tasks(raise_if_failed, *args):
+    """`TileLoop.advance` calls this between its gates and taking their sites. Several ticks pass here."""
+    if setting("late tasks") is not None and setting("gate"):
+        time.sleep(0.2)
+    raise_if_failed(*args)
 
 
 @wrap("bondchain.protocol.node.sites", "NodeSites.adopt_plan")
@@ -289,6 +304,12 @@ def excuse_the_hold(check, health, plan, reports, progress, excused):
 def use_every_node(*_):
     """The tests' circuits are too small to be worth spreading."""
     return 64
+
+
+@wrap("bondchain.protocol.cluster.roster", "is_starved")
+def use_starved_nodes(*_):
+    """The machines share their cores with other tests, which must not decide where a run's sites lie."""
+    return False
 
 
 @wrap("bondchain.protocol.placement.balancer", "Balancer.propose")
