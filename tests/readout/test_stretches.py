@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from copy import copy
 from functools import cache
 
 import msgspec
@@ -16,6 +17,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import environment, stretches, walks
 from bondchain.readout import reading as readout
+from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
@@ -87,8 +89,10 @@ def largest_difference(point, other):
 
 
 @pytest.mark.parametrize("family", ["untruncated", "product", "cat"])
-def test_a_canonical_state_is_read_in_one_pass_and_exactly(family):
+@pytest.mark.parametrize("is_local", [True, False])
+def test_a_canonical_state_is_read_in_one_pass_and_exactly(family, is_local):
     wanted = {"observables": (*LOCAL, f"Z0 Z{QUBITS - 1}"), "entropies": True, "amplitudes": ("01" * 75,)}
+    wanted |= {"observables": LOCAL, "amplitudes": ()} if is_local else {}
     point, passes = reading(*state(family), **wanted)
     exact, _ = reading(*state(family), **wanted, exact_readout=True)
     assert passes == 1
@@ -124,8 +128,7 @@ def test_connected_correlations_have_no_floor_at_long_range(precision):
     sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(precision))) for s in sites]
     ends = [("Z40", "Z125"), ("X38 Y39", "X122 Y123")]
     strings = tuple(text for left, right in ends for text in (left, right, f"{left} {right}"))
-    point, passes = reading(program, sites, observables=strings)
-    assert passes > 1, "the rest of the chain should still be read by stretches"
+    point, _ = reading(program, sites, observables=strings)
     for left, right in ends:
         values = point.observables
         assert abs(values[f"{left} {right}"] - values[left] * values[right]) < 1e-13
@@ -134,6 +137,37 @@ def test_connected_correlations_have_no_floor_at_long_range(precision):
     means = [point.observables[f"Z{qubit}"] for qubit in (5, 20, 130, 145)]
     connected = np.array(point.correlations["ZZ 5 20 130 145"].values) - np.outer(means, means)
     assert abs(connected[:2, 2:]).max() < 1e-13
+
+
+@pytest.mark.parametrize(
+    "wanted",
+    [{"observables": ("Z23 Z125",)}, {"correlations": ("ZZ 23 125",)}, {"density_matrices": ("23 125",)}],
+)
+def test_distant_qubits_on_neighbouring_sites_are_read_exactly(wanted):
+    (program, sites), order = state("random"), [each for q in range(75) for each in (q, QUBITS - 1 - q)]
+    folded = copy(program)
+    folded.header = replace(program.header, start_order=tuple(order), qubit_order=tuple(order))
+    assert reading(folded, sites, **wanted) == reading(folded, sites, **wanted, exact_readout=True)
+
+
+def test_a_truncated_state_has_the_norm_1_in_overlaps_and_amplitudes():
+    program, sites = state("random")
+    reader = Reader(program, Request(("Z0",), bra_digest="own"), bra=list(map(as_bra, sites)))
+    assert complex(read(reader, program.depth, sites).overlap) == pytest.approx(1, abs=1e-12)
+    wanted = {"amplitudes": ("01" * 75,)}
+    assert reading(program, sites, **wanted) == reading(program, sites, **wanted, exact_readout=True)
+
+
+def test_no_sample_enters_a_branch_that_is_cut_off_beyond_a_boundary():
+    program, sites = state("cat")
+    sites = [replace(site, discarded=0.1) for site in without_sectors(sites)]
+    for index, site in enumerate(sites):
+        tensor, has_ones = site.tensor.dense().copy(), abs(site.tensor.dense()[:, 1]).any(axis=1)
+        tensor[:, 1] *= {0: 0.04, 70: 0}.get(index, 1)
+        schmidt = np.where(has_ones, 0.04, 1) if index else site.schmidt
+        sites[index] = replace(site, tensor=BlockTensor.from_dense(tensor), schmidt=schmidt)
+    point, _ = reading(program, sites, observables=("Z0",), shots=10_000, seed=1)
+    assert set(point.samples) == {"0" * QUBITS}
 
 
 def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():

@@ -78,7 +78,7 @@ def _reading_times(
         np.interp(layers, study.bands.layers[: len(at_edges_s)], at_edges_s),
         len(study.start),
     )
-    at_once = 2 if study.request.exact_readout else max(2, site_count / SITES_PER_TRAVERSAL)
+    at_once = 2 if study.reader.is_exact else max(2, site_count / SITES_PER_TRAVERSAL)
     # Whatever takes more than the two traversals is in walks, which run side by side.
     traversals_s = np.minimum(work_s, 2 * pace * outlook.double_costs_s[-1].sum())
     path_s = traversals_s / at_once / speedup(traversals_s / site_count, hardware.threads)

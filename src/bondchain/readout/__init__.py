@@ -18,6 +18,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     branches.py       several environments that cross a site at once, for the next two
     densities.py      density matrices of a few qubits, and distributions of a charge
     bra.py            the overlap and the matrix elements with a second state
+    tiers.py          what amplitudes and overlaps carry, where its entries span more than a float can
     stretches.py      the two environments that all of those need, found on all stretches of the chain at once
     environment.py    an environment, and what follows from one or two of them
 

@@ -11,14 +11,12 @@ Such an environment has no canonical form to be guessed from, so these are walks
     `_Norms`        finds the norm of both states, which truncation lets drift.
 
 So one letter on every qubit costs two traversals, and nothing is divided by the overlap, which may be 0.
-An overlap falls exponentially along the chain. So each environment has an *exponent*: it stands for its
-entries times 2 to that power.
+An overlap falls exponentially along the chain. So each environment is carried in tiers (tiers.py).
 
 A node holds the bra's sites only for its own range. They move with the cuts, as pieces do (step_queue.py).
 """
 
 import heapq
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
@@ -30,24 +28,25 @@ from msgspec.structs import replace
 from bondchain.mps.basis import ROUNDING, USERS_AXIS, Axis, axis_of, basis_matrices, in_basis
 from bondchain.mps.contraction import Contractions, weights_of
 from bondchain.mps.site import Site
-from bondchain.mps.tensor import BlockTensor
-from bondchain.readout.branches import BranchMove, Crossing, cross_site, labelled, labels_of
+from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.readout.branches import BranchMove, Crossing, cross_site
 from bondchain.readout.environment import OUTERMOST, Environment, product_cost_s
 from bondchain.readout.point import Amplitude
 from bondchain.readout.request import Operator, PauliString
 from bondchain.readout.steps import LEFT, RIGHT, BraHalf, BraSite, Extent, Resting, Step, WalkState
+from bondchain.readout.tiers import Tier, amplitude_of, in_tiers, log_of
 from bondchain.readout.walks import Walk
-from bondchain.system.claims import claim, spend
+from bondchain.system.claims import claim
 
 BRANCHES_PER_WALK = 32  # Each walk starts at site 0, so fewer would repeat that part too often.
-LEAST_ENTRY = 2.0**-64  # An environment whose entries are all smaller is scaled up.
-_LOG_2 = math.log(2)
 _PAULIS: dict[str, list[list[complex]]] = {
     "I": [[1, 0], [0, 1]],
     "X": [[0, 1], [1, 0]],
     "Y": [[0, -1j], [1j, 0]],
     "Z": [[1, 0], [0, -1]],
 }
+
+Scaled = list[tuple[Environment, int]]  # A sum of environments, each times 2 to the power of its exponent.
 
 
 def as_bra(site: Site) -> BraSite:
@@ -62,16 +61,19 @@ def as_bra(site: Site) -> BraSite:
 
 def overlap_of(bra: Iterable[BraSite], ket: Iterable[BraSite], threads: int) -> Amplitude:
     """Of two whole chains, in this thread."""
-    between, exponent, own, log_scale = OUTERMOST, 0.0, [OUTERMOST, OUTERMOST], 0.0
+    between, own, log_scale = [(OUTERMOST, 0)], [OUTERMOST, OUTERMOST], 0.0
     for pair in zip(bra, ket, strict=True):
         of_bra, of_ket = pair
         moves = {0: [BranchMove(0, _weights("I", of_bra.axis, of_ket.axis, LEFT))]}
-        beyond, _ = cross_site(Crossing(LEFT, of_ket.tensor, of_bra.tensor), {0: between}, moves, threads)
-        between, exponent = _scaled_up(beyond[0], exponent)
+        crossing, terms = Crossing(LEFT, of_ket.tensor, of_bra.tensor), Scaled()
+        for tier, exponent in between:
+            beyond, _ = cross_site(crossing, {0: tier}, moves, threads)
+            terms.append((beyond[0], exponent))
+        between = _in_tiers(terms)
         for at, site in enumerate(pair):
             own[at], factor = _own_environment(own[at], site.tensor, threads)
-            log_scale += _log(factor) / 2
-    return _total([(complex(between.data[0]), exponent)], log_scale)
+            log_scale += log_of(factor) / 2
+    return amplitude_of([(complex(tier.data[0]), exponent) for tier, exponent in between], log_scale)
 
 
 class MatrixElements:
@@ -90,17 +92,15 @@ class MatrixElements:
     def values(self, found: Sequence[bytes]) -> tuple[Amplitude, dict[str, Amplitude]]:
         """The overlap and the matrix elements, from what each walk has found."""
         _, of_norms, *of_strings = found
-        log_scale, by_string = np.frombuffer(of_norms).item(), dict[PauliString, tuple[complex, float]]()
+        log_scale, by_string = np.frombuffer(of_norms).item(), defaultdict(list)
         for walk, data in zip(self._from_the_left, of_strings, strict=True):
-            rows = np.frombuffer(data).reshape(-1, 3).tolist()
-            by_string |= {
-                string: (complex(x, y), e) for string, (x, y, e) in zip(walk.strings, rows, strict=True)
-            }
+            for number, real, imag, exponent in np.frombuffer(data).reshape(-1, 4).tolist():
+                by_string[walk.strings[int(number)]].append((complex(real, imag), exponent))
         by_string[()] = by_string[self._identity]
 
         def element(terms: Operator) -> Amplitude:
-            parts = ((weight, *by_string[string]) for weight, string in terms)
-            return _total([(weight * value, exponent) for weight, value, exponent in parts], log_scale)
+            parts = ((weight, *part) for weight, string in terms for part in by_string[string])
+            return amplitude_of([(weight * value, exponent) for weight, value, exponent in parts], log_scale)
 
         return element([(1, ())]), {name: element(terms) for name, terms in self._operators.items()}
 
@@ -132,39 +132,39 @@ class _Norms(_BraWalk):
         log_scale, own = _number_and_environment(state)
         for resting, bra in zip(step.sites, step.bra, strict=True):
             own, factor = _own_environment(own, bra.tensor, threads)
-            log_scale += _log(factor * resting.crossed[LEFT].factor) / 2
+            log_scale += log_of(factor * resting.crossed[LEFT].factor) / 2
         return replace(state, arrays=(np.array([log_scale]),), environments=(own,))
 
 
 class _FromTheRight(_BraWalk):
-    """Carries an exponent, and the adjoint of the right environment: a join takes the adjoint of its half."""
+    """Carries the adjoint of the right environment, in tiers: a join takes the adjoint of its half."""
 
     def __init__(self, ends: Sequence[int], site_count: int) -> None:
         self.sites, self._ends = range(site_count - 1, ends[0] - 1, -1), set(ends)
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
-        (exponent, between), halves = _number_and_environment(state), []
+        between, halves = _carried(state)[0], []
         for resting, bra in zip(step.sites, step.bra, strict=True):
-            work, operator = Contractions(), _weights("I", bra.axis, resting.axis, RIGHT)
-            half = work.right_half(bra.tensor, between)
-            closed = work.close_right(half, resting.site.tensor, operator, is_hermitian=False)
-            results = work.run(threads)
-            is_an_end = resting.site.index in self._ends
-            halves.append(BraHalf(results.tensor(half), exponent) if is_an_end else None)
-            between, exponent = _scaled_up(results.tensor(closed), exponent)
-        return replace(
-            state, arrays=(np.array([exponent]),), environments=(between,), left_behind=tuple(halves)
-        )
+            operator, own, terms = _weights("I", bra.axis, resting.axis, RIGHT), [], Scaled()
+            for tier, exponent in between:
+                half = (work := Contractions()).right_half(bra.tensor, tier)
+                closed = work.close_right(half, resting.site.tensor, operator, is_hermitian=False)
+                results = work.run(threads)
+                own.append(BraHalf(results.tensor(half), exponent))
+                terms.append((results.tensor(closed), exponent))
+            halves.append(tuple(own) if resting.site.index in self._ends else ())
+            between = _in_tiers(terms)
+        return replace(_carrying(state, np.empty(0), {0: between}), left_behind=tuple(halves))
 
 
 class _Closing(NamedTuple):
     label: int
     letter: str
-    string: PauliString
+    number: int  # Of the string, among those of its walk.
 
 
 class _FromTheLeft(_BraWalk):
-    """Carries what its strings have come to so far, and its branches with their exponents.
+    """Carries what its strings have come to so far, as a term for each two tiers, and its branches.
 
     The beginnings of the strings form a tree, whose root is the plain left environment and has the label 0.
     """
@@ -174,26 +174,24 @@ class _FromTheLeft(_BraWalk):
         self._forks: dict[int, dict[tuple[int, str], int]] = {}
         self._closings: dict[int, list[_Closing]] = {}
         self._last_sites = [0]  # By label: the last at which the branch is needed.
-        for string in strings:
+        for number, string in enumerate(strings):
             label = 0
             for site, letter in string:
                 self._last_sites[label] = max(self._last_sites[label], site)
                 if site == string[-1][0]:
-                    self._closings.setdefault(site, []).append(_Closing(label, letter, string))
+                    self._closings.setdefault(site, []).append(_Closing(label, letter, number))
                     continue
                 label = self._forks.setdefault(site, {}).setdefault((label, letter), len(self._last_sites))
                 self._last_sites += [site] * (label == len(self._last_sites))
         self.sites = range(max(self._closings) + 1)
-        self.strings = [each.string for site in sorted(self._closings) for each in self._closings[site]]
+        self.strings = strings
         self._branch_count = min(len(self._last_sites), BRANCHES_PER_WALK + 1)
 
     def is_ready(self, resting: Resting) -> bool:
-        return resting.bra_half is not None or resting.site.index not in self._closings
+        return bool(resting.bra_halves) or resting.site.index not in self._closings
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
-        earlier, labels, of_labels = state.arrays or (np.empty(0), np.zeros(1, np.int64), np.zeros(1))
-        branches, found = labelled(labels, state.environments or [OUTERMOST]), list[float]()
-        exponents = dict(zip(labels.tolist(), of_labels.tolist(), strict=True))
+        branches, found = _carried(state), list[float]()
         for resting, bra in zip(step.sites, step.bra, strict=True):
             index, axes = resting.site.index, (bra.axis, resting.axis)
             onward = {(label, "I"): label for label in branches if self._last_sites[label] > index}
@@ -201,20 +199,26 @@ class _FromTheLeft(_BraWalk):
             moves = defaultdict(list)
             for (label, letter), target in onward.items():
                 moves[label].append(BranchMove(target, _weights(letter, *axes, LEFT)))
-            far = resting.bra_half if index in self._closings else None
-            crossing = Crossing(LEFT, resting.site.tensor, bra.tensor, far_half=far.tensor if far else None)
-            beyond, densities = cross_site(crossing, branches, moves, threads)
-            for label, letter, _ in self._closings.get(index, ()):
-                assert far
-                (a, b), (c, d) = _operator(letter, *axes)
-                (w, x), (y, z) = densities[label].tolist()
-                value = a * w + b * y + c * x + d * z
-                found += value.real, value.imag, exponents[label] + far.exponent
-            before, branches, exponents = exponents, {}, {}
-            for (label, _), target in onward.items():
-                branches[target], exponents[target] = _scaled_up(beyond.pop(target), before[label])
-        arrays = np.append(earlier, found), labels_of(branches), np.array(list(exponents.values()), float)
-        return replace(state, arrays=arrays, environments=tuple(branches.values()))
+            terms = {target: Scaled() for target in onward.values()}
+            far_halves: Sequence[BraHalf | None] = resting.bra_halves if index in self._closings else [None]
+            for rank in range(max(map(len, branches.values()))):
+                tiers = {label: own[rank][0] for label, own in branches.items() if rank < len(own)}
+                for far in far_halves:
+                    crossing = Crossing(
+                        LEFT, resting.site.tensor, bra.tensor, 1.0, far.tensor if far else None
+                    )
+                    beyond, densities = cross_site(crossing, tiers, moves, threads)
+                    for label, letter, number in self._closings.get(index, ()):
+                        if far and label in tiers:
+                            (a, b), (c, d) = _operator(letter, *axes)
+                            (w, x), (y, z) = densities[label].tolist()
+                            value = a * w + b * y + c * x + d * z
+                            found += number, value.real, value.imag, branches[label][rank][1] + far.exponent
+                for (label, _), target in onward.items():
+                    if label in tiers:
+                        terms[target].append((beyond.pop(target), branches[label][rank][1]))
+            branches = {target: _in_tiers(terms.pop(target)) for target in onward.values()}
+        return _carrying(state, np.append(state.arrays[:1], found), branches)
 
 
 def _in_groups(strings: Iterable[PauliString]) -> list[list[PauliString]]:
@@ -238,6 +242,23 @@ def _number_and_environment(state: WalkState) -> tuple[float, Environment]:
     return (state.arrays[0].item(), environment) if environment else (0.0, OUTERMOST)
 
 
+def _carrying(state: WalkState, found: Array, branches: dict[int, Scaled]) -> WalkState:
+    names = np.array([(label, exponent) for label, own in branches.items() for _, exponent in own], np.int64)
+    tiers = tuple(tier for own in branches.values() for tier, _ in own)
+    return replace(state, arrays=(found, names), environments=tiers)
+
+
+def _carried(state: WalkState) -> dict[int, Scaled]:
+    """The branches that `_carrying` was given, or the first one."""
+    if not state.arrays:
+        return {0: [(OUTERMOST, 0)]}
+    branches = dict[int, Scaled]()
+    for (label, exponent), tier in zip(state.arrays[1].tolist(), state.environments, strict=True):
+        assert tier
+        branches.setdefault(label, []).append((tier, exponent))
+    return branches
+
+
 def _own_environment(arrived: Environment, tensor: BlockTensor, threads: int) -> tuple[Environment, float]:
     """That of a state with itself beyond this site, and the factor that gave it trace 1."""
     work = Contractions()
@@ -246,29 +267,10 @@ def _own_environment(arrived: Environment, tensor: BlockTensor, threads: int) ->
     return results.tensor(closed), results.numbers[closed, 0, 0].real.item()
 
 
-def _scaled_up(environment: Environment, exponent: float) -> tuple[Environment, float]:
-    """By a power of two, which changes no digit."""
-    parts = environment.data.view(float)
-    largest = max(parts.max(), -parts.min())
-    if not 0 < largest < LEAST_ENTRY:
-        return environment, exponent
-    claim(environment.nbytes)
-    spend(environment.nbytes)
-    _, power = math.frexp(largest)
-    return replace(environment, data=np.ldexp(parts, -power).view(complex)), exponent + power
-
-
-def _log(factor: float) -> float:
-    return math.log(factor) if factor > 0 else -math.inf
-
-
-def _total(terms: Sequence[tuple[complex, float]], log_scale: float) -> Amplitude:
-    """The sum of these values, each with its exponent, times exp(log_scale)."""
-    top = max((exponent for value, exponent in terms if value), default=0.0)
-    values = [value * math.ldexp(1, int(exponent - top)) for value, exponent in terms if value]
-    real, imag = math.fsum(each.real for each in values), math.fsum(each.imag for each in values)
-    log = _log(math.hypot(real, imag)) + top * _LOG_2 + log_scale
-    return Amplitude.of_log(log, math.atan2(imag, real))
+def _in_tiers(terms: Scaled) -> Scaled:
+    """The terms have crossed the same sites, and so have the same blocks."""
+    tiers = in_tiers([Tier(each.data[None], np.array([exponent])) for each, exponent in terms])
+    return [(replace(terms[0][0], data=rows[0]), exponents.item()) for rows, exponents in tiers]
 
 
 @lru_cache(maxsize=4096)

@@ -15,7 +15,7 @@ import math
 from abc import abstractmethod
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import pairwise, product
+from itertools import product
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +25,7 @@ from bondchain.mps.contraction import IDENTITY, Contractions, weights_of
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout.branches import Branches, BranchMove, Crossing, cross_site, labelled, labels_of
 from bondchain.readout.environment import Environment, inverse, product_cost_s
-from bondchain.readout.pauli_strings import NEAR_SITES, ROUNDING, stored_pauli
+from bondchain.readout.pauli_strings import ROUNDING, stored_pauli
 from bondchain.readout.point import Point
 from bondchain.readout.request import Counted
 from bondchain.readout.steps import LEFT, RIGHT, Extent, Resting, Step, WalkState
@@ -89,7 +89,6 @@ class DensityWalk(_BranchWalk):
     def __init__(self, name: str, qubits: Sequence[int]) -> None:
         super().__init__(name, qubits)
         self._as_named, ascending = list(qubits), sorted(qubits)
-        self.is_long_range = any(right - left > NEAR_SITES for left, right in pairwise(ascending))
         later_half = ascending[(len(qubits) + 1) // 2 :]
         in_tail = [qubit for qubit in later_half if ascending[-1] - qubit < LONGEST_TAIL]
         self._tail = range(min(in_tail, default=self.sites.stop), self.sites.stop)
@@ -179,8 +178,6 @@ class DensityWalk(_BranchWalk):
 
 class ChargeWalk(_BranchWalk):
     """Carries a branch for each count that the qubits so far may have."""
-
-    is_long_range = True
 
     def __init__(self, name: str, counted: Counted) -> None:
         super().__init__(name, counted.qubits)

@@ -42,7 +42,6 @@ from bondchain.readout.walks import Walk
 
 OPEN_STRINGS_PER_WALK = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 WORTH_MIRRORING = 0.75  # Some strings are read from the right if that leaves this share of the work, or less.
-NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
 LEAST_ONE_WAY_BOND = 128  # On a narrower bond, looking at a site's blocks costs more than it saves.
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
 
@@ -62,10 +61,6 @@ class OpenString(Struct, frozen=True, eq=False):
     @property
     def last(self) -> int:
         return self.closing_sites[-1]
-
-    @property
-    def has_wide_gap(self) -> bool:
-        return any(right - left > NEAR_SITES for left, right in pairwise([*self.letters, self.last]))
 
     def closings_in(self, sites: range) -> slice:
         closings = self.closing_sites
@@ -96,11 +91,6 @@ class PauliMeans:
         self._term_positions = np.array([positions[string] for _, string in terms], int)
         self._term_weights = np.array([weight for weight, _ in terms], float)
         self._term_edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
-
-    def long_range_sites(self) -> set[int]:
-        """The sites, but for its lowest, of each open string that has a wide gap between two letters."""
-        ends = (sorted((abs(each.first), abs(each.last))) for each in self._spans if each.has_wide_gap)
-        return set().union(*(range(lowest + 1, highest + 1) for lowest, highest in ends))
 
     def observables(self, means: Array) -> dict[str, float]:
         terms = (self._term_weights * np.append(means, 1.0)[self._term_positions]).tolist()

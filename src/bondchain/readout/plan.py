@@ -3,6 +3,7 @@
 It follows from the request and the program alone, so every node makes the same plan for itself.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from functools import reduce
 from itertools import starmap
@@ -29,6 +30,7 @@ from bondchain.readout.steps import PartialResult, Topic
 from bondchain.readout.walks import RecordingWalk, Walk, amplitude_walks
 
 MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500 qubits takes 142,000.
+LOCAL_SPAN = 8  # A quantity is local if its ends are no further apart, both as qubits and as sites.
 
 
 class ReadoutPlan:
@@ -37,10 +39,14 @@ class ReadoutPlan:
     ) -> None:
         self._program, self._order, self._is_final = program, order, is_final
         self._probed_totals = SITE_TOTALS if request.probes else ()
-        request = request_on_sites(request, order)
+        request, span_in_qubits = request_on_sites(request, order), _widest_span(request, quantities)
         quantities = quantities_on_sites(quantities, order, program.header.cones, program.header.qubit_count)
         quantities = without_idle_sites(quantities, program.header.places)
-        self.site_count, self.is_exact = program.site_count, request.exact_readout
+        self.site_count = program.site_count
+        # A guessed environment is good only for local values. It would bury a small correlation, spoil the
+        # norm, and give samples a branch that truncation has cut off further on.
+        widest_span = max(span_in_qubits, _widest_span(request, quantities))
+        self.is_exact = request.exact_readout or widest_span > LOCAL_SPAN
         self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
         self._paulis = PauliMeans(quantities, self.local)
         self._recording_walks: list[RecordingWalk] = [
@@ -60,10 +66,6 @@ class ReadoutPlan:
             )
         self.draws_samples = request.shots > 0
         self.read_sites = set(self.local.qubits).union(*(walk.sites for walk in self.walks))
-        # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
-        # boundary between its ends, so traversals must not guess at the left bond of these sites.
-        self.correlated_sites = self._paulis.long_range_sites()
-        self.correlated_sites.update(*(walk.sites[1:] for walk in self.walks if walk.is_long_range))
 
     def point(self, layer: int, partial_results: list[PartialResult]) -> Point:
         found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}
@@ -119,6 +121,18 @@ class ReadoutPlan:
             point = replace(point, overlap=overlap, matrix_elements=elements)
         point = with_idle_sites(point, self._program.header.places, held_count)
         return point_on_qubits(point, self._order, self._program.header.qubit_count)
+
+
+def _widest_span(request: Request, quantities: Quantities) -> float:
+    """The furthest that the ends of any quantity are apart. A probability or an amplitude has no ends."""
+    if request.shots or request.amplitudes or request.bra_digest or quantities.charges:
+        return math.inf
+    groups = [
+        *((string[0][0], string[-1][0]) for string in quantities.pauli_strings()),
+        *(table.all_qubits for table in quantities.correlations.values()),
+        *quantities.density_matrices.values(),
+    ]
+    return max((max(group) - min(group) for group in groups), default=0)
 
 
 def _total(numbers: Iterable[float]) -> float:

@@ -110,6 +110,7 @@ class Reader:
         self._finals = [each for each in self._readings.values() if each.purpose == Purpose.FINAL]
         self.layers = reading_layers(request, header)
         self.memory_factor = max(each.memory_factor for each in self._finals)
+        self.is_exact = any(each.plan.is_exact for each in self._finals)
 
     def reading(self, purpose: Purpose, layer: int) -> "Reading":
         """The one for the order that the qubits have at this layer."""

@@ -164,8 +164,8 @@ class StepQueue:
                 resting.crossed[piece.body.side] = crossed
         for resting, visits in zip(step.sites, done.visits, strict=False):
             resting.visits -= visits
-        for resting, half in zip(step.sites, done.bra_halves, strict=False):
-            resting.bra_half = half
+        for resting, halves in zip(step.sites, done.bra_halves, strict=False):
+            resting.bra_halves = halves
         if done.opened:
             step.sites[0].crossed, step.sites[0].is_open = done.opened, True
         for resting in step.sites:

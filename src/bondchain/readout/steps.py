@@ -76,7 +76,7 @@ class BraHalf(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """A site's right half between the bra and the state: see bra.py."""
 
     tensor: BlockTensor
-    exponent: float
+    exponent: int
 
 
 class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
@@ -106,7 +106,7 @@ class Resting(_Body):
     crossed: list[Crossed]  # This and the next have an entry for each side.
     boundaries: list[StretchBoundary | None]  # Where the site is the first of a stretch.
     steps_under_way: int = 0
-    bra_half: BraHalf | None = None
+    bra_halves: tuple[BraHalf, ...] = ()  # One for each tier.
     # The rest is for large sites, and memory.py explains it.
     is_open: bool = True
     early_readers: int = 0  # How many have yet to come.
@@ -126,7 +126,7 @@ class Resting(_Body):
     def nbytes(self) -> int:
         kept = sum(_size_bytes(each.half, each.arrived or each.on_right_bond) for each in self.crossed)
         at_boundaries = sum(_size_bytes(each.assumed, each.better) for each in self.boundaries if each)
-        of_bra = self.bra_half.tensor.nbytes if self.bra_half else 0
+        of_bra = sum(half.tensor.nbytes for half in self.bra_halves)
         return self.site.tensor.nbytes + kept + at_boundaries + of_bra
 
 
@@ -187,7 +187,7 @@ class WalkState(_Body):
     environments: tuple[Environment | None, ...] = ()
     are_hermitian: tuple[bool, ...] = ()  # For each of those.
     # For the sites of the step that made it. It does not travel.
-    left_behind: tuple[BraHalf | None, ...] = ()
+    left_behind: tuple[tuple[BraHalf, ...], ...] = ()
 
     @property
     def nbytes(self) -> int:
@@ -277,7 +277,7 @@ class StepDone(Struct, eq=False):
     found: list[PartialResult] = []
     visits: Sequence[int] = ()  # For each of the step's sites, how many of its visits it has had,
     crossed: Sequence[Crossed] = ()  # or what a pass has made of it.
-    bra_halves: Sequence[BraHalf | None] = ()  # What a walk has left behind at each.
+    bra_halves: Sequence[tuple[BraHalf, ...]] = ()  # What a walk has left behind at each.
     opened: list[Crossed] | None = None  # Its one site's `crossed`, with the halves that it has made.
     boundary: StretchBoundary | None = None  # The new state of the boundary before its one site.
     begun: list[Piece] = []  # The first pieces of another reading.

@@ -72,7 +72,7 @@ class Traversal:
         self._side, self._plan = side, plan
         self._least_guessed_bond = least_guessed_bond if may_guess(plan) else math.inf
         # Single precision would bury small Schmidt values and small correlations.
-        self._allows_single = not (plan.is_exact or plan.local.schmidt_bonds or plan.correlated_sites)
+        self._allows_single = not (plan.is_exact or plan.local.schmidt_bonds)
         self._keeping = Keeping(plan.draws_samples)
         needed = plan.read_sites | plan.local.schmidt_bonds  # An environment goes no further than these.
         if side == LEFT:
@@ -111,7 +111,7 @@ class Traversal:
     def _guesses(self, site: Site) -> bool:
         """Does the stretch that starts at this site begin from the guess?"""
         bond = site.tensor.shape[0 if self._side == LEFT else 2]
-        if bond < self._least_guessed_bond or site.index + self._side in self._plan.correlated_sites:
+        if bond < self._least_guessed_bond:
             return False
         is_long, is_huge = (
             self._plan.site_count > LONG_CHAIN_ABOVE,

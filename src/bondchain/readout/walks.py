@@ -5,11 +5,10 @@ cross some sites. It need not know where they are, nor how many come at a time, 
 on that. Walks do not depend on one another, so they run side by side.
 """
 
-import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,9 +18,10 @@ from bondchain.mps.contraction import Contractions, turning_weights
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array, BlockTensor, Pattern
 from bondchain.readout.environment import product_cost_s
-from bondchain.readout.point import Amplitude, Point
+from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.readout.steps import LEFT, Extent, Resting, Step, WalkState
+from bondchain.readout.tiers import Tier, amplitude_of, in_tiers, log_of
 from bondchain.system.claims import claim, spend
 
 AMPLITUDES_PER_WALK = 256
@@ -32,8 +32,6 @@ class Walk(ABC):
     sites: range  # In the order of crossing, which may be from right to left.
     reads_halves = False  # It has a `needs_halves`.
     needs_bra = False  # Its steps come with the bra's sites.
-    # It reads a connected correlation across many sites, so traversals must not guess there: see plan.py.
-    is_long_range = False
 
     def needs_halves(self, index: int) -> bool:
         """Does it read both halves of this site? A large site may have to make them again: see memory.py."""
@@ -97,10 +95,7 @@ def amplitude_walks(request: Request, header: Header) -> list["AmplitudeWalk"]:
 
 
 class AmplitudeWalk(VectorWalk):
-    """Carries, for each bit string, the logarithm of its left vector's length, and its direction.
-
-    Logarithms and angles come from `math`, because NumPy's round differently with AVX-512 than without.
-    """
+    """Carries the logarithm of 1 / |psi| so far, and the bit strings' left vectors, in tiers."""
 
     def __init__(self, header: Header, strings: Sequence[str]) -> None:
         super().__init__(header, len(strings))
@@ -108,25 +103,31 @@ class AmplitudeWalk(VectorWalk):
         self._bits = np.frombuffer(text.encode(), np.uint8).reshape(-1, header.site_count) - ord("0")
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
-        logs, vectors = state.arrays or (np.zeros(self._count), np.ones((self._count, 1), complex))
+        at_first = np.zeros(1), np.ones((self._count, 1), complex), np.zeros(self._count, np.int64)
+        log_scale, *carried = state.arrays or at_first
+        tiers: Sequence[Tier] = list(map(Tier, carried[::2], carried[1::2]))
         for resting in step.sites:
-            site, work = resting.site.tensor, Contractions()
-            rows, places = in_blocks(vectors, site.pattern.left_sizes)
-            branches = work.rows_through(rows, site, to_users_basis(resting.axis))
-            vectors = taken(work.run(threads).tensor(branches), places, self._bits[:, resting.site.index])
+            tiers = in_tiers([Tier(self._beyond(rows, resting, threads), powers) for rows, powers in tiers])
             # The factors by which the traversal rescaled its environment multiply up to 1 / <psi|psi>.
-            lengths = normalise_rows(vectors) * math.sqrt(resting.crossed[LEFT].factor)
-            logs = logs + np.array([math.log(length) if length else -math.inf for length in lengths.tolist()])
-        return replace(state, arrays=(logs, vectors))
+            log_scale = log_scale + log_of(resting.crossed[LEFT].factor) / 2
+        return replace(state, arrays=(log_scale, *chain.from_iterable(tiers)))
+
+    def _beyond(self, vectors: Array, resting: Resting, threads: int) -> Array:
+        site, work = resting.site.tensor, Contractions()
+        rows, places = in_blocks(vectors, site.pattern.left_sizes)
+        branches = work.rows_through(rows, site, to_users_basis(resting.axis))
+        return taken(work.run(threads).tensor(branches), places, self._bits[:, resting.site.index])
 
     def finish(self, state: WalkState) -> bytes:
-        logs, vectors = state.arrays
-        return np.array([logs, [math.atan2(z.imag, z.real) for z in vectors[:, 0].tolist()]]).tobytes()
+        log_scale, *carried = state.arrays
+        return np.concatenate([log_scale, *map(np.ravel, carried)]).tobytes()
 
     def record(self, found: bytes, point: Point) -> None:
-        logs, phases = np.frombuffer(found).reshape(2, -1).tolist()
-        for bits, log, phase in zip(self._strings, logs, phases, strict=True):
-            point.amplitudes[bits] = Amplitude.of_log(log, phase)
+        numbers = np.frombuffer(found, complex)
+        by_string = numbers[1:].reshape(-1, 2, self._count).transpose(2, 0, 1).tolist()
+        for bits, tiers in zip(self._strings, by_string, strict=True):
+            terms = [(value, exponent.real) for value, exponent in tiers]
+            point.amplitudes[bits] = amplitude_of(terms, numbers[0].real.item())
 
 
 def is_worth_sorting(sizes: tuple[int, ...]) -> bool:

@@ -83,6 +83,7 @@ FIXED = {
 SHORT_STRETCHES = {
     "STRETCH_SITES": 2,
     "FEWEST_STRETCHES": 1,
+    "LOCAL_SPAN": float("inf"),
     "MOST_PASSES": 3,
     "LEAST_GUESSED_BOND": {Purpose.FINAL: 1, Purpose.SERIES: 2},
     "SMALLEST_SECTORS": 1,
