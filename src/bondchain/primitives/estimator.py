@@ -1,13 +1,13 @@
 """Qiskit's V2 estimator."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Real
 from typing import Any
 
 import numpy as np
-from qiskit.circuit import Barrier, Delay
+from qiskit.circuit import Barrier, Delay, Gate, Instruction, QuantumCircuit
 from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate
 from qiskit.primitives import BaseEstimatorV2, DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
@@ -32,6 +32,9 @@ from bondchain.results.result import Result
 PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's BackendEstimatorV2.
 # Any other gate's definition may hold a reset.
 _SURELY_UNITARY = (Barrier, Delay, PauliEvolutionGate, UnitaryGate)
+# Optimisers find a slope by a step of about 1e-8. The usual cutoff would discard all that the step changes,
+# and the rounding of single precision would bury it.
+_FOR_SLOPES: dict[str, Any] = {"cutoff": 1e-24, "precision": "double"}
 
 
 @dataclass(slots=True)
@@ -74,7 +77,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         **settings: Any,
     ) -> None:
         """`options` sets fields of `self.options`. The settings are those of `bondchain.run` for accuracy,
-        such as `cutoff`, and for where to run, such as `server`.
+        such as `cutoff`, and for where to run, such as `server`. So that optimisers can take small steps,
+        `cutoff` is 1e-24 and `precision` is "double", unless they are given.
         """
         if isinstance(settings.get("precision"), Real):
             raise BadInput(
@@ -85,7 +89,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         self._trust = trust
         given = {"default_precision": default_precision, "seed_simulator": seed, **(options or {})}
         self.options = EstimatorOptions(**given)
-        self._launcher = Launcher(max_bond, **settings)
+        self._launcher = Launcher(max_bond, **_FOR_SLOPES | settings)
 
     @property
     def default_precision(self) -> float:
@@ -137,17 +141,34 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
                 return self._launcher.job(point, observables=tuple(own), shots=shots, seed=seed)
             return self._launcher.job(point, pub.precision, self._trust, observables=tuple(own))
 
-        is_mixed = points and self._is_dynamic(points[0])
+        is_mixed = points and self._is_any_dynamic(points)
         precision = max(pub.precision or PRECISION_OF_MEANS, 1e-9)  # So many shots are refused in any case.
         shots = max(2, math.ceil(precision**-2)) if is_mixed else 0
         return PubWork(list(map(job, points, wanted)), finish)
 
-    def _is_dynamic(self, point: PubPoint) -> bool:
+    def _is_any_dynamic(self, points: Sequence[PubPoint]) -> bool:
         """Most circuits have only gates, and need not be compiled twice to find that out."""
-        others = (item.operation for item in point[0].data if not item.is_standard_gate())
-        has_only_gates = all(type(operation) in _SURELY_UNITARY for operation in others)
-        job = self._launcher.job(point, observables=("I",))
-        return bool(job.noise or not has_only_gates) and is_dynamic(job)
+        has_noise, parts = bool(self._launcher.template.noise), _coded_parts(points[0][0], {})
+        doubtful = [part for part in parts if has_noise or type(part) not in _SURELY_UNITARY]
+        if not (has_noise or doubtful):
+            return False
+        # Such a part may choose its gates by its parameters, so then one point says nothing of the others.
+        asked = points if any(map(_has_parameters, doubtful)) else points[:1]
+        return any(is_dynamic(self._launcher.job(point, observables=("I",))) for point in asked)
+
+
+def _coded_parts(circuit: QuantumCircuit, seen: dict[int, object]) -> Iterator[Any]:
+    """The operations, at any depth, that are neither standard gates nor mere lists of others."""
+    for part in (item.operation for item in circuit.data if not item.is_standard_gate()):
+        if id(part) not in seen:
+            seen[id(part)] = part
+            is_list = type(part) in (Gate, Instruction) and part.definition is not None
+            yield from _coded_parts(part.definition, seen) if is_list else [part]
+
+
+def _has_parameters(operation: Any) -> bool:
+    """The arguments of an operation may be expressions, or the blocks of a loop or a branch."""
+    return any(getattr(each, "parameters", None) for each in getattr(operation, "params", ()))
 
 
 def _numbered(array: Any) -> Array:
