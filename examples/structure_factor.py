@@ -27,7 +27,8 @@ t, x = dt * np.arange(1, steps + 1), np.arange(n) - n // 2
 correlator = np.exp(1j * energy * t)[:, None] * result.series.matrix_elements / 4  # <Sz(x, t) Sz(0, 0)>
 q, omega = np.linspace(0, 2 * np.pi, 201), np.linspace(0, 4, 201)
 in_time = dt * np.exp(1j * np.outer(omega, t) - 4 * (t / t[-1]) ** 2)  # With a Gaussian window.
-spectrum = dt / 4 + 2 * (in_time @ correlator @ np.cos(np.outer(x, q))).real
+at_equal_times = ground.correlation_function("Sz", "Sz", sites2=[n // 2])[:, 0]
+spectrum = (dt * at_equal_times + 2 * in_time @ correlator).real @ np.cos(np.outer(x, q))
 print(f"At the last time, the autocorrelation is {correlator[-1, n // 2]:.8f}")
 
 plt.colorbar(plt.pcolormesh(q, omega, spectrum, cmap="magma", vmin=0), label="S(q, ω)")

@@ -95,6 +95,20 @@ def test_structure_factor(tmp_path):
     assert (tmp_path / "structure_factor.png").stat().st_size > 10_000
 
 
+def test_the_structure_factor_that_is_drawn_is_that_of_exact_diagonalisation(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(sys, "argv", ["example", "8", "10"])
+    made = runpy.run_path(ROOT / "examples" / "structure_factor.py")
+    terms = [(2 * letter, [i, i + 1], 0.25) for i in range(7) for letter in "XYZ"]
+    energies, states = np.linalg.eigh(SparsePauliOp.from_sparse_list(terms, 8).to_matrix().real)
+    elements = (0.5 - (np.arange(256) >> np.arange(8)[:, None] & 1)) * states[:, 0] @ states
+    t = 0.2 * np.arange(-10, 11)
+    correlator = np.exp(-1j * np.outer(t, energies - energies[0])) @ (elements * elements[4]).T
+    in_time = 0.2 * np.exp(1j * np.outer(made["omega"], t) - t**2)
+    exact = (in_time @ correlator @ np.cos(np.outer(made["x"], made["q"]))).real
+    assert made["spectrum"] == pytest.approx(exact, abs=5e-3)  # Trotter's error.
+
+
 def test_loschmidt_echo(tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "argv", ["example", "8", "30"])
     made = runpy.run_path(ROOT / "examples" / "loschmidt_echo.py")

@@ -25,15 +25,21 @@ COUNT, TRUNCATION = 8, Truncation(16)
 ANGLES = 0.3 + 0.3 * np.arange(COUNT)
 
 
-def with_distant_gates(is_along_x: bool = False) -> QuantumCircuit:
+def with_distant_gates(is_along_x: bool = False, is_dynamic: bool = False) -> QuantumCircuit:
     """Each inner qubit keeps its own value of Z, or else of X, from its first gate on."""
-    circuit, random = QuantumCircuit(COUNT), np.random.default_rng(1)
+    circuit, random = QuantumCircuit(COUNT, 1), np.random.default_rng(1)
+    if is_dynamic:
+        circuit.h(0)
+        circuit.measure(0, 0)
     for qubit, angle in enumerate(ANGLES):
         circuit.ry(angle + np.pi / 2 * is_along_x, qubit)
     for number in range(60):
         control, target = int(random.integers(1, COUNT - 1)), [0, COUNT - 1][number % 2]
         (circuit.rxx if is_along_x else circuit.rzz)(random.uniform(0, 3), control, target)
         circuit.ry(random.uniform(0, 3), target)
+        if is_dynamic:
+            with circuit.if_test((0, 1)):
+                (circuit.rx if is_along_x else circuit.rz)(0.4, range(COUNT))
     return circuit
 
 
@@ -65,15 +71,12 @@ def values_in(folder: Path, letter: str) -> list[float]:
     )
 
 
-@pytest.mark.parametrize("is_noted", [True, False])
+@pytest.mark.parametrize("is_dynamic", [False, True])
 @pytest.mark.parametrize("keep_order", [True, False])
 @pytest.mark.parametrize("letter", "ZX")
-def test_each_qubit_is_in_its_place_and_basis(letter, keep_order, is_noted, tmp_path, monkeypatch):
-    data = program_of(with_distant_gates(letter == "X"), CompileOptions(keep_order=keep_order))
+def test_each_qubit_is_in_its_place_and_basis(letter, keep_order, is_dynamic, tmp_path):
+    data = program_of(with_distant_gates(letter == "X", is_dynamic), CompileOptions(keep_order=keep_order))
     program = Program(io.BytesIO(data))
-    assert program.exchanges() is not None
-    if not is_noted:
-        monkeypatch.setattr(Program, "exchanges", lambda _: None)
     first = 1 + max(program.page(site, 0).layers[:8].max() for site in range(COUNT))
     layers = range(int(first), program.depth + 1, 3)
     assert len({order_at(program, layer) for layer in layers}) > 1
@@ -137,3 +140,9 @@ def test_a_damaged_folder_is_refused(tmp_path):
     for each in folder, tmp_path:
         with pytest.raises(BadInput, match="not a sound checkpoint"):
             load_checkpoint(each)
+
+
+def test_a_folder_that_exists_is_filled_and_not_replaced(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    save_at(4, program_of(symmetric(), CompileOptions()), Path())
+    assert len(load_state(Path())) == len(load_checkpoint(Path())[-1]) == 14

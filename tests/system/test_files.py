@@ -8,6 +8,7 @@ import pytest
 
 from bondchain.errors import BadInput
 from bondchain.system import files
+from bondchain.system.files import filled_whole, is_empty_folder
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.service.clusters import bell, files_in, one_host
@@ -116,3 +117,23 @@ def test_an_output_that_cannot_be_replaced_is_written_in_place(tmp_path, monkeyp
         longest: b"result",
         mounted: b"result",
     }
+
+
+def test_a_folder_that_exists_is_never_replaced(tmp_path):
+    """A mount point cannot be, and a working folder must not be."""
+    before = tmp_path.stat().st_ino
+    with filled_whole(tmp_path) as draft:
+        assert draft.is_relative_to(tmp_path), "its parent may be on another disk, or not ours"
+        (draft / "a").touch()
+        (draft / "b").mkdir()
+        assert is_empty_folder(tmp_path), "a writer that is killed now must not be in the way of the next"
+    assert tmp_path.stat().st_ino == before and sorted(each.name for each in tmp_path.iterdir()) == ["a", "b"]
+
+
+@pytest.mark.parametrize("name", ["", "new"])
+def test_two_writers_never_mix_their_files(tmp_path, name):
+    with pytest.raises(OSError, match="not empty"), filled_whole(tmp_path / name) as slow:
+        (slow / "a").touch()
+        with filled_whole(tmp_path / name) as quick:
+            (quick / "b").touch()
+    assert [each.name for each in (tmp_path / name).iterdir()] == ["b"]

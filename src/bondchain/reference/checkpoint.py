@@ -1,13 +1,15 @@
 """A cluster's checkpoint as a folder: a saved state, and what the reference needs to go on from it.
 
-sites-000000.npz, ...        the state, as state.py saves it: in the user's basis, with the order of its
-qubits checkpoint/checkpoint.json   a `Checkpoint` checkpoint/program, request  those of the run
-checkpoint/0.npz, ...        the sites as the run holds them, unless the state's own are just those
+It holds:
+
+    sites-000000.npz, ...        the state, as state.py saves it: in the user's basis, with its qubits' order
+    checkpoint/checkpoint.json   a `Checkpoint`
+    checkpoint/program, request  those of the run
+    checkpoint/0.npz, ...        the sites as the run holds them, unless the state's own are just those
 """
 
 import io
 import shutil
-import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO
@@ -22,8 +24,8 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site, read_sites
 from bondchain.readout.request import Request
 from bondchain.reference.order import order_at
-from bondchain.reference.state import DAMAGE, StateLabel, check_destination, save_state
-from bondchain.system.files import make_folder, sync
+from bondchain.reference.state import DAMAGE, StateLabel, check_destination, write_shards
+from bondchain.system.files import filled_whole, sync
 
 OWN_FOLDER = "checkpoint"
 
@@ -43,11 +45,8 @@ def save_checkpoint(folder: Path, checkpoint: Checkpoint, open_file: Callable[[s
     """The folder appears whole and durable, or not at all. `open_file` gives a file whose bytes are sound."""
     check_destination(folder)
     try:
-        make_folder((target := folder.resolve()).parent)
-        with tempfile.TemporaryDirectory(prefix=f".{target.name}-", dir=target.parent) as scratch:
-            why_no_state = _write(Path(scratch), checkpoint, open_file)
-            Path(scratch, "state").rename(target)
-            sync(target.parent)
+        with filled_whole(folder) as draft:
+            why_no_state = _write(draft, checkpoint, open_file)
     except OSError as error:
         problem = f"{folder}: cannot save the checkpoint: {error.strerror or error}."
         raise BadInput(problem, "make room, or name another folder.") from error
@@ -58,9 +57,9 @@ def save_checkpoint(folder: Path, checkpoint: Checkpoint, open_file: Callable[[s
         )
 
 
-def _write(scratch: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[bytes]]) -> str:
-    """Make `scratch`/state. Returns why that is no saved state, if it is none."""
-    (own := scratch / OWN_FOLDER).mkdir()
+def _write(draft: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[bytes]]) -> str:
+    """Fill this folder. Returns why that is no saved state, if it is none."""
+    (own := draft / OWN_FOLDER).mkdir()
 
     def keep(name: str, path: Path) -> Path:
         with open_file(name) as source, path.open("wb") as copy:
@@ -86,17 +85,11 @@ def _write(scratch: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[
         elif (order := order_at(program, checkpoint.layer)) is None:
             why_no_state = "its qubits are on their way to distant gates, and its program does not show where"
         else:
-            save_state(
-                scratch / "state",
-                sites(),
-                StateLabel(order, request.start_digest or "", lacks_phase=program.header.lacks_phase),
-            )
+            label = StateLabel(order, request.start_digest or "", lacks_phase=program.header.lacks_phase)
+            write_shards(draft, sites(), label)
     (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
-    for path in *own.iterdir(), own:
+    for path in draft.rglob("*"):
         sync(path)
-    (scratch / "state").mkdir(exist_ok=True)
-    own.rename(scratch / "state" / OWN_FOLDER)
-    sync(scratch / "state")
     return why_no_state
 
 

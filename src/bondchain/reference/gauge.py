@@ -11,6 +11,7 @@ its global phase, and gets the norm 1. Nothing is cut off but Schmidt values tha
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -82,35 +83,59 @@ def _by_sector(blocks: Blocks, side: int) -> dict[int, list[Place]]:
 
 
 def _make_orthonormal(chain: list[Blocks]) -> None:
-    factors: dict[int, Array] = {}  # For each sector of the bond on the right: a matrix, or a diagonal.
+    """Each state of a bond has a power of two of its own.
+
+    The norms of their parts of the chain may differ by more than a float can hold, and the sites on the left
+    may yet make the lightest of them the heaviest.
+    """
+    # For each sector of the bond on the right: a matrix or a diagonal, and the powers of its rows.
+    factors, powers = {0: np.ones(1)}, {0: np.zeros(1)}
     for site in reversed(range(len(chain))):
-        blocks = _rescaled(chain[site], site)
-        if factors:
-            noise = ROUNDING * max(_largest_term(each, factors[at[RIGHT]]) for at, each in blocks.items())
-            blocks = {at: _times(each, factors[at[RIGHT]]) for at, each in blocks.items()}
-            blocks = _rescaled(blocks, site, noise)
-        factors, chain[site] = {}, blocks
+        blocks, own_factors, own_powers = chain[site], {}, {}
         for left, places in _by_sector(blocks, LEFT).items():
-            factors[left], rows = _factor_and_rows(np.hstack([blocks[place] for place in places]))
-            columns = sector_slices([blocks[place].shape[1] for place in places])
+            parts, first = _rescaled([blocks[at] for at in places], [powers[at[RIGHT]] for at in places])
+            pairs = [(part, factors[at[RIGHT]]) for part, at in zip(parts, places, strict=True)]
+            parts = list(starmap(_times, pairs))
+            product = np.hstack(parts)
+            noise = ROUNDING * np.max(list(starmap(_largest_terms, pairs)), axis=0)
+            product[abs(product).max(axis=1) <= noise] = 0
+            (product,), second = _rescaled([product], [np.zeros(1)])
+            own_factors[left], rows = _factor_and_rows(product)
+            own_powers[left] = first + second
+            columns = sector_slices([part.shape[1] for part in parts])
             blocks |= {place: rows[:, part] for place, part in zip(places, columns, strict=True)}
+        factors, powers = own_factors, own_powers
+        if all(np.isinf(each).all() for each in powers.values()):
+            raise vanishes_at(site)
 
 
-def _rescaled(blocks: Blocks, site: int, noise: float = 0.0) -> Blocks:
-    """The norm of a long chain may not fit in a float, so it is never let far from 1."""
-    largest = max(abs(part).max() for each in blocks.values() for part in (each.real, each.imag))
-    if largest <= noise:
-        raise vanishes_at(site)
-    return blocks if 1e-3 < largest < 1e3 else {place: each / largest for place, each in blocks.items()}
+def _rescaled(parts: list[Array], of_columns: list[Array]) -> tuple[list[Array], Array]:
+    """The parts of a matrix whose columns have powers of two, as those of one whose rows have them.
+
+    The largest entry of each row comes near 1. A row of zeros has the power -inf.
+    """
+    of_rows = np.full(len(parts[0]), -np.inf)
+    for part, powers in zip(parts, of_columns, strict=True):
+        sizes = np.maximum(abs(part.real), abs(part.imag))
+        of_entries = np.frexp(sizes)[1] + powers
+        of_rows = np.maximum(of_rows, of_entries.max(axis=1, initial=-np.inf, where=sizes > 0))
+    scaled = []
+    for part, powers in zip(parts, of_columns, strict=True):
+        shifts = np.clip(powers - np.nan_to_num(of_rows, neginf=0)[:, None], -4096, 4096).astype(np.intc)
+        real = np.ldexp(part.real, shifts)
+        scaled.append(real + 1j * np.ldexp(part.imag, shifts) if np.iscomplexobj(part) else real)
+    return scaled, of_rows
 
 
 def _times(matrix: Array, factor: Array) -> Array:
     return np.asarray(matrix * factor if factor.ndim == 1 else matrix @ factor)
 
 
-def _largest_term(matrix: Array, factor: Array) -> float:
-    """Of the sums in their product. A diagonal factor makes none."""
-    return float(np.max(abs(matrix).max(axis=0) * abs(factor).max(axis=1))) if factor.ndim == 2 else 0.0
+def _largest_terms(matrix: Array, factor: Array) -> Array:
+    """Of the sums in each row of their product. A diagonal factor makes none."""
+    if factor.ndim == 1:
+        return np.zeros(len(matrix))
+    return np.asarray((abs(matrix) * abs(factor).max(axis=1)).max(axis=1))
 
 
 def _factor_and_rows(matrix: Array) -> tuple[Array, Array]:

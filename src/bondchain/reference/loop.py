@@ -110,7 +110,9 @@ def run_reference(
                     on_gate(gates_done, sites)
 
             reading_began_s = time.perf_counter()
-            point = sorted_copy.added_to(read(reader, reading, sites, on_step=on_step), sites, on_step)
+            point = sorted_copy.added_to(
+                read(reader, reading, sites, on_step=on_step), points, sites, on_step
+            )
             readout_s += time.perf_counter() - reading_began_s
         point = replace(point, layer=whole_layers, gate_index=gate_index)
         if gate_index == until and not is_users_state(program, gate_index):

@@ -309,4 +309,6 @@ class _Trajectories:
 
     def _read(self, reader: Reader, layer: int, turn: _Turn) -> None:
         turn.read(reader, layer)
-        turn.points[-1] = self._sorted_copy.added_to(turn.points[-1], turn.sites, turn.on_step)
+        turn.points[-1] = self._sorted_copy.added_to(
+            turn.points[-1], turn.points[-2:-1], turn.sites, turn.on_step
+        )

@@ -23,11 +23,6 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, needs_sorted_copy
 from bondchain.readout.step_queue import read
 
-# The swaps truncate the copy, and the point must own up to that.
-_FROM_THE_COPY = (
-    *("entropies", "truncation_error", "log_fidelity_estimate", "log_fidelity_pessimistic", "wiped_out"),
-    *("discarded_weights", "discarded_amplitudes"),
-)
 _NOTHING_ELSE: dict[str, Any] = {
     name: getattr(Request(), name)
     for name in ("correlations", "shots", "sample_series", "density_matrices", "charge_distributions")
@@ -46,7 +41,9 @@ class SortedCopy:
             in_order.header = replace(program.header, start_order=(), qubit_order=())
             self._reader = Reader(in_order, replace(request, observables=("Z0",), **_NOTHING_ELSE))
 
-    def added_to(self, point: Point, sites: Sequence[Site], on_step: Callable[[float], None]) -> Point:
+    def added_to(
+        self, point: Point, earlier: Sequence[Point], sites: Sequence[Site], on_step: Callable[[float], None]
+    ) -> Point:
         """The point with its entropies. `on_step` gets a share of 0 after every swap and step."""
         if not self._reader:
             return point
@@ -55,9 +52,18 @@ class SortedCopy:
             moved[bond : bond + 2] = swapped(moved[bond], moved[bond + 1], self._truncation)
             on_step(0)
         of_copy = read(self._reader, point.layer, moved, on_step=lambda share: on_step(0))
+        # The swaps truncate the copy. A result shows the losses of its last point, but the entropies of all,
+        # so each point owns up to the worst copy so far.
+        both = [of_copy, *earlier[-1:]]
         return replace(
             point,
-            **{name: getattr(of_copy, name) for name in _FROM_THE_COPY},
+            entropies=of_copy.entropies,
+            truncation_error=max(each.truncation_error for each in both),
+            log_fidelity_estimate=min(each.log_fidelity_estimate for each in both),
+            log_fidelity_pessimistic=min(each.log_fidelity_pessimistic or 0.0 for each in both),
+            wiped_out=any(each.wiped_out for each in both),
+            discarded_weights=(worst := max(both, key=lambda each: each.truncation_error)).discarded_weights,
+            discarded_amplitudes=worst.discarded_amplitudes,
             bond_dimensions=list(map(max, point.bond_dimensions, of_copy.bond_dimensions)),
             readout_mismatch=max(point.readout_mismatch, of_copy.readout_mismatch),
         )

@@ -185,35 +185,32 @@ def _check_suits(
 
 def check_destination(folder: Path) -> None:
     """Raise BadInput unless a state can be saved here. Call it before the run, so that none is wasted."""
-    if folder.exists() and not (folder.is_dir() and not any(folder.iterdir())):
-        raise BadInput(f"{folder} already exists, and is not an empty folder.", "save under another name.")
-    parent = next(path for path in folder.absolute().parents if path.exists())
-    if not (parent.is_dir() and os.access(parent, os.W_OK)):
-        raise BadInput(f"{folder} cannot be made in {parent}.", "save in a folder that you may write to.")
+    from bondchain.system.files import is_empty_folder  # Whoever only reads states has no need of it.
+
+    try:
+        nearest = next(path for path in (folder.resolve(), *folder.resolve().parents) if path.exists())
+        if folder.exists() and not is_empty_folder(folder):
+            raise BadInput(
+                f"{folder} already exists, and is not an empty folder.", "save under another name."
+            )
+        tempfile.TemporaryFile(dir=nearest).close()
+    except (OSError, RuntimeError) as error:  # Links that lead in a circle raise the second.
+        problem = f"{folder} cannot be made: {getattr(error, 'strerror', error)}."
+        raise BadInput(problem, "save in a folder that you may write to.") from None
 
 
 def save_state(folder: Path, sites: Iterable[Site], label: StateLabel = NO_LABEL) -> None:
-    """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
+    """Write the sites, a shard at a time. The state appears whole and durable, or not at all."""
+    from bondchain.system.files import filled_whole, sync
+
     check_destination(folder)
     try:
-        _write_state(folder.resolve(), sites, label)
+        with filled_whole(folder) as draft:
+            for path in write_shards(draft, sites, label):
+                sync(path)
     except OSError as error:
         problem = f"{folder}: cannot save the state: {error.strerror or error}."
         raise BadInput(problem, "make room, or name another folder.") from error
-
-
-def _write_state(folder: Path, sites: Iterable[Site], label: StateLabel) -> None:
-    from bondchain.system.files import make_folder, sync  # Whoever only reads states has no need of it.
-
-    make_folder(folder.parent)
-    with tempfile.TemporaryDirectory(prefix=f".{folder.name}-", dir=folder.parent) as scratch:
-        partial = Path(scratch, "state")
-        partial.mkdir()  # Unlike the scratch folder, it has the usual permissions.
-        for path in write_shards(partial, sites, label):
-            sync(path)
-        sync(partial)
-        partial.rename(folder)
-        sync(folder.parent)
 
 
 def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list[Path]:

@@ -11,7 +11,8 @@ import os
 import shutil
 import stat
 import tempfile
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -19,6 +20,7 @@ from bondchain.errors import BadInput
 
 PRIVATE_UMASK = 0o077
 LOG_MAX_BYTES = 8 * 2**20
+_DRAFT = ".bondchain-draft-"  # Begins the name of a folder that is being written.
 # A file that is mounted into a container, another user's in /tmp, or one whose name is as long as can be.
 _CANNOT_REPLACE = errno.EBUSY, errno.EPERM, errno.ENAMETOOLONG
 
@@ -104,6 +106,45 @@ def make_folder(path: Path, mode: int = 0o777) -> None:
     for each in missing:
         with suppress(PermissionError):  # A folder that we may write to, but not read, cannot be synced.
             sync(each.parent)
+
+
+def is_empty_folder(path: Path) -> bool:
+    """What a killed writer of `filled_whole` has left there does not count."""
+    return path.is_dir() and all(each.name.startswith(_DRAFT) for each in path.iterdir())
+
+
+@contextmanager
+def filled_whole(folder: Path) -> Iterator[Path]:
+    """Give a draft to be filled with durable files. They then become all that this new or empty folder holds.
+
+    A folder that exists is never replaced: it may be a mount point, or somebody's working folder. Its entries
+    arrive one by one, and the first by name comes last, so whoever finds that one finds them all.
+    """
+    folder = folder.resolve()
+    make_folder(home := folder if folder.exists() else folder.parent)
+    with tempfile.TemporaryDirectory(prefix=_DRAFT, dir=home) as scratch:
+        (draft := Path(scratch, "whole")).mkdir()  # Unlike the scratch folder, it has the usual permissions.
+        yield draft
+        sync(draft)
+        if home == folder:
+            _move_entries(draft, folder)
+        else:
+            draft.rename(folder)
+        sync(home)
+
+
+def _move_entries(draft: Path, folder: Path) -> None:
+    draft = draft.rename(folder / ".bondchain-moving")  # Only one writer at a time can have this name.
+    try:
+        if any(each != draft and not each.name.startswith(_DRAFT) for each in folder.iterdir()):
+            raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY))
+        first, *others = sorted(draft.iterdir())
+        for entry in others:
+            entry.rename(folder / entry.name)
+        sync(folder)
+        first.rename(folder / first.name)
+    finally:
+        shutil.rmtree(draft)
 
 
 def sync(path: Path) -> None:

@@ -8,13 +8,14 @@ bases    a conserved charge shows as zeros                       bases.py
 places   sites that have no gate are left out of many shots
 """
 
-from itertools import compress
+from collections.abc import Iterable
+from itertools import compress, repeat
 from typing import IO, Any
 
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit import refusals
+from bondchain.circuit import library, refusals
 from bondchain.circuit.chain.arranging import in_one_order
 from bondchain.circuit.chain.routing import route
 from bondchain.circuit.dynamic.bases import with_symmetry
@@ -48,7 +49,8 @@ def write_dynamic(
     carrier = Carrier(
         {*range(len(facts["wiring"].measured_qubits)), *(write.held_by for _, write in at_stops)}
     )
-    for step in _schedule(_fuse_between(operations, events), events, site_count, options):
+    exchanges = _exchanges(operations).tolist() if swap_count else repeat(False)
+    for step in _schedule(_fuse_between(operations, events), exchanges, events, site_count, options):
         carrier.add(step)
     steps = carrier.steps
     refusals.check_gate_count(len(steps))
@@ -63,6 +65,8 @@ def write_dynamic(
     numbers, recipe_numbers, recipes = _recipes(steps, carrier.moves())
     facts = facts | {"symmetry": symmetry.on_qubits(order), "start_order": order, "qubit_order": order}
     facts["is_order_forced"] = is_order_forced
+    if swap_count:
+        facts["exchanges"] = np.array([step.is_exchange for step in steps])[~is_barrier]
     bonds, places = gates.bonds, np.union1d(gates.bonds, gates.bonds + 1)
     if options.may_drop_idle_sites and recipes and len(places) < site_count:
         bonds, facts["places"] = np.searchsorted(places, bonds).astype(bonds.dtype), tuple(places.tolist())
@@ -111,12 +115,25 @@ def _in_order(
 
 def _fuse_between(operations: Operations, events: EventList) -> Operations:
     """As `fuse`, but no gate passes an event. An event that is the wrong way round is mirrored in place."""
-    rows, is_blank = operations.rows.copy(), is_event(operations.rows, operations.matrices)
+    rows, is_blank = operations.rows, is_event(operations.rows, operations.matrices)
     is_backward = (rows[:, 0] > rows[:, 1]) & (rows[:, 1] != NONE)
     for number in np.flatnonzero(is_backward[is_blank]).tolist():
         events.actions[number] = events.matrices.mirror(events.actions[number])
+    return _fuse_pieces(operations, is_blank)
 
-    # Each event cuts the wires of its qubits. Number the pieces in the qubits' order, and fuse on those.
+
+def _exchanges(routed: Operations) -> Array:
+    """For each row that fusing will make: has it an odd number of the router's swap, the last matrix?"""
+    rows = routed.rows.copy()
+    rows[:, 2] = rows[:, 2] == len(routed.matrices) - 1
+    only_swaps = Operations(rows, np.array([np.eye(4), library.SWAP], complex))
+    fused = _fuse_pieces(only_swaps, is_event(routed.rows, routed.matrices))
+    return np.asarray((abs(fused.matrices[:, 1, 2]) > 0.5)[fused.rows[:, 2]] & (fused.rows[:, 1] != NONE))
+
+
+def _fuse_pieces(operations: Operations, is_blank: Array) -> Operations:
+    """Each event cuts the wires of its qubits. Number the pieces in the qubits' order, and fuse on those."""
+    rows = operations.rows.copy()
     is_leg = rows[:, :2] != NONE
     qubits = rows[:, :2][is_leg]
     order = np.argsort(qubits, kind="stable")
@@ -132,13 +149,17 @@ def _fuse_between(operations: Operations, events: EventList) -> Operations:
 
 
 def _schedule(
-    operations: Operations, events: EventList, site_count: int, options: CompileOptions
+    operations: Operations,
+    exchanges: Iterable[bool],
+    events: EventList,
+    site_count: int,
+    options: CompileOptions,
 ) -> list[BondStep]:
     scheduler = StepScheduler(site_count, events.matrices, starts_as_product=options.starts_from_zero)
     rows, actions = operations.rows, iter(events.actions)
     gates: dict[tuple[int, bool], Action] = {}
-    for first, second, number, is_blank in zip(
-        *(column.data for column in (*rows.T, is_event(rows, operations.matrices))), strict=True
+    for first, second, number, is_blank, is_exchange in zip(
+        *(column.data for column in (*rows.T, is_event(rows, operations.matrices))), exchanges, strict=False
     ):
         sites = (first,) if second == NONE else (first, second)
         if first == NONE:
@@ -150,7 +171,7 @@ def _schedule(
                 size = 2 ** len(sites)
                 matrix = on_left(operations.matrices[number, :size, :size])
                 gates[key] = Action(events.matrices.numbers([matrix]))
-            scheduler.add(sites, gates[key])
+            scheduler.add(sites, gates[key], is_exchange)
     scheduler.finish()
     return scheduler.steps
 
@@ -158,7 +179,7 @@ def _schedule(
 def _recipes(steps: list[BondStep], moves: Moves) -> tuple[Array, Array, list[Recipe]]:
     """The numbers of each gate's first matrix and of its recipe, and the recipes."""
     recipes, rows = {Recipe(): NO_RECIPE}, []
-    for at, (bond, actions, staircase) in enumerate(steps):
+    for at, (bond, actions, staircase, _) in enumerate(steps):
         number = IDENTITY
         if actions and is_fixed(actions[0]):
             number, actions = actions[0].matrices[0], actions[1:]

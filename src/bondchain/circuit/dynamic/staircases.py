@@ -29,15 +29,16 @@ class BondStep(NamedTuple):
     bond: int  # NONE for a barrier.
     actions: tuple[Action, ...] = ()
     staircase: Staircase = Staircase.NONE
+    is_exchange: bool = False  # It has an odd number of the router's swaps.
 
 
 class _Operation:
     """A gate or an event, on one site or on two neighbours."""
 
-    __slots__ = "action", "missing_bits", "position", "sites"
+    __slots__ = "action", "is_exchange", "missing_bits", "position", "sites"
 
-    def __init__(self, sites: tuple[int, ...], action: Action, position: int) -> None:
-        self.sites, self.action, self.position = sites, action, position
+    def __init__(self, sites: tuple[int, ...], action: Action, position: int, is_exchange: bool) -> None:
+        self.sites, self.action, self.position, self.is_exchange = sites, action, position, is_exchange
         self.missing_bits = 0  # How many of those that it reads have yet to be written.
 
     @property
@@ -65,8 +66,8 @@ class StepScheduler:
         self._is_lone = [starts_as_product] * site_count
         self._rough = set() if starts_as_product else set(range(site_count))
 
-    def add(self, sites: tuple[int, ...], action: Action) -> None:
-        operation = _Operation(sites, action, next(self._positions))
+    def add(self, sites: tuple[int, ...], action: Action, is_exchange: bool = False) -> None:
+        operation = _Operation(sites, action, next(self._positions), is_exchange)
         for bit in sorted(bits_in(action.condition) - self._written) if action.condition != 1 else ():
             self._readers[bit].append(operation)
             operation.missing_bits += 1
@@ -158,6 +159,7 @@ class StepScheduler:
         """Take in all that is ready on the bond's sites."""
         actions = self._held.pop(bond, [])
         actions += map(self._matrices.mirror, self._held.pop(bond + 1, []))
+        exchanges = [False] * len(actions)
         if staircase == Staircase.LEFTWARD:
             self._rough.add(bond)
         while operation := self._next_on(bond, may_draw=staircase == Staircase.RIGHTWARD):
@@ -165,9 +167,11 @@ class StepScheduler:
                 self._rough.add(bond)
             action = self._take(operation)
             actions.append(action if operation.sites[0] == bond else self._matrices.mirror(action))
-        actions = self._with_gates_fused(actions)
+            exchanges.append(operation.is_exchange)
+        actions, exchanges = self._with_gates_fused(actions, exchanges)
         for first in range(0, len(actions) or 1, MAX_ACTIONS):
-            self.steps.append(BondStep(bond, tuple(actions[first : first + MAX_ACTIONS]), staircase))
+            own = slice(first, first + MAX_ACTIONS)
+            self.steps.append(BondStep(bond, tuple(actions[own]), staircase, sum(exchanges[own]) % 2 == 1))
 
     def _next_on(self, bond: int, may_draw: bool) -> _Operation | None:
         for site in bond, bond + 1:
@@ -222,14 +226,18 @@ class StepScheduler:
                     self._wake(reader.sites[0])
         return action
 
-    def _with_gates_fused(self, actions: list[Action]) -> list[Action]:
-        fused = actions[:1]
-        for action in actions[1:]:
+    def _with_gates_fused(
+        self, actions: list[Action], exchanges: list[bool]
+    ) -> tuple[list[Action], list[bool]]:
+        fused, of_fused = actions[:1], exchanges[:1]
+        for action, is_exchange in zip(actions[1:], exchanges[1:], strict=True):
             if is_fixed(action) and is_fixed(fused[-1]):
                 if (pair := (action.matrices[0], fused[-1].matrices[0])) not in self._products:
                     product = multiply(*(self._matrices.all[number] for number in pair))
                     self._products[pair] = Action((self._matrices.number(product),))
                 fused[-1] = self._products[pair]
+                of_fused[-1] ^= is_exchange
             else:
                 fused.append(action)
-        return fused
+                of_fused.append(is_exchange)
+        return fused, of_fused
