@@ -71,12 +71,17 @@ def values_in(folder: Path, letter: str) -> list[float]:
     )
 
 
-@pytest.mark.parametrize("is_dynamic", [False, True])
+@pytest.mark.parametrize(("is_dynamic", "is_noted"), [(False, True), (False, False), (True, True)])
 @pytest.mark.parametrize("keep_order", [True, False])
 @pytest.mark.parametrize("letter", "ZX")
-def test_each_qubit_is_in_its_place_and_basis(letter, keep_order, is_dynamic, tmp_path):
+def test_each_qubit_is_in_its_place_and_basis(
+    letter, keep_order, is_dynamic, is_noted, tmp_path, monkeypatch
+):
     data = program_of(with_distant_gates(letter == "X", is_dynamic), CompileOptions(keep_order=keep_order))
     program = Program(io.BytesIO(data))
+    assert program.exchanges() is not None
+    if not is_noted:
+        monkeypatch.setattr(Program, "exchanges", lambda _: None)
     first = 1 + max(program.page(site, 0).layers[:8].max() for site in range(COUNT))
     layers = range(int(first), program.depth + 1, 3)
     assert len({order_at(program, layer) for layer in layers}) > 1

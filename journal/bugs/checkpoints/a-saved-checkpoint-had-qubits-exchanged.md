@@ -4,8 +4,11 @@
 
 **Cause.** Dynamic programs did not note which gates exchange their qubits. So each gate was judged by its first matrix, which misses a swap within a recipe. Two misses cancelled, and the check at the end passed.
 
-**Fix.** The compiler notes exchanges in dynamic programs too. The judging is deleted: a swap that is fused with a gate of the user's can look like any other gate.
+**Fix.** The compiler notes exchanges in dynamic programs too. An older dynamic program gives no state in mid-route. An older unitary one is still judged, but is believed only if just as many gates look like swaps as it has.
 
-**Test.** `test_each_qubit_is_in_its_place_and_basis` in `tests/reference/test_checkpoint.py`. Its cases without a note gave way to dynamic ones.
+Deleting the judging was tried first, since a swap that is fused with a gate of the user's can look like any other. But then no half-done routed run of an earlier release gave its state, as `tests/release/test_run_folders.py` showed.
+What is left could be fooled only if the user's own gates hide just as many swaps as they feign, and still bring every qubit home.
 
-**Cost.** A checkpoint in mid-route of a program without that note gives no state, where the guess often gave one. The reference still goes on from it.
+**Test.** `test_each_qubit_is_in_its_place_and_basis` in `tests/reference/test_checkpoint.py`.
+
+**Cost.** Fewer checkpoints of older programs give a state. The reference still goes on from each.

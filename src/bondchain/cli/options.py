@@ -218,6 +218,7 @@ class Terminal(Display):
                 result.save(self._out)
         except BadInput:
             self._print(result, most_rows=None)
+            print(result.to_json().decode(), end="")  # The tables leave out samples, columns and digits.
             raise
         self._print(result, SHOWN_ROWS if self._out else None)
 

@@ -5,7 +5,6 @@ keywords and their documentation, and a report the command that repeats its run.
 its name in `Request`, so a new kind of reading needs only a row here.
 """
 
-import re
 from collections.abc import Iterable
 from numbers import Integral
 from pathlib import Path
@@ -20,6 +19,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend import going_on
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.overlap import in_order_of_run
+from bondchain.frontend.run_together import check_each_is_one
 from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
@@ -27,8 +27,6 @@ from bondchain.results.ladder import choose_ladder
 from bondchain.schemas.submission import MAX_NOISE_TEXT
 
 DEFAULT_LARGEST_CAP = 1024  # Of a tolerance. A site then takes up to 32 MiB, so going further is a choice.
-# A sum may go on in the next line, after or before its sign. Anything else there is another observable.
-_SECOND_OBSERVABLE = re.compile(r"[IXYZ]\d++[^\S\n]*+\n\s*+(?:[^-+*\s]|[^=\n]*+=)")
 
 
 class JobOption(NamedTuple):
@@ -201,11 +199,7 @@ def make_job(
         name: each for name, each in of_request.items() if each or getattr(Request(), name) is not UNSET
     }
     request = Request(tuple(observables), **of_request)
-    if joined := next(filter(_SECOND_OBSERVABLE.search, request.observables), None):
-        raise BadInput(
-            f"{joined[:60]!r} seems to be several observables, one to a line.",
-            "give each by itself. To go on with one in the next line, break it at a + or a *.",
-        )
+    check_each_is_one(request.observables)
     trust: Any = "bars" if values["trust"] is None else values["trust"]
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}

@@ -3,7 +3,7 @@
 import dataclasses
 import os
 import warnings
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache, partial
 from inspect import Parameter, signature
 from pathlib import Path
@@ -140,6 +140,8 @@ def describe_job(
     widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
     starts = _several_bit_strings(options.get("start_bits"))
+    if starts:  # Each of their jobs goes through the options again.
+        options = {name: list(each) if isinstance(each, Iterator) else each for name, each in options.items()}
     job_from = partial(make_job, next(iter(sources), Path()), max_bond, texts, connect)
     job = job_from(**options | {"start_bits": starts[0]} if starts else options)
     if keep_state is None:

@@ -393,14 +393,14 @@ def series_layers(request: Request, header: Header) -> set[int]:
 
 # Possessive quantifiers throughout: hostile text must not make the matcher backtrack.
 _NUMBER = r"(?:\d++\.?+\d*+ | \.\d++) (?:[eE][+-]?+\d++)?+"
-_NAME = "[XYZn] | S[+-] | c[+†]?+"  # Of an operator on one qubit: see ladders.py.
+OPERATOR_NAME = "[XYZn] | S[+-] | c[+†]?+"  # Of an operator on one qubit: see ladders.py.
 _TERM = re.compile(
     rf"""\s*+ (?P<sign>[+-])?+ \s*+
         (?P<weight>[+-]?+ {_NUMBER} j?+ | \( [+-]?+ {_NUMBER} \s*+ [+-] \s*+ {_NUMBER} j \))?+ \s*+
-        (?P<factors>(?: (?:\*\s*+)?+ (?:(?:{_NAME})\d{{1,9}}+ | I\d{{0,9}}+) \s*+)*+)""",
+        (?P<factors>(?: (?:\*\s*+)?+ (?:(?:{OPERATOR_NAME})\d{{1,9}}+ | I\d{{0,9}}+) \s*+)*+)""",
     re.VERBOSE | re.ASCII,
 )
-_FACTOR = re.compile(rf"(I | {_NAME})(\d+)", re.VERBOSE)
+_FACTOR = re.compile(rf"(I | {OPERATOR_NAME})(\d+)", re.VERBOSE)
 _QUBITS = re.compile(r"(\d{1,9})(?:-(\d{1,9}))?", re.ASCII)
 _OBSERVABLE_FIX = 'write Pauli letters with their qubits, as in "X10 Y11" or "0.5 Z0 Z1 - 1.2 X3".'
 _OBSERVABLE_FIX += ' Ladder operators are "S+0 S-1" for spins, and "c+0 c1" or "n2" for fermions.'

@@ -275,10 +275,9 @@ class _Trajectories:
             sites, points = self._shared
             turn.sites, turn.points, turn.is_past_shared_part = list(sites), list(points), True
         program = self._program.for_trajectory(self._request.seed, shot, self._request.start_digest, company)
-        layers = self._reader_for(1).layers
+        layers, self._read_program.trajectory = self._reader_for(1).layers, program.trajectory
         self._read_at(layers[:-1], program, self._reader_for(1), turn)
         turn.run_gates(program, self._truncation, layers[-1])
-        self._read_program.trajectory = program.trajectory
         self._read(self._reader_for(1 + len(company.shots)), layers[-1], turn)
         return turn.points
 

@@ -77,7 +77,12 @@ def _tables_by_key(tables: Mapping[str, Correlations]) -> dict[str, Floats]:
 
 def _observable_names(request: Request, observables: Mapping[str, object]) -> list[str]:
     """In the order of the request, which may name one twice, or name none and so ask for the default."""
-    return list(map(observable_name, request.observables)) or list(observables)
+    return list(map(observable_name, request.observables)) or sorted(observables, key=_by_qubit)
+
+
+def _by_qubit(name: str) -> tuple[int, str]:
+    """Z9 before Z10. The order of a JSON object's keys may not have survived another tool."""
+    return len(name), name
 
 
 def _values_in_order(request: Request, values: Mapping[str, Any]) -> Values:

@@ -1,0 +1,11 @@
+# Named observables in one row were dropped
+
+**Fixed.** Found by an independent test of the clients and connectors, by a model. `left = Z0,right = Z1` gave only Z1, under the name `left = Z0,right`.
+
+**Cause.** A name ends at the last `=`, so that it may be `S(q=0)`.
+
+**Fix.** A name that holds an observable and then more text is refused.
+
+**Test.** `test_observables_that_were_run_together_are_refused` in `tests/frontend/test_nothing_is_dropped.py`.
+
+**Cost.** Such a name can no longer be used.
