@@ -9,7 +9,7 @@ Gates go through the native loop, so that other threads can have the interpreter
 
 import io
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache, partial
 from typing import Any, Literal, NamedTuple
 
@@ -44,6 +44,7 @@ PACE = TilePace(0.05, 0.05, 0.05, 1.0, 0)  # The loop returns often enough for a
 BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair at once would cost more.
 COPIES_TO_PAUSE = 2  # Of the sites: a shard, and the bookmark that holds it.
 BRA_FOLLOWS = b""  # It stands between the shards of two states, as no shard is empty.
+NO_MORE_SHARDS = b"."  # It follows the last that a worker process is sent.
 NO_MEMORY_EXIT_CODE = 12  # Of a worker process that could not even take in an order, or give its reply.
 
 
@@ -53,7 +54,7 @@ class TurnOrder(NamedTuple):
     bookmark: bytes = b""
     time_s: float = math.inf
     memory_bytes: int = 2**62  # Beyond what it has when it is idle.
-    start_shards: tuple[bytes, ...] | None = ()  # None if they are the same as last time.
+    start_shards: Iterable[bytes] = ()  # They follow the order one by one, unless the worker has them.
 
 
 class WorkerReply(Struct):

@@ -27,7 +27,7 @@ from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.mps.watch import Stopped, Watch
 from bondchain.reference.fingerprint import own_arithmetic
-from bondchain.reference.members import NO_MEMORY_EXIT_CODE, TurnOrder, WorkerReply
+from bondchain.reference.members import NO_MEMORY_EXIT_CODE, NO_MORE_SHARDS, TurnOrder, WorkerReply
 from bondchain.results.arithmetic import Scope
 from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.system import children
@@ -66,17 +66,24 @@ class _WorkerProcess:
         self._cpu_clock, self._cpu_s = ctypes.c_int(), 0.0
         ctypes.CDLL(None).clock_getcpuclockid(self.child.process.pid, ctypes.byref(self._cpu_clock))
         self._has_work = self._has_hung = False
-        self._start_shards: tuple[bytes, ...] | None = ()
+        self._start_shards: Iterable[bytes] = ()
         threading.Thread(target=self._end_if_hung, name="worker's watchdog", daemon=True).start()
 
     def send(self, circuits: list[ListedCircuit], truncation: Truncation, order: TurnOrder) -> None:
+        is_new_start, self._start_shards = order.start_shards != self._start_shards, order.start_shards
+        self._tell(pickle.dumps((circuits, truncation, order._replace(start_shards=()), is_new_start)))
+        if is_new_start:
+            for shard in order.start_shards:
+                self._tell(shard)
+            self._tell(NO_MORE_SHARDS)
         self._has_work = True
-        if order.start_shards == self._start_shards:
-            order = order._replace(start_shards=None)
-        else:
-            self._start_shards = order.start_shards
+
+    def _tell(self, message: bytes) -> None:
+        """Between two messages the worker waits for our disk, and must not pass for hung."""
+        self._has_work = True
         with suppress(ConnectionError):
-            self.connection.send_bytes(pickle.dumps((circuits, truncation, order)))
+            self.connection.send_bytes(message)
+        self._has_work = False
 
     def receive(self, watch: Watch) -> list[bytes | Paused]:
         try:

@@ -111,7 +111,7 @@ class NodeProcess:
             permit_key=trust.permit_key,
             is_port_kept=is_port_kept,
         )
-        self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
+        self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes, pool.stop), 0.0
         pool.is_wanted = True
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._free_memory_at_s = math.inf

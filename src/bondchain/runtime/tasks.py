@@ -2,7 +2,7 @@
 
 import io
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import IO
@@ -29,6 +29,7 @@ from bondchain.protocol.files import (
     point_suffix,
     points_folder,
     run_of,
+    size_of,
     work_name,
 )
 from bondchain.protocol.ledger import Inputs
@@ -199,26 +200,55 @@ def _read_list(name: str, disk: Disk, with_requests: bool = True) -> MemberList:
     return replace(listed, requests=_UndecodedRequests(fields["requests"])) if with_requests else listed
 
 
+class _ShardsOnDisk:
+    """Those of a list's start state and bra. Only a worker holds them all, within the memory of its turn."""
+
+    def __init__(self, run: str, start: Sequence[Shard], bra: Sequence[Shard], disk: Disk) -> None:
+        self._run, self._start, self._bra, self._disk = run, start, bra, disk
+        sizes_bytes = [size_of(shard.file) for shard in (*start, *bra)]
+        # The worker has the shards and their sites, and the node the one shard that it is sending.
+        self.least_turn_bytes = 2 * sum(sizes_bytes) + max(sizes_bytes, default=0)
+
+    def __iter__(self) -> Iterator[bytes]:
+        yield from map(self._read, self._start)
+        yield from [BRA_FOLLOWS] * bool(self._bra)
+        yield from map(self._read, self._bra)
+
+    def check(self) -> None:
+        """Raises OSError if one is missing or damaged."""
+        for shard in *self._start, *self._bra:
+            with self._open(shard) as file:
+                while file.read(2**20):
+                    pass
+
+    def _read(self, shard: Shard) -> bytes:
+        with self._open(shard) as file:
+            return file.read()
+
+    def _open(self, shard: Shard) -> IO[bytes]:
+        return self._disk.open(input_name(self._run, content_of(shard.file)))
+
+
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
-    listed, truncation, shards = _read_list(list_name, disk), task.inputs.truncation, list[bytes]()
-
-    def read(shard: Shard) -> bytes:
-        with disk.open(input_name(task.run, content_of(shard.file))) as shard_file:
-            return shard_file.read()
-
-    if not all(member.is_large for member in listed.members):
-        shards += map(read, task.inputs.start)
-        shards += [BRA_FOLLOWS, *map(read, task.inputs.bra)] if task.inputs.bra else []
-    start, own_runner = tuple(shards), cache(partial(MemberRunner, truncation))
+    listed, truncation = _read_list(list_name, disk), task.inputs.truncation
+    has_small_ones = not all(member.is_large for member in listed.members)
+    start = _ShardsOnDisk(
+        task.run, task.inputs.start * has_small_ones, task.inputs.bra * has_small_ones, disk
+    )
+    start.check()
+    own_runner = cache(lambda: MemberRunner(truncation, tuple(start)))
     file, lock = disk.open(program_name), threading.Lock()
 
     def take_turn(turn: tasks.RunMember) -> bytes | Paused | tasks.Overran:
         with lock:
             circuit = listed.circuit(turn.number, file)._replace(shots_apart=turn.shots_apart)
         if not (circuit.shape or pool.is_wanted):  # In the fault simulator, which also says when time is up.
-            outcome = own_runner(start).take_turn(circuit, turn.bookmark, lambda: False)
+            outcome = own_runner().take_turn(circuit, turn.bookmark, lambda: False)
             return outcome if isinstance(outcome, Paused) else msgspec.msgpack.encode(outcome)
-        order = TurnOrder(turn.bookmark, turn.time_s, turn.memory_bytes, start)
+        has_work = len(turn.shots_apart) < len(listed.members[turn.number].shots)
+        if has_work and turn.memory_bytes < start.least_turn_bytes:
+            return tasks.Overran(0)
+        order = TurnOrder(turn.bookmark, turn.time_s, turn.memory_bytes, start if has_work else ())
         try:
             return pool.run(circuit, truncation, order, turn.watch)
         except TurnOverran as overrun:

@@ -168,9 +168,15 @@ class Budget:
     allowance, and tasks draw on it as if they never freed anything, until it runs out or is too old.
     """
 
-    def __init__(self, share_bytes: int, children_bytes: Callable[[], int] = lambda: 0) -> None:
+    def __init__(
+        self,
+        share_bytes: int,
+        children_bytes: Callable[[], int] = lambda: 0,
+        end_idle_children: Callable[[], None] = lambda: None,
+    ) -> None:
         """`share_bytes` is this node's part of `total_bytes`. What its child processes use counts too."""
         self._share_bytes, self._children_bytes = share_bytes, children_bytes
+        self._end_idle_children = end_idle_children
         self._idle_bytes, self._first_address_limit = _resident_bytes(), _address_limit()
         self._allowance_bytes, self._measured_s = 0, 0.0
         self._reserved_bytes = 0  # For the tasks under way.
@@ -293,7 +299,8 @@ class Budget:
         )
 
     def _make_room(self, needed_bytes: int) -> int:
-        """No other task runs, so all that can help is to free garbage and wait a little."""
+        """No other task runs, so all that can help is to free what is idle and wait a little."""
+        self._end_idle_children()
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
         while (room := room_bytes(reusable_bytes=free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:

@@ -22,13 +22,20 @@ from bondchain.circuit.shape import with_program
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.reference.fingerprint import own_arithmetic
-from bondchain.reference.members import NO_MEMORY_EXIT_CODE, MemberRunner, TurnOrder, WorkerReply
+from bondchain.reference.members import (
+    NO_MEMORY_EXIT_CODE,
+    NO_MORE_SHARDS,
+    MemberRunner,
+    TurnOrder,
+    WorkerReply,
+)
 from bondchain.results.arithmetic import Scope
 from bondchain.results.members import ListedCircuit, Paused
 from bondchain.system.memory import free_unused_memory, total_bytes
 from bondchain.system.shortage import is_for_lack_of_memory, packed
 
 IDLE_S = 60.0  # Then it ends, and gives its memory back.
+IDLE_WITH_STATE_S = 2.0  # Or this soon, if it holds a large start state, for which no run is then charged.
 LOOK_EVERY_S = 0.02  # At the memory in use.
 KEPT_BYTES = 2**25  # If more is in use after a turn, what has been freed is given back.
 # The limit on address space stops a single step that takes far too much. It is looser than the turn's own
@@ -48,15 +55,18 @@ def main() -> None:
         Connection(descriptors[0]),
         own_arithmetic(Scope.COMPILER),
     )  # While files are in reach.
-    limits, start_shards = _Limits(parent), ()
+    limits, start_shards = _Limits(parent), tuple[bytes, ...]()
     confine_to(None)
     # By default a worker would take the core of the parent that wakes it, while others wait for their work.
     with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    while parent.poll(IDLE_S):
+    while parent.poll(IDLE_WITH_STATE_S if sum(map(len, start_shards)) > KEPT_BYTES else IDLE_S):
         limits.lift()
-        circuits, truncation, order = pickle.loads(parent.recv_bytes())
-        start_shards = start_shards if order.start_shards is None else order.start_shards
+        circuits, truncation, order, is_new_start = pickle.loads(parent.recv_bytes())
+        if is_new_start:
+            _runner_for.cache_clear()
+            del start_shards  # The old state goes before the new one comes.
+            start_shards = tuple(iter(parent.recv_bytes, NO_MORE_SHARDS))
         reply = _run(circuits, truncation, order._replace(start_shards=start_shards), limits)
         reply.arithmetic = arithmetic
         limits.lift()
@@ -120,7 +130,7 @@ def _run(
 
     def outcome_of(circuit: ListedCircuit) -> bytes | Paused:
         nonlocal runner
-        runner = _runner_for(truncation, order.start_shards or ())
+        runner = _runner_for(truncation, tuple(order.start_shards))
         runner.check_room = limits.check_room
         compiled = _compiled(circuit) if circuit.shape else circuit
         outcome = runner.take_turn(compiled, order.bookmark, limits.is_time_up)
