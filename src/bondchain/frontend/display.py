@@ -172,7 +172,7 @@ def _describe_placement(status: Status) -> str:
 
 
 def where_saved(status: Status) -> str:
-    return "two machines" if status.saved_on_machines > 1 else "one disk only"
+    return {0: "no disk in reach", 1: "one disk only"}.get(status.saved_on_machines, "two machines")
 
 
 def describe_phase(status: Status) -> str:

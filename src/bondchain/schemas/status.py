@@ -40,7 +40,7 @@ class Status(Struct, frozen=True, kw_only=True):
     gates_done: int
     gate_count: int
     saved_gate_index: int | None  # Of the newest checkpoint.
-    saved_on_machines: int  # How many machines hold each part of that checkpoint.
+    saved_on_machines: int  # How many machines in sight hold each part of that checkpoint.
     unsaved_s: float = 0.0  # How much computing a restart would have to do again.
     unreachable: tuple[str, ...]  # The run's nodes that do not answer.
     processes: tuple[Process, ...]

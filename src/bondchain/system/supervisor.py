@@ -97,7 +97,11 @@ class StopNotice:
         if not self.is_given or (late and time.monotonic() < self._deadline_s):
             return False
         if late:
-            log.warning("stopping before %s could hand over; runs go back to a checkpoint", ", ".join(late))
+            log.warning(
+                "stopping before %s could hand over; runs go back to a checkpoint. "
+                "Keep this machine's disk, as it may have the last copies of some files",
+                ", ".join(late),
+            )
         return True
 
 

@@ -8,6 +8,7 @@ import pytest
 from bondchain.protocol.cluster.evacuation import Evacuation
 from bondchain.protocol.files import DRAINED, is_sound
 from bondchain.protocol.leader.commands import Declare, Put
+from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.ledger import Saved
 from bondchain.protocol.tasks import RecordDrain
 from bondchain.schemas.shards import content_of
@@ -120,7 +121,7 @@ def put_back_what_lacks_a_run(cluster, fault, knows_holders):
 @pytest.mark.parametrize("knows_holders", [True, False])
 @pytest.mark.parametrize("fault", ["off", "not mounted"])
 def test_the_disks_of_a_newer_run_do_not_say_drained_until_that_run_is_elsewhere(fault, knows_holders):
-    """A bare mount point may say so, but that is gone from sight once its disk is mounted."""
+    """The mount point of an unknown machine may say so, but that is hidden once its disk is mounted."""
     with scene(machine_count=3) as cluster:
         disks = put_back_what_lacks_a_run(cluster, fault, knows_holders)
         row = drain(cluster, "m1")
@@ -133,6 +134,18 @@ def test_the_disks_of_a_newer_run_do_not_say_drained_until_that_run_is_elsewhere
         files = files_of_runs(cluster, "m1")
         assert any("/points/" in each for each in files)
         assert all(len(holders_of(cluster, each) - {"m1"}) >= 2 for each in files)
+
+
+@pytest.mark.parametrize("sign", ["the backup expects another folder", "another disk has strays"])
+def test_a_bare_mount_point_is_not_drained_however_long_it_waits(sign, monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.leader.disk_watch.NEW_DISK_AFTER_S", 30.0)
+    with scene(machine_count=3) as cluster:
+        disks = put_back_what_lacks_a_run(cluster, "not mounted", knows_holders="expects" in sign)
+        if "strays" in sign:
+            cluster.machines["m2"].volume.restore(disks["m2"])
+        drain(cluster, "m1")
+        command(cluster, Put("note", b"2"))  # A folder that has served for a day is noted with any commit.
+        assert "not mounted" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
 
 
 def test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone():
@@ -150,6 +163,7 @@ def test_a_disk_that_is_mounted_in_the_last_moment_is_not_taken_for_its_mount_po
     with scene(machine_count=3) as cluster:
         disks = put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=True)
         cluster.world.run_for(20)
+        declare(cluster, "serving", "m1")  # The operator takes the mount point for a new disk.
         m1 = cluster.machines["m1"]
         m1.volume.slowness = 50
         command(cluster, Declare("m1", "draining"))
@@ -175,10 +189,12 @@ def test_a_machine_that_has_never_had_a_file_may_be_wiped():
         assert drain(cluster, "m2").drained
 
 
-def test_so_may_a_new_disk_once_every_saved_file_has_its_copies():
+def test_so_may_a_new_disk_once_the_operator_has_said_that_it_is_new():
     with scene(machine_count=3) as cluster:
         save(cluster, "done")
         cluster.machines["m2"].volume.restore({})
+        assert "machine serve" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
+        declare(cluster, "serving", "m2")
         assert drain(cluster, "m2").drained
 
 
@@ -252,7 +268,7 @@ def test_a_machine_can_be_told_to_serve_at_any_moment(moment):
 
 @pytest.mark.parametrize("seconds_before_serve", [0.5, 30])
 def test_a_drained_disk_that_is_put_back_after_another_has_served_is_still_drained(seconds_before_serve):
-    """In 30 seconds the new disk is drained too, under the same id."""
+    """In 30 seconds the leader has seen the new disk, while its machine is still draining."""
     with scene(machine_count=3) as cluster:
         save(cluster, "done")
         assert drain(cluster, "m2").drained
@@ -309,6 +325,7 @@ def test_no_store_loses_a_file_to_the_wiping_of_drained_disks(seed):
 @pytest.mark.parametrize("has_the_bug", [False, True])
 def test_a_drain_that_moves_only_what_the_store_knows_is_caught(has_the_bug, monkeypatch):
     """Every holder of a newer run must be wiped for that, which chance alone seldom brings about."""
+    monkeypatch.setattr(Safekeeping, "tick", lambda _: None)  # Its repairs would make up for the bug.
     if has_the_bug:
         plant(monkeypatch, Evacuation._files_to_move, "if job_number(run)", "if run in self._ledger.runs")
     with scene(machine_count=3) as cluster:

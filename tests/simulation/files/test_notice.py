@@ -81,7 +81,7 @@ def test_all_holders_can_leave_at_once_with_their_disks(meanwhile):
 
 
 def test_files_that_were_just_handed_over_are_handed_on():
-    """The ledger still names the first holders, which have gone."""
+    """No repair has been made yet, so the ledger still names the first holders, which have gone."""
     with scene(machine_count=7, grace_s=60.0) as cluster:
         save_on(cluster, ["m1", "m2"])
         for leavers in ["m1", "m2"], ["m3", "m4"], ["m5", "m6"]:
@@ -208,7 +208,6 @@ def test_so_is_that_machines_which_leave_together_count_on_each_other(monkeypatc
             check_no_file_is_lost(cluster, forfeited=())
 
 
-@pytest.mark.xfail(reason="journal/bugs/disks/a-rescued-file-was-given-up.md", raises=pytest.fail.Exception)
 def test_files_that_were_handed_over_are_not_given_up_while_their_new_holders_are_off():
     leavers = ["m1", "m2", "m3"]
     with scene(machine_count=7, grace_s=60.0) as cluster:
@@ -219,5 +218,4 @@ def test_files_that_were_handed_over_are_not_given_up_while_their_new_holders_ar
         cluster.world.run_for(5)
         declare(cluster, "gone", *leavers)
         cluster.world.run_for(10)
-        if count := cluster.world.tally["history: retired"] + cluster.world.tally["history: lost"]:
-            pytest.fail(f"{count} verdicts of loss")
+        assert not cluster.world.tally["history: retired"] + cluster.world.tally["history: lost"]

@@ -14,7 +14,8 @@
     disks.py         whose a data folder is, and which machines are really one
     unneeded.py      which files are dead, which are leftovers, and which are strays
     strays.py        the runs on the disks that the store does not know
-    evacuation.py    copying all files of one disk elsewhere, the least replaceable first
+    evacuation.py    copying all files of one disk elsewhere, last copies first
+    receivers.py     which machine is asked for such a copy, and when another is
     racks.py         which machines should hold a file's copies
     room.py          keeping copies off disks that are short of room
     scrubbing.py     looking over the files of runs that are not running

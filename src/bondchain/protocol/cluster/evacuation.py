@@ -1,12 +1,14 @@
-"""Copying the files of one disk to other machines, the least replaceable first.
+"""Copying the files of one disk to others, those with the fewest sound copies elsewhere first.
 
 It goes by the disk's own listing, and not by the ledger. So it also moves the files that the ledger credits
 to another machine, or does not know at all, and it does not matter whether the store is an old copy.
 
 A *survey* compares that listing with those of the *targets*, which are the machines that may take the files.
-It gives a *need* for each file that too few of them have. A need is met by one more copy, so every file has
-a first copy on a target before any gets a second. A disk may have a hundred thousand files, so a survey is
-spread over ticks. A file that arrives, or gets a copy, is looked at by itself.
+It gives a *need* for each file that is *safe* on too few of them. A copy is safe only once its machine has
+read it, since a listed one may have rotted. A need is met by one more copy or one more read, so every file is
+on a target before any is read there, and is safe on one before any gets a second copy. A disk may have a
+hundred thousand files, so a survey is spread over ticks. A file that arrives, or gets a copy, is looked at by
+itself.
 """
 
 import heapq
@@ -16,9 +18,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
-from xxhash import xxh3_64_intdigest
-
-from bondchain.protocol.cluster.racks import share_a_rack
+from bondchain.protocol.cluster.receivers import Receivers, Try
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import (
@@ -41,36 +41,30 @@ from bondchain.schemas.shards import content_of
 EVACUATED_AT_ONCE = 128  # Files of one disk. A target fetches only a few at a time.
 SURVEYED_PER_TICK = 1500  # Files, of all surveys together. It is about 20 ms of work.
 SURVEY_REST_S = 0.2  # Between two surveys, and twice as long as the last one took.
-NEXT_TARGET_AFTER_S = 2.0  # And the time for all the copies that the target has been asked for.
 
 
 class Need(NamedTuple):
     """A file that is to get one more copy. Needs sort with the most urgent first."""
 
-    safe_count: int  # On how many targets it is already.
+    safe_count: int  # How many targets have read it,
+    listed_count: int  # and how many list it.
     is_checkpoint: bool  # It is no circuit and no result, so it is large, and can be computed again.
     is_unknown: bool  # The ledger does not list it.
     size_bytes: int
     file: str
 
 
-class _Try(NamedTuple):
-    number: int
-    since_s: float
-    target: str = ""  # That is to fetch the file.
-
-
 class Evacuation:
-    def __init__(self, name: str, roster: Roster, ledger: Ledger, must_read: bool) -> None:
-        """With `must_read`, a copy is safe only once its machine has read it, and not when it is listed."""
-        self._name, self._roster, self._ledger, self._must_read = name, roster, ledger, must_read
+    def __init__(self, name: str, roster: Roster, ledger: Ledger, receivers: Receivers) -> None:
+        self._name, self._roster, self._ledger, self._receivers = name, roster, ledger, receivers
         self._machine, self._clock = roster.machines[name], roster.clock
         self._replicator = Replicator(roster)
         self.transfers: list[tuple[Need, str, Transfer]] = []  # With the machine that is to make each.
         self.needs: dict[str, Need] = {}  # By file.
         self.unreadable: set[str] = set()  # Those of these files that no machine in reach can read.
+        self.unnamed: set[str] = set()  # Saved files that are safe, but on no target that the ledger names.
         self._waiting: list[Need] = []  # A heap. It may also hold needs that are out of date.
-        self._under_way: dict[str, _Try] = {}  # By file.
+        self._under_way: dict[Need, Try] = {}
         self._targets: list[str] = []
         self._copy_count = 0
         # By target and its keeper epoch, since a target that restarts may have another disk.
@@ -107,17 +101,18 @@ class Evacuation:
         self._keep_needs_current(copy_count, max(1, SURVEYED_PER_TICK // evacuation_count))
         self._replicator.begin()
         self.transfers, earlier, self._under_way = [], self._under_way, {}
-        for file in earlier:
-            self._work_on(file, earlier[file])
+        for need, tried in earlier.items():
+            if need.file in self.needs and is_due(need):
+                self._work_on(need, tried)
         for _ in range(SURVEYED_PER_TICK // evacuation_count + 1):
             if not self._waiting or len(self._under_way) >= EVACUATED_AT_ONCE:
                 break
             # Until all needs are known, only those of the most urgent kind are sure to come first.
-            if not self._is_surveyed and (self._waiting[0].safe_count or self._waiting[0].is_checkpoint):
+            if not self._is_surveyed and (self._waiting[0].listed_count or self._waiting[0].is_checkpoint):
                 break
             need = heapq.heappop(self._waiting)
-            if self.needs.get(need.file) == need and need.file not in self._under_way and is_due(need):
-                self._work_on(need.file, _Try(0, self._clock.now_s))
+            if self.needs.get(need.file) == need and need not in self._under_way and is_due(need):
+                self._work_on(need, Try(self._clock.now_s, self._clock.now_s))
 
     def _keep_needs_current(self, copy_count: int, step_count: int) -> None:
         machine, machines = self._machine, self._roster.machines
@@ -137,7 +132,7 @@ class Evacuation:
 
     def _survey_all(self) -> Iterator[None]:
         machines, own, began_s = self._roster.machines, self._machine.files, self._clock.now_s
-        self._unseen = set(self.needs)
+        self._unseen = {*self.needs, *self.unnamed}
         for run in list(own.runs()):
             with_run = [each for each in self._targets if machines[each].files.of_run(run)]
             for file in self._files_to_move(own.of_run(run)):
@@ -149,7 +144,7 @@ class Evacuation:
         self._waiting = list(self.needs.values())
         heapq.heapify(self._waiting)
         first = {need.file for need in heapq.nsmallest(EVACUATED_AT_ONCE, self._waiting)}
-        self._under_way = {file: tried for file, tried in self._under_way.items() if file in first}
+        self._under_way = {need: tried for need, tried in self._under_way.items() if need.file in first}
         self._is_surveyed = True
         self._next_survey_s = self._clock.now_s + SURVEY_REST_S + 2 * (self._clock.now_s - began_s)
 
@@ -160,10 +155,8 @@ class Evacuation:
         """
         files = []
         for file in {each.removesuffix(UNREADABLE).removesuffix(DAMAGED) for each in listed}:
-            dead = self._machine.dead_folders.get(run := run_of(file))
-            is_dead = dead and not {run, folder_of(file), file}.isdisjoint(dead)
-            is_working_copy = file == work_name(run, content_of(file))
-            if job_number(run) and is_sound(file) and not (is_dead or is_working_copy):
+            is_working_copy = file == work_name(run := run_of(file), content_of(file))
+            if job_number(run) and is_sound(file) and not (is_working_copy or self._machine.is_erasing(file)):
                 files.append(file)
         return sorted(files)
 
@@ -171,17 +164,23 @@ class Evacuation:
         """Bring the file's need up to date, and return the targets on which it is safe."""
         machines = self._roster.machines
         self._unseen.discard(file)
-        safe = [each for each in candidates if file in machines[each].files]
-        if self._must_read:
-            safe = [
-                each for each in safe if file in self._asked_of(each) and file not in machines[each].doubted
-            ]
-        if len(safe := machines.apart(safe)) >= self._copy_count:
-            self._forget(file)
-            return safe
+        listers = [each for each in candidates if file in machines[each].files]
+        safe = machines.apart(
+            each for each in listers if file in self._asked_of(each) and file not in machines[each].doubted
+        )
         saved = self._ledger.saved.get(run := run_of(file))
+        named = saved.copies.get(file, ()) if saved else ()
+        if len(safe) >= self._copy_count:
+            self._forget(file)
+        self.unnamed.discard(file)
+        if named and safe and set(named).isdisjoint(listers):
+            self.unnamed.add(file)
+            if self._machine.is_leaving:
+                machines.rescued.setdefault(run, {})[file] = tuple(safe)
+        if len(safe) >= self._copy_count:
+            return safe
         is_checkpoint = not (is_input(file) or folder_of(file) == points_folder(run))
-        need = Need(len(safe), is_checkpoint, saved is None or file not in saved.copies, size_of(file), file)
+        need = Need(len(safe), len(listers), is_checkpoint, not named, size_of(file), file)
         if need != self.needs.get(file):
             self.needs[file] = need
             heapq.heappush(self._waiting, need)
@@ -192,30 +191,33 @@ class Evacuation:
 
     def _forget(self, file: str) -> None:
         self.needs.pop(file, None)
+        self.unnamed.discard(file)
         self.unreadable.discard(file)
 
-    def _work_on(self, file: str, tried: _Try) -> None:
+    def _work_on(self, need: Need, tried: Try) -> None:
         """The file stays under way until its need changes, for as long as a transfer can meet that."""
-        machines, need = self._roster.machines, self.needs.get(file)
-        if need is None:
-            return
+        machines, file = self._roster.machines, need.file
         safe = self._assess(file, self._targets)
+        listers = [each for each in self._targets if file in machines[each].files]
         if self.needs.get(file) != need:
+            if len(safe) > need.safe_count or len(listers) > need.listed_count:
+                self._receivers.note_success(tried, safe if len(safe) > need.safe_count else listers)
             return
-        holders = (each for each in self._targets if file in machines[each].files)
-        ordered = {each: self._ask_to_read(each, file) for each in holders if machines.is_apart(each, safe)}
-        if tried.number or not ordered:
-            if tried.target not in self._targets or file in machines[tried.target].files:
-                tried = tried._replace(target=self._choose_target(file, safe, tried.number))
+        ordered = {each: self._ask_to_read(each, file) for each in listers if machines.is_apart(each, safe)}
+        if tried.passed_over or not ordered:
+            if tried.target not in self._targets or tried.target in listers:
+                able = [
+                    each for each in self._targets if each not in listers and machines.is_apart(each, safe)
+                ]
+                may_fill = not (need.safe_count or need.is_checkpoint)
+                tried = tried._replace(target=self._receivers.choose(file, able, safe, tried, may_fill))
             if tried.target:
                 self._asked_of(tried.target).discard(file)
                 self._replicator.bring(file, tried.target)
             if transfer := self._replicator.transfers.get((tried.target, file)):
                 ordered[tried.target] = transfer
         if ordered:
-            patience_s = NEXT_TARGET_AFTER_S + max(machines[each].backlog_s for each in ordered)
-            is_late = self._clock.now_s - tried.since_s > patience_s
-            self._under_way[file] = _Try(tried.number + 1, self._clock.now_s) if is_late else tried
+            self._under_way[need] = self._receivers.follow_up(file, ordered, tried)
             self.transfers += [(need, target, transfer) for target, transfer in ordered.items()]
 
     def _asked_of(self, target: str) -> set[str]:
@@ -226,15 +228,3 @@ class Evacuation:
             asked.add(file)
             self._roster.machines[target].doubted.add(file)
         return Transfer(file, file, None, must_read=True)
-
-    def _choose_target(self, file: str, safe: list[str], failed_tries: int) -> str:
-        """Empty if none is left. The file's name decides, so two machines that have it choose alike."""
-        roster, machines = self._roster, self._roster.machines
-        lacking = (each for each in self._targets if file not in machines[each].files)
-        able = [each for each in lacking if machines.is_apart(each, safe)]
-
-        def drawbacks(target: str) -> tuple[bool, bool, int]:
-            draw = xxh3_64_intdigest((target + file).encode())
-            return roster.is_backed_off(target), share_a_rack(roster, [*safe, target]), draw
-
-        return sorted(able, key=drawbacks)[failed_tries % len(able)] if able else ""

@@ -22,6 +22,14 @@ ARE_MISSING = f"and are missing there. Mount the disk, or put the folder back; {
 CANNOT_BE_READ = f"and cannot be read there. Each file is taken back once its disk gives it; {_OR_GIVE_UP}"
 
 
+def is_believed_to_have(roster: Roster, machine: str, name: str) -> bool:
+    """Of a holder that the ledger names. One that is silent is believed for the grace period."""
+    has = roster.machines.has(machine, name)
+    if has is None:  # A file keeper that has just started may need minutes to go through its disk.
+        return roster.machines.is_listing(machine) or roster.machines.unlisted_s(machine) < roster.grace_s
+    return has
+
+
 def is_lost(roster: Roster, name: str, holders: Collection[str]) -> bool:
     """Ask only about a file that is in no place."""
 

@@ -70,6 +70,10 @@ class KnownMachine(Struct):
     may_be_mount_point: bool = False
     stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
 
+    def is_erasing(self, file: str) -> bool:
+        dead = self.dead_folders.get(run := run_of(file))
+        return dead is not None and not {run, folder_of(file), file}.isdisjoint(dead)
+
     def may_share_folder_with(self, other: "KnownMachine") -> bool:
         """Folders with a mark in common are taken for one, until fresh marks show that they are two."""
         if self.marks.isdisjoint(other.marks):
@@ -88,6 +92,9 @@ class Machines(dict[str, KnownMachine]):
         self.store_id = ""
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
+        # See leader/departures.py, for these two. The first has new holders, by run and file.
+        self.rescued: dict[str, dict[str, tuple[str, ...]]] = {}
+        self.are_last_copies_moving = False
         self._asked_since_s = 0.0  # When the term last changed.
         self._has_several_hosts = False
         self._in_doubt: set[str] | None = None  # See `needs_fresh_mark`. None if it is out of date.
@@ -99,7 +106,7 @@ class Machines(dict[str, KnownMachine]):
 
     def begin_term(self) -> None:
         """Every machine is to list its files anew."""
-        self._asked_since_s = self._clock.now_s
+        self._asked_since_s, self.rescued = self._clock.now_s, {}
         for machine in self.values():
             machine.listed_s = self._clock.now_s
             self.dismiss_keeper(machine)

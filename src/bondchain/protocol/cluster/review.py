@@ -6,7 +6,8 @@ a checkpoint is soon replaced, and a start state or a kept one can be a thousand
 machines are being lost faster than their copies are repaired, the newest checkpoint of a run gets one too.
 
 The copies on a silent machine are trusted for the grace period, so that a short fault sets off no flood of
-repairs. The exception is what the next attempt of a run would need: that is repaired at once.
+repairs. But an unfinished job may need any of its files at any moment, so those are repaired at once, except
+for the checkpoints that it has got beyond.
 """
 
 from collections.abc import Callable
@@ -14,7 +15,7 @@ from functools import cache, partial
 from zlib import crc32
 
 from bondchain.protocol.cluster.giving_up import follow_inputs, give_up, take_back, worth_taking_back
-from bondchain.protocol.cluster.losses import is_lost, written_off_holders
+from bondchain.protocol.cluster.losses import is_believed_to_have, is_lost, written_off_holders
 from bondchain.protocol.cluster.racks import Ring, share_a_rack
 from bondchain.protocol.cluster.replication import Replicator, describe_copies
 from bondchain.protocol.cluster.roster import Roster
@@ -41,10 +42,10 @@ class Review:
         self._safe: Copies = {}  # For each file that needs no repair, the holders that can be trusted.
         self._share_a_rack = cache(partial(share_a_rack, roster))
 
-    def repair(self) -> None:
+    def repair(self, is_unfinished: bool) -> None:
         """Make lost copies again, give up the files that are judged lost, and take back what turns up."""
         draft = self._draft
-        repaired, missing = self._copy_again()
+        repaired, missing = self._copy_again(is_unfinished and not self._roster.is_term_young)
         self._note_repairs(repaired)
         if lost := self._judge(missing):
             give_up(draft, lost)
@@ -110,22 +111,28 @@ class Review:
         third = replicator.third_copy(name, trusted, spares)
         return (*trusted, third) if third else holders
 
-    def _copy_again(self) -> tuple[Copies, list[str]]:
+    def _copy_again(self, is_urgent: bool) -> tuple[Copies, list[str]]:
         """The new holders of the files that have been repaired, and the files that are in no place."""
         roster, machines, replicator = self._roster, self._machines, self._replicator
-        repaired, missing, urgent = {}, [], self._needed_for_restart()
+        repaired, missing, saved = {}, [], self._draft.saved
+        overtaken = set(files_of(saved.manifests[1:])).difference(files_of(saved.manifests[:1]))
         # The thousands of points of a series have only a few different sets of holders.
         listed_by: dict[tuple[str, ...], set[str]] = {}
-        for name, holders in self._draft.saved.copies.items():
-            if len(replicator.transfers) >= REPAIRS_PER_RUN:
-                break
+        doubtful = []
+        for name, holders in saved.copies.items():
             if holders not in listed_by:
                 listed_by[holders] = self._safe_on(holders)
             if name in listed_by[holders]:
                 self._safe[name] = holders
-                continue
+            else:
+                doubtful.append(name)
+        points = set(saved.point_files if doubtful else ())  # A restart must not wait for thousands of these.
+        for name in sorted(doubtful, key=lambda name: (name in overtaken, name in points)):
+            if len(replicator.transfers) >= REPAIRS_PER_RUN:
+                break
+            holders = saved.copies[name]
             trusted = machines.apart(each for each in holders if _is_trusted(roster, each, name))
-            is_exposed = name in urgent and self._has_too_few_in_reach(name, trusted)
+            is_exposed = is_urgent and name not in overtaken and self._has_too_few_in_reach(name, trusted)
             if len(trusted) >= machines.copy_count and not is_exposed:
                 self._safe[name] = tuple(trusted)
             elif not machines.places(name):
@@ -145,13 +152,6 @@ class Review:
             return set()
         first, *others = (machines[each].files.of_run(self._draft.run.id) for each in holders)
         return set(first).intersection(*others)
-
-    def _needed_for_restart(self) -> set[str]:
-        run, saved = self._draft.run, self._draft.saved
-        if run.phase != "active" or not run.attempt or self._roster.is_term_young:
-            return set()
-        of_bra = (shard.file for shard in run.bra_shards)
-        return {*run.program_and_request, *of_bra, *(files_of(saved.manifests[:1]) or run.input_names)}
 
     def _has_too_few_in_reach(self, name: str, trusted: list[str]) -> bool:
         """But one from which to repair it."""
@@ -214,7 +214,4 @@ def _turn(name: str) -> int:
 
 def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
     """May this copy, which the ledger names, be left unrepaired for now?"""
-    has = roster.machines.has(machine, name)
-    if has is None:  # A file keeper that has just started may need minutes to go through its disk.
-        has = roster.machines.is_listing(machine) or roster.machines.unlisted_s(machine) < roster.grace_s
-    return has and roster.machines.counts(machine)
+    return is_believed_to_have(roster, machine, name) and roster.machines.counts(machine)

@@ -7,12 +7,15 @@ for such a disk goes to the one that is least short. Where no disk is short, the
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import Transfer, size_of
+from bondchain.protocol.files import Transfer, is_sound, size_of
 from bondchain.protocol.ledger import KEPT_MANIFESTS
+
+# A reserve is the lesser of these. The share is of all that the data folder holds and could still take.
+RESERVE_BYTES, RESERVE_SHARE = 2**30, 0.25
 
 
 def free_bytes(roster: Roster, machine: str) -> float:
@@ -20,6 +23,39 @@ def free_bytes(roster: Roster, machine: str) -> float:
     keeper = roster.machines[machine].keeper
     node = roster.nodes.get(keeper.name) if keeper else None
     return math.inf if node is None or node.report.free_disk_bytes is None else node.report.free_disk_bytes
+
+
+class Reserves:
+    """Keeps a flood of copies from filling disks, although a disk tells of its room only at each scan."""
+
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        # All go by machine.
+        self._admitted = defaultdict[str, set[str]](set)
+        self._admitted_bytes = Counter[str]()
+        self._most_free_bytes: dict[str, float] = {}
+        self._held_bytes: dict[str, int] = {}
+
+    def admit(self, machine: str, name: str) -> bool:
+        """Set room aside for this file, unless that would leave less than the disk's reserve."""
+        if name in self._admitted[machine]:
+            return True
+        free = free_bytes(self._roster, machine)
+        most_free = self._most_free_bytes[machine] = max(free, self._most_free_bytes.get(machine, 0))
+        left_bytes = min(free, most_free - self._admitted_bytes[machine]) - size_of(name)
+        if left_bytes < RESERVE_BYTES and left_bytes < RESERVE_SHARE * (most_free + self._held(machine)):
+            return False
+        self._admitted[machine].add(name)
+        self._admitted_bytes[machine] += size_of(name)
+        return True
+
+    def _held(self, machine: str) -> int:
+        """The bytes that it had before. They are added up only once, and only for a disk with little room."""
+        if machine not in self._held_bytes:
+            files = self._roster.machines[machine].files
+            names = {name for run in files.runs() for name in files.of_run(run)} - self._admitted[machine]
+            self._held_bytes[machine] = sum(map(size_of, filter(is_sound, names)))
+        return self._held_bytes[machine]
 
 
 class DiskRoom:

@@ -7,6 +7,7 @@
     drains.py       draining a machine, until its disk says that it may be wiped
     departures.py   moving the files of machines that have been given notice
     upkeep.py       saving what is submitted, and repairing what is saved
+    safekeeping.py  repairing leftovers, strays and what is given up
     tidying.py      what each machine is told to erase, and when
     commit_count.py counting the commits, for etcd's guard
     runs.py         how a run gets nodes and a controller

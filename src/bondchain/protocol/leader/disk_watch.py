@@ -73,6 +73,7 @@ class DiskWatch:
             name: mark
             for name, machine in self._roster.machines.items()
             if name not in known or now_s - self._unexpected_since_s.get(name, now_s) > NEW_DISK_AFTER_S
+            if name not in known or name not in self._ledger.cluster.machines  # Or it has not served.
             if machine.is_listed and not machine.guest
             for mark in sorted(filter(is_sound, machine.marks))
         }

@@ -7,6 +7,9 @@ of a machine proves anything of its disk. A drain therefore ends in these steps:
     2. each file that the disk lists has been read on two other disks that count (cluster/evacuation.py);
     3. the leader commits an id for the drain, and the file keeper writes it to the file `DRAINED`.
 
+A folder that lacks the mark which the ledger expects never gets to the third step. The disk that belongs
+there may hold what only a newer store knows, so only `machine serve` can say that the folder is a new disk.
+
 No copy counts on a disk with that file. If the ledger does not know its id, the store is older than the file
 or the disk has moved, and the leader declares the machine `draining`. If the ledger knows the id and the
 machine is not declared, the operator has said `machine serve` since, and only then is the file removed.
@@ -18,6 +21,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
+from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, run_of
 from bondchain.protocol.ledger import Changes, Ledger
@@ -34,6 +38,10 @@ HAS_TOO_FEW_OTHERS = (
 )
 MAY_NOT_BE_MOUNTED = (
     "saved files lack a copy, and its data folder is blank or new, as if its disk were not mounted"
+)
+IS_UNEXPECTED = (
+    "its data folder is not the one expected, as if its disk were not mounted. If the disk is new, say so "
+    "with `bondchain machine serve`, and then drain it again"
 )
 LACKS_A_FILE = (
     "a file that was saved on it is missing, and no machine in reach has a copy. The status of the file's "
@@ -64,16 +72,24 @@ class Drain:
         return self._obstacle if has_lasted or self._obstacle == IS_FOREIGN else ""
 
     @property
-    def may_hide_files(self) -> bool:
-        """Its folder may be a bare mount point, and the disk may have a copy that a saved file lacks.
+    def why_it_may_hide_files(self) -> str:
+        """Empty unless its folder may be a bare mount point, whose disk may have a copy that is needed.
 
-        The file DRAINED settles that only for the folder which the ledger expects. Another may have got it
-        in the moment before the leader missed the holders.
+        A machine that a backup does not know is expected to have whatever folder it first shows. So while
+        there are strays, a folder without the store's mark needs the operator's word too.
         """
-        machine = self._roster.machines[self._name]
-        is_expected = self._ledger.cluster.marks.get(self._name) in (None, *machine.marks)
-        is_its_disk = is_expected and (machine.stores or machine.drain_id)
-        return not (machine.guest or is_its_disk) and self._a_saved_file_lacks_a_copy()
+        machine, cluster = self._roster.machines[self._name], self._ledger.cluster
+        is_expected = cluster.marks.get(self._name) in (None, *machine.marks)
+        if machine.guest or (is_expected and (machine.stores or machine.drain_id)):
+            return ""
+        if is_expected:
+            is_a_disk = not self._roster.strays.holders or self._name in cluster.taken_back
+        else:
+            is_renamed = not machine.marks.isdisjoint(cluster.marks.values())
+            is_a_disk = is_renamed or bool(machine.stores and machine.drain_id)
+        if not is_a_disk:
+            return IS_UNEXPECTED
+        return MAY_NOT_BE_MOUNTED if self._a_saved_file_lacks_a_copy() else ""
 
     def tick(self, evacuation_count: int) -> None:
         self.is_ready = False
@@ -91,8 +107,8 @@ class Drain:
             return IS_FOREIGN if machine and machine.is_foreign else IS_OUT_OF_SIGHT
         if machine.guest or machine.drain_id:
             self.evacuation = None
-            return MAY_NOT_BE_MOUNTED if self.may_hide_files else ""
-        evacuation = self.evacuation or Evacuation(name, roster, self._ledger, must_read=True)
+            return self.why_it_may_hide_files
+        evacuation = self.evacuation or Evacuation(name, roster, self._ledger, Receivers(roster))
         self.evacuation = evacuation
         evacuation.find_targets()
         evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, evacuation_count)
@@ -102,8 +118,8 @@ class Drain:
             return HAS_TOO_FEW_OTHERS
         if evacuation.needs or not evacuation.is_current:
             return ""
-        if self.may_hide_files:
-            return MAY_NOT_BE_MOUNTED
+        if why := self.why_it_may_hide_files:
+            return why
         own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
         has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
         if has_work:
@@ -191,7 +207,9 @@ class Drains:
         return self._ledger.cluster_with(machines=states, drain_ids=kept | new)
 
     def transfers(self) -> list[tuple[str, Transfer]]:
-        """With their receivers."""
+        """With their receivers. A drain has time, so it gives way to machines under notice."""
+        if self._roster.machines.are_last_copies_moving:
+            return []
         evacuations = filter(None, (drain.evacuation for drain in self.by_machine.values()))
         return [(target, transfer) for each in evacuations for _, target, transfer in each.transfers]
 
@@ -202,7 +220,7 @@ class Drains:
         left, says_drained = (status.copy_count or 0) + drain.files_left, self._says_drained(status.name)
         if says_drained and not (left or status.guest):
             left = self._count_last_copies(status.name)
-        is_drained = says_drained and is_idle and not (left or drain.may_hide_files)
+        is_drained = says_drained and is_idle and not (left or drain.why_it_may_hide_files)
         return replace(status, copy_count=left, drained=is_drained, why_not_drained=drain.obstacle)
 
     def _is_spent(self, name: str) -> bool:

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
-from bondchain.protocol.cluster.losses import missing_warnings
+from bondchain.protocol.cluster.losses import is_believed_to_have, missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.leader.binding import arithmetic_of, need_of
 from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.queue import estimate_claim
-from bondchain.protocol.ledger import Job, Ledger, Run, Saved
+from bondchain.protocol.ledger import Job, Ledger, Run, Saved, files_of
 from bondchain.protocol.messages import profile
 from bondchain.protocol.names import job_of, short_id
 from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
@@ -204,7 +204,7 @@ def run_status(
         gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
         gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
-    holders = {saved.copies[shard.file] for shard in newest.shards} if newest else set()
+    holders = {_holders_in_sight(roster, name, saved.copies[name]) for name in files_of(saved.manifests[:1])}
     return Status(
         run=short_id(run.id),
         id=run.id,
@@ -250,6 +250,18 @@ def run_status(
         long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
         lenders=tuple(controller.lendings) if controller and plan else (),
     )
+
+
+def _holders_in_sight(roster: Roster, name: str, named: tuple[str, ...]) -> tuple[str, ...]:
+    """Those that the ledger names, while they can be believed to have the file, or else others that list it.
+
+    A coordinator that does not lead sees no disk, and has only the ledger to go by.
+    """
+    believed = tuple(each for each in named if not roster.term or is_believed_to_have(roster, each, name))
+    if believed == named:
+        return named
+    listers = (copy.machine for copy in roster.machines.places(name) if roster.machines.counts(copy.machine))
+    return tuple(dict.fromkeys([*believed, *listers]))[: len(named)]
 
 
 def _final_gate_count(run: Run) -> int:

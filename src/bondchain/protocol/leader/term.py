@@ -21,6 +21,7 @@
         ├── Tidier                        what each machine may erase
         ├── Drains, Departures            the files of machines that are drained, or have been given notice
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
+        ├── Safekeeping                   two copies of what is kept although the ledger does not need it
         ├── ActiveRuns ── Scheduler       which nodes each run may use
         │             └── RunController   one for each run that has nodes
         ├── JobController                 one for each job with several members that is under way
@@ -61,6 +62,7 @@ from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs, with_shots_apart
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.runs import ActiveRuns
+from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
@@ -76,7 +78,7 @@ class Term:
         self.name = f"{elected.term}_{elected.fresh_id[:16]}"  # A restored store repeats numbers.
         self._roster, self._clock, self._handover, self._emit = roster, roster.clock, handover, emit
         self._containment = Containment(roster, emit)
-        self._upkeep = Upkeep(roster)
+        self._upkeep = Upkeep(roster, self.ledger)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
         self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs, self._containment)
@@ -99,6 +101,7 @@ class Term:
         self._disks = DiskWatch(roster, elected)
         self.drains = Drains(roster, self.ledger, self.name)
         self.departures = Departures(roster, self.ledger)
+        self._safekeeping = Safekeeping(roster, self.ledger, self.tidier)
         for job in self.ledger.job_ids():
             if self.ledger.job(job).phase in UNFINISHED:
                 with self._containment.guard(job):
@@ -119,6 +122,8 @@ class Term:
         with tolerate("the machines that leave"):
             self.departures.tick()
             self.drains.tick()
+        with tolerate("the copies of leftovers and strays"):
+            self._safekeeping.tick()
         self._runs.observe()
         if self.committing is None and (changes := self._draft_commit()):
             self.committing = changes
@@ -315,7 +320,7 @@ class Term:
     def _agenda(self) -> dict[str, set[str]]:
         """The jobs to look at now, each with those of its runs that are to be looked at."""
         agenda: dict[str, set[str]] = defaultdict(set)
-        for name in self._upkeep.agenda(self.ledger, [*self._runs.opening, *self.controllers]):
+        for name in self._upkeep.agenda(self.unfinished, [*self._runs.opening, *self.controllers]):
             agenda[job_of(name)].add(name)
         jobs = list(dict.fromkeys([*agenda, *self._job_controllers]))
         return {job: agenda[job] for job in _ending_with(self._last_to_fill_a_commit, jobs)}
@@ -381,7 +386,7 @@ class Term:
         for replicator in replicators:
             for (machine, _), transfer in replicator.transfers.items():
                 transfers[machine].append(transfer)
-        for machine, transfer in [*further_copies, *self.drains.transfers()]:
+        for machine, transfer in [*further_copies, *self.drains.transfers(), *self._safekeeping.transfers()]:
             transfers[machine].append(transfer)
         return transfers
 

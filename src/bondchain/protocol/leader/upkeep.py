@@ -5,7 +5,7 @@ Most inputs come from its upload. A state that another job has kept comes from t
 From then on its files are reviewed, often while it is under way, and otherwise when the scrubber comes round.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 from zlib import crc32
 
@@ -16,7 +16,8 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import Scrubber
 from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.files import input_name, size_of
-from bondchain.protocol.ledger import Ledger, Run
+from bondchain.protocol.ledger import UNFINISHED, Ledger, Run
+from bondchain.protocol.names import job_of
 from bondchain.schemas.shards import content_of
 
 REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being repaired.
@@ -39,12 +40,12 @@ class _LastLook(NamedTuple):
 
 
 class Upkeep:
-    def __init__(self, roster: Roster) -> None:
-        self._roster, self._clock = roster, roster.clock
-        self._scrubber = Scrubber(roster)
+    def __init__(self, roster: Roster, ledger: Ledger) -> None:
+        self._roster, self._ledger, self._clock = roster, ledger, roster.clock
+        self._scrubber = Scrubber(roster, ledger)
         self.staging: dict[str, _StagedUpload] = {}
-        self.replicators: dict[str, Replicator] = {}  # Only of the runs on the last agenda.
-        self._reviews: dict[str, _LastLook] = {}  # Likewise.
+        self.replicators: dict[str, Replicator] = {}  # Of the runs on the last agenda, in its order.
+        self._reviews: dict[str, _LastLook] = {}  # Only of those runs.
         self._old_since_s: dict[str, float] = {}
 
     def note_upload(self, run: Run, folder: str) -> None:
@@ -64,19 +65,21 @@ class Upkeep:
         if run is None:
             self._old_since_s.pop(name, None)
 
-    def agenda(self, ledger: Ledger, under_way: Iterable[str]) -> list[str]:
+    def agenda(self, unfinished_jobs: Collection[str], under_way: Iterable[str]) -> list[str]:
         """The runs to look at now: those that are staging or under way, and a few of the others."""
+        ledger = self._ledger
         agenda = {name: None for name in [*self.staging, *under_way] if name in ledger.runs}
         busy = (name for name, replicator in self.replicators.items() if replicator.transfers)
         copying = [name for name in busy if name in ledger.runs and name not in agenda]
         repairing = [name for name in copying if name in self._reviews and self._reviews[name].is_urgent]
-        agenda |= dict.fromkeys(self._scrubber.next_runs(ledger, copying, repairing))
-        self.replicators = {name: each for name, each in self.replicators.items() if name in agenda}
+        agenda |= dict.fromkeys(self._scrubber.next_runs(unfinished_jobs, copying, repairing))
+        self.replicators = {name: self._replicator(name) for name in agenda}
         self._reviews = {name: each for name, each in self._reviews.items() if name in agenda}
         return list(agenda)
 
     def stage(self, draft: Draft) -> None:
         """Confirm the run once its inputs are safe."""
+        self._enter_rescued_copies(draft)
         run, upload = draft.run, self.staging[draft.run.id]
         # Once the upload is gone, machines that are asked to copy it would be taken for late.
         may_be_gone = self._clock.waited_s(upload.since_s) > UPLOAD_LASTS_S + copying_s(run.input_names)
@@ -91,7 +94,7 @@ class Upkeep:
         replicator = self._replicator(run.id)
         replicator.begin()
         if draft.saved.copies:  # A blank disk may take no file until those that it has lost are given up.
-            Review(draft, self._roster, replicator).repair()
+            Review(draft, self._roster, replicator).repair(is_unfinished=True)
         copies = replicator.secure_all(originals, run.number)
         may_have_old_copies = run.attempt or draft.saved.copies  # It had failed, and is submitted again.
         if copies and (not may_have_old_copies or replicator.check(copies)):
@@ -122,6 +125,8 @@ class Upkeep:
     def review(self, draft: Draft, is_opening: bool) -> None:
         """Look after the run's saved files. If it is being opened, bring its program to this machine too."""
         name, roster = draft.run.id, self._roster
+        if self._enter_rescued_copies(draft) and name not in self._reviews:
+            return  # It may be on the agenda only for that, outside the limits on repairs.
         replicator, last = self._replicator(name), self._reviews.get(name)
         is_due = last is None or self._clock.now_s - last.at_s >= REVIEW_EVERY_S
         files_version = roster.machines.files_version
@@ -130,15 +135,28 @@ class Upkeep:
             return
         replicator.begin()
         review = Review(draft, roster, replicator)
-        review.repair()
+        review.repair(is_unfinished=self._ledger.job(job_of(name)).phase in UNFINISHED)
         if is_opening:
             for file in draft.run.program_and_request:
                 replicator.bring(file, roster.own_machine)
         self._reviews[name] = _LastLook(self._clock.now_s, files_version, bool(replicator.transfers))
-        if draft.run.plan or self._scrubber.may_make_spare_copies(name):
+        has_a_place = draft.run.plan or self._scrubber.may_make_spare_copies(name)
+        if has_a_place and not roster.machines.are_last_copies_moving:
             review.add_spare_copies()
         if replicator.transfers and not draft.run.plan:
             self._scrubber.note_copying(name)
+
+    def _enter_rescued_copies(self, draft: Draft) -> bool:
+        """Returns whether there were any. The machines that are leaving stay named, as they may come back."""
+        rescued, copies = self._roster.machines.rescued.pop(draft.run.id, {}), draft.saved.copies
+        added = {
+            name: (*new, *copies[name])
+            for name, new in rescued.items()
+            if name in copies and set(new).isdisjoint(copies[name])
+        }
+        if added:
+            draft.save(copies=added)
+        return bool(rescued)
 
     def review_soon(self, run: str) -> None:
         self._reviews.pop(run, None)

@@ -198,9 +198,11 @@ class FileKeeper:
             case RecordDrain() | EndDrain(), str() as drain_id:
                 self._take_drain_id(drain_id)
             case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
-                self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), began_s + SCAN_EVERY_S)
+                self._scan_by(began_s + SCAN_EVERY_S)
             case FetchFile(transfer), FetchError():
                 self._failed_fetches.add(transfer.name)
+                if transfer.must_read:  # Likewise.
+                    self._scan_by(began_s + SCAN_EVERY_S)
                 self._not_before_s[_source(transfer)] = now_s + min(now_s - began_s, LONGEST_SOURCE_BACKOFF_S)
             case _, Exception() as error:
                 self._node.note_disk_error(error)
@@ -333,6 +335,9 @@ class FileKeeper:
     def _note_change(self, name: str) -> None:
         self._changed_during_scan.add(name)
         self._unheard[name] = self._serial + 1
+
+    def _scan_by(self, latest_s: float) -> None:
+        self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), latest_s)
 
     def _scan(self) -> None:
         known, self._changed_during_scan = frozenset(self._checked_s), set()

@@ -1,0 +1,84 @@
+"""Which machine is asked to fetch an evacuated file, and when another is asked in its place.
+
+A fetch cannot be called off, so one that is asked of a second machine shares the source's link with the
+first. If that link is what is slow, every copy is late, and each further receiver makes it later still. So a
+receiver is passed over at once only if something is known against it. Otherwise one file at a time is
+*raced*, ever more seldom, and a receiver that loses a race is passed over for its other files too.
+"""
+
+import math
+from collections.abc import Collection
+from typing import NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+from bondchain.protocol.cluster.racks import share_a_rack
+from bondchain.protocol.cluster.room import Reserves, free_bytes
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.files import run_of, size_of
+
+NEXT_TARGET_AFTER_S = 2.0  # And the time for all the copies that the target has been asked for.
+RACE_REST_FACTOR = 8  # The next race waits so many times as long as the raced file had been waited for.
+
+
+class Try(NamedTuple):
+    """To get one file onto one more machine."""
+
+    began_s: float  # Of the first try.
+    since_s: float
+    target: str = ""  # That is to fetch the file.
+    passed_over: tuple[str, ...] = ()  # Those that were late to fetch it or to read it, once for each time.
+
+
+class Receivers:
+    def __init__(self, roster: Roster) -> None:
+        self._roster, self._reserves = roster, Reserves(roster)
+        self.with_reserve: Collection[str] = ()  # The machines whose disks must not be filled.
+        self._outrun: set[str] = set()  # They have lost a race, and have delivered nothing since.
+        self._next_race_s = -math.inf
+
+    def choose(self, file: str, able: list[str], safe: list[str], tried: Try, may_fill: bool = False) -> str:
+        """Empty if none is left. The file's name decides, so two machines that have it choose alike.
+
+        With `may_fill`, the file may use up a reserve if there is no other room for it.
+        """
+        roster = self._roster
+
+        def drawbacks(target: str) -> tuple[int, bool, bool, bool, int]:
+            return (
+                tried.passed_over.count(target),
+                free_bytes(roster, target) < size_of(file),
+                target in self._outrun or roster.is_backed_off(target),
+                share_a_rack(roster, [*safe, target]),
+                xxh3_64_intdigest((target + file).encode()),
+            )
+
+        for target in (ranked := sorted(able, key=drawbacks)):
+            if target not in self.with_reserve or self._reserves.admit(target, file):
+                return target
+        return ranked[0] if ranked and may_fill else ""
+
+    def follow_up(self, file: str, asked: Collection[str], tried: Try) -> Try:
+        """The same try, or the next if it is time to pass over the machines that have been asked."""
+        now_s, machines = self._roster.clock.now_s, self._roster.machines
+        if now_s - tried.since_s <= NEXT_TARGET_AFTER_S + max(machines[each].backlog_s for each in asked):
+            return tried
+        latest = [tried.target] if tried.target in asked else list(asked)
+        if not all(self._is_failing(each, file) for each in latest):
+            if now_s < self._next_race_s:
+                return tried
+            self._next_race_s = now_s + RACE_REST_FACTOR * (now_s - tried.began_s)
+        return Try(tried.began_s, now_s, passed_over=(*tried.passed_over, *latest))
+
+    def note_success(self, tried: Try, successful: Collection[str]) -> None:
+        """These machines have now fetched the file, or have read it."""
+        if losers := set(tried.passed_over).difference(successful, self._outrun):
+            self._outrun |= losers
+            self._next_race_s = -math.inf  # The source is not to blame, so another race costs little.
+        self._outrun.difference_update(successful)
+
+    def _is_failing(self, target: str, file: str) -> bool:
+        keeper = self._roster.machines[target].keeper
+        node = self._roster.nodes.get(keeper.name) if keeper else None
+        has_failed_to_fetch = node is None or run_of(file) in node.report.runs_that_lack_files
+        return has_failed_to_fetch or target in self._outrun or self._roster.is_excluded(target)

@@ -1,0 +1,33 @@
+"""A link that all fetches of files share equally. Without it, the simulator copies any file in a moment."""
+
+from bondchain.protocol.files import size_of
+from bondchain.protocol.tasks import FetchFile
+from tests.simulation.harness.processes import Process
+
+STEP_S = 0.02
+
+
+class NarrowLink:
+    def __init__(self, cluster, monkeypatch, bytes_per_s, only_to=None):
+        """With `only_to`, it is the link of that one receiving machine."""
+        self._bytes_per_s = bytes_per_s
+        self._left_bytes = {}  # By process and task.
+        do_task = Process._do_task
+
+        def once_it_has_crossed(process, task):
+            crosses = isinstance(task, FetchFile) and task.transfer.address
+            if crosses and only_to in (None, process.machine.name):
+                if self._left_bytes.setdefault((process, task), size_of(task.transfer.name)) > 0:
+                    process.after(STEP_S, process._do_task, task)
+                    return
+            do_task(process, task)
+
+        monkeypatch.setattr(Process, "_do_task", once_it_has_crossed)
+        cluster.world.spawn(self._carry())
+
+    def _carry(self):
+        while True:
+            crossing = [key for key, left in self._left_bytes.items() if left > 0 and key[0].alive]
+            for key in crossing:
+                self._left_bytes[key] -= self._bytes_per_s * STEP_S / len(crossing)
+            yield STEP_S
