@@ -4,11 +4,13 @@ import json
 import os
 import re
 import shutil
+import signal
 
 import pytest
 
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
+from bondchain.cli.operate import connect
 from bondchain.launch import one_host
 from tests.command import bondchain, result_of, shared_cluster, workload
 from tests.etcd_cluster import eventually
@@ -89,6 +91,26 @@ def test_an_operators_damaged_program_is_refused(tmp_path):
         program.write_bytes(damaged)
         done = bondchain("submit", program, "--max-bond", 8, "--dir", folder)
         assert done.returncode == 2 and "compile the circuit again" in done.stderr
+
+
+def test_a_drained_machine_that_has_only_just_stopped_is_not_called_drained(tmp_path):
+    folder, frozen = tmp_path / "cluster", []
+
+    def say(*arguments):
+        return bondchain(*arguments, "--dir", folder, check=True).stdout.strip()
+
+    try:
+        say("cluster", "up", "--machines", 3, "--nodes", 3)
+        run, client = say("submit", workload("lab", tmp_path, 6, 4), "--max-bond", 8), connect(folder, None)
+        say("machine", "drain", "m2", "--wait")
+        frozen = [each.pid for each in client.status(run).processes if each.machine == "m2"]
+        for pid in frozen:
+            os.kill(pid, signal.SIGSTOP)
+        assert frozen and not any(each.drained for each in client.machines())
+    finally:
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+        bondchain("cluster", "down", "--dir", folder)
 
 
 def test_a_folder_that_is_back_under_another_name_is_not_drained_before_its_files_have_moved(tmp_path):

@@ -4,6 +4,7 @@ The API and its messages call a job a run, as most jobs are one.
 """
 
 import threading
+import time
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import nullcontext, suppress
@@ -16,7 +17,7 @@ from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
 from bondchain.protocol.cluster.reach import out_of_reach, work_out_of_reach
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
     Hearsay,
@@ -216,6 +217,19 @@ class Queries:
         return [Share(owner, running[owner], waiting[owner], held_threads[owner]) for owner in owners]
 
     def machines(self, caller: Caller, stale: bool = False) -> list[MachineStatus]:
+        """A machine is called drained only if it has answered since this call began, as it may be wiped."""
+        with self._process.lock:
+            has_answered = self._process.roster.ask_for_answers()
+        deadline_s = time.monotonic() + SILENT_AFTER_S
+        while True:
+            with self._process.lock:
+                heard = set(filter(has_answered, self._process.roster.machines))
+            found = self._machines(caller, stale)
+            if time.monotonic() > deadline_s or all(each.name in heard for each in found if each.drained):
+                return [each if each.name in heard else replace(each, drained=False) for each in found]
+            time.sleep(0.1)
+
+    def _machines(self, caller: Caller, stale: bool) -> list[MachineStatus]:
         """Each node names only those of its jobs that the caller may see."""
         roster = self._process.roster
         try:

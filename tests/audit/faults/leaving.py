@@ -78,7 +78,7 @@ def drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
     """This goes by the file alone, as the operator who wipes a disk is told to."""
     before = nemesis.holders()
     for name in victims:
-        nemesis.declare(name, "draining")
+        nemesis.drain(name)
     if not wait_for(lambda: all((nemesis.cluster.files(name) / "DRAINED").exists() for name in victims), 120):
         nemesis.trouble(f"{victims} did not say DRAINED in 120 s")
         return False

@@ -194,6 +194,11 @@ class Nemesis:
         for mend in menders:
             mend()
 
+    def drain(self, machine: str) -> None:
+        """An earlier fault may have given it a new disk, and the operator must say so first."""
+        self.declare(machine, "serving")
+        self.declare(machine, "draining")
+
     def declare(self, machine: str, state: str) -> bool:
         path, body = f"/machines/{machine}", {"state": state}
         return (

@@ -63,7 +63,7 @@ def drain(nemesis: Nemesis) -> None:
         return all(each["drained"] for each in machines if each["name"] in victims)
 
     for victim in victims:
-        nemesis.declare(victim, "draining")
+        nemesis.drain(victim)
     if wait_for(are_drained, 120):
         for victim in victims:
             if not (nemesis.cluster.files(victim) / "DRAINED").exists():
@@ -118,7 +118,7 @@ def second_name(nemesis: Nemesis) -> None:
     nemesis.record.add("one host", names=[first, name])
     cluster.start(*nemesis.take(name))
     time.sleep(8 * GRACE_S)
-    nemesis.declare(name, "draining")
+    nemesis.drain(name)
     if not wait_for((cluster.files(name) / "DRAINED").exists, 120):
         nemesis.trouble(f"{name} was not drained in 120 s")
     cluster.kill(first, name)

@@ -7,10 +7,9 @@ from random import Random
 
 import pytest
 
-from bondchain.protocol.files import is_sound, run_of, size_of
+from bondchain.protocol.files import is_sound, size_of
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.ledger import files_of
-from bondchain.protocol.names import job_of
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
@@ -221,7 +220,7 @@ def test_one_receiver_in_trouble_does_not_use_up_the_notice(trouble, monkeypatch
             NarrowLink(cluster, monkeypatch, bytes_per_s=1, only_to="m3")
         volume.lasting = {"a full disk": "full", "a disk that hangs": "hung"}.get(trouble)
         were_let_go = give_notice(cluster, ["m1", "m2"])
-        cluster.world.run_for(20)
+        cluster.world.run_for(30)
         assert len(were_let_go) == 2 and all("m0" in sound_holders(cluster, file) for file in files)
 
 

@@ -38,11 +38,10 @@ def declare(cluster, state, *names):
 
 
 def say_that_the_disk_is_new(cluster, name):
-    """It is still not drained then, as saved files lack a copy."""
+    cluster.world.run_for(20)
+    assert not listed(cluster, name).drained and not says_drained(cluster, name)
     command(cluster, Declare(name, "serving"))
     command(cluster, Declare(name, "draining"))
-    cluster.world.run_for(20)
-    assert "not mounted" in listed(cluster, name).why_not_drained and not says_drained(cluster, name)
 
 
 def save_on_m1_and_m2(cluster):
@@ -117,9 +116,9 @@ def test_a_disk_that_may_hide_missing_files_stays_until_their_holders_are_back(f
         cluster.world.run_for(20)
         why = {"off": "out of sight", "not mounted": "not mounted", "unreadable": "cannot read r1/points/"}
         assert why[fault] in listed(cluster, "m3").why_not_drained and not says_drained(cluster, "m3")
+        switch_on(cluster, ["m1", "m2", "m3"] if fault == "off" else ["m1", "m2"])
         if fault == "not mounted":
             say_that_the_disk_is_new(cluster, "m3")
-        switch_on(cluster, ["m1", "m2", "m3"] if fault == "off" else ["m1", "m2"])
         cluster.until(lambda: listed(cluster, "m3").drained)
 
 
@@ -166,9 +165,9 @@ def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out
         assert listed(cluster, "m2").copy_count == len(cluster.saved.copies)
         why = {"off": "out of sight", "not mounted": "not mounted"}[fault]
         assert why in listed(cluster, "m1").why_not_drained and not listed(cluster, "m1").drained
+        switch_on(cluster, ["m1", "m3", "m4"] if fault == "off" else ["m3", "m4"])
         if fault == "not mounted":
             say_that_the_disk_is_new(cluster, "m1")
-        switch_on(cluster, ["m1", "m3", "m4"] if fault == "off" else ["m3", "m4"])
         cluster.until(lambda: listed(cluster, "m1").drained)
 
 

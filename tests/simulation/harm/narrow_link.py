@@ -15,12 +15,12 @@ class NarrowLink:
         do_task = Process._do_task
 
         def once_it_has_crossed(process, task):
-            crosses = isinstance(task, FetchFile) and task.transfer.address
-            if crosses and only_to in (None, process.machine.name):
-                if self._left_bytes.setdefault((process, task), size_of(task.transfer.name)) > 0:
-                    process.after(STEP_S, process._do_task, task)
-                    return
-            do_task(process, task)
+            is_fetch = isinstance(task, FetchFile) and task.transfer.address
+            crosses = is_fetch and only_to in (None, process.machine.name)
+            if crosses and self._left_bytes.setdefault((process, task), size_of(task.transfer.name)) > 0:
+                process.after(STEP_S, process._do_task, task)
+            else:
+                do_task(process, task)
 
         monkeypatch.setattr(Process, "_do_task", once_it_has_crossed)
         cluster.world.spawn(self._carry())

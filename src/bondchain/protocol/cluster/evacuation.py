@@ -201,7 +201,7 @@ class Evacuation:
         listers = [each for each in self._targets if file in machines[each].files]
         if self.needs.get(file) != need:
             if len(safe) > need.safe_count or len(listers) > need.listed_count:
-                self._receivers.note_success(tried, safe if len(safe) > need.safe_count else listers)
+                self._receivers.note_success(file, tried, safe if len(safe) > need.safe_count else listers)
             return
         ordered = {each: self._ask_to_read(each, file) for each in listers if machines.is_apart(each, safe)}
         if tried.passed_over or not ordered:

@@ -3,7 +3,8 @@
 A fetch cannot be called off, so one that is asked of a second machine shares the source's link with the
 first. If that link is what is slow, every copy is late, and each further receiver makes it later still. So a
 receiver is passed over at once only if something is known against it. Otherwise one file at a time is
-*raced*, ever more seldom, and a receiver that loses a race is passed over for its other files too.
+*raced*, ever more seldom, and a receiver that loses a race is passed over for its other files too. The
+first race comes soon only if a like file has arrived in time, which shows that the source can do better.
 """
 
 import math
@@ -18,6 +19,8 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import run_of, size_of
 
 NEXT_TARGET_AFTER_S = 2.0  # And the time for all the copies that the target has been asked for.
+BLIND_RACE_AFTER_S = 15.0  # So much later, if nothing shows who is slow. Most of a notice is left then.
+LIKE_SIZE_FACTOR = 4
 RACE_REST_FACTOR = 8  # The next race waits so many times as long as the raced file had been waited for.
 
 
@@ -36,6 +39,7 @@ class Receivers:
         self.with_reserve: Collection[str] = ()  # The machines whose disks must not be filled.
         self._outrun: set[str] = set()  # They have lost a race, and have delivered nothing since.
         self._next_race_s = -math.inf
+        self._prompt_bytes = 0  # The size of the largest file that has arrived in time.
 
     def choose(self, file: str, able: list[str], safe: list[str], tried: Try, may_fill: bool = False) -> str:
         """Empty if none is left. The file's name decides, so two machines that have it choose alike.
@@ -60,22 +64,29 @@ class Receivers:
 
     def follow_up(self, file: str, asked: Collection[str], tried: Try) -> Try:
         """The same try, or the next if it is time to pass over the machines that have been asked."""
-        now_s, machines = self._roster.clock.now_s, self._roster.machines
-        if now_s - tried.since_s <= NEXT_TARGET_AFTER_S + max(machines[each].backlog_s for each in asked):
+        now_s, late_s = self._roster.clock.now_s, self._late_s(asked, tried)
+        if late_s <= 0:
             return tried
         latest = [tried.target] if tried.target in asked else list(asked)
         if not all(self._is_failing(each, file) for each in latest):
-            if now_s < self._next_race_s:
+            is_blind = size_of(file) > LIKE_SIZE_FACTOR * self._prompt_bytes
+            if now_s < self._next_race_s or (is_blind and late_s < BLIND_RACE_AFTER_S):
                 return tried
             self._next_race_s = now_s + RACE_REST_FACTOR * (now_s - tried.began_s)
         return Try(tried.began_s, now_s, passed_over=(*tried.passed_over, *latest))
 
-    def note_success(self, tried: Try, successful: Collection[str]) -> None:
+    def note_success(self, file: str, tried: Try, successful: Collection[str]) -> None:
         """These machines have now fetched the file, or have read it."""
+        if tried.target in successful and self._late_s([tried.target], tried) <= 0:
+            self._prompt_bytes = max(self._prompt_bytes, size_of(file))
         if losers := set(tried.passed_over).difference(successful, self._outrun):
             self._outrun |= losers
             self._next_race_s = -math.inf  # The source is not to blame, so another race costs little.
         self._outrun.difference_update(successful)
+
+    def _late_s(self, asked: Collection[str], tried: Try) -> float:
+        patience_s = NEXT_TARGET_AFTER_S + max(self._roster.machines[each].backlog_s for each in asked)
+        return self._roster.clock.now_s - tried.since_s - patience_s
 
     def _is_failing(self, target: str, file: str) -> bool:
         keeper = self._roster.machines[target].keeper

@@ -11,7 +11,7 @@ The verdict is only about a process, and the node's next report undoes it. No fi
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 
 from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
@@ -155,6 +155,17 @@ class Roster:
         if node := self._hung_up.pop(address, None):
             node.is_dead = True
             self.death_count += 1
+
+    def ask_for_answers(self) -> Callable[[str], bool]:
+        """Returns a test of whether a machine's file keeper has answered orders that are sent from now on."""
+        last_number = self.next_sequence_number()
+
+        def has_answered(machine: str) -> bool:
+            keeper = self.machines[machine].keeper if machine in self.machines else None
+            node = self.nodes.get(keeper.name) if keeper else None
+            return node is not None and node.report.echo > last_number
+
+        return has_answered
 
     def is_dead(self, name: str) -> bool:
         return name in self.nodes and self.nodes[name].is_dead
