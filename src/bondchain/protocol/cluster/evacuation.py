@@ -17,8 +17,9 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import NamedTuple
+from zlib import crc32
 
-from bondchain.protocol.cluster.receivers import Receivers, Try
+from bondchain.protocol.cluster.receivers import NEXT_TARGET_AFTER_S, Receivers, Try
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import (
@@ -203,7 +204,10 @@ class Evacuation:
             if len(safe) > need.safe_count or len(listers) > need.listed_count:
                 self._receivers.note_success(file, tried, safe if len(safe) > need.safe_count else listers)
             return
-        ordered = {each: self._ask_to_read(each, file) for each in listers if machines.is_apart(each, safe)}
+        readers = [each for each in listers if machines.is_apart(each, safe)]
+        if readers and self._clock.now_s - tried.began_s < NEXT_TARGET_AFTER_S:  # One read meets the need.
+            readers = [readers[crc32(file.encode()) % len(readers)]]
+        ordered = {each: self._ask_to_read(each, file) for each in readers}
         if tried.passed_over or not ordered:
             if tried.target not in self._targets or tried.target in listers:
                 able = [
