@@ -1,5 +1,7 @@
 # A machine's notice is used to move its files
 
+Two choices below lost files, and [were taken back](last-copies.md): the 5 s for checkpoints when all is stopped, and believing a copy that is only listed.
+
 ## The problem
 
 A machine that got SIGTERM handed over its sites, and left after 1.3 s with its files, however long its notice was. The guide said to stop one machine at a time, but a cloud takes them back in groups.

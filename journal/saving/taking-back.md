@@ -49,7 +49,7 @@ And a batch that one attempt runs twice gets the same name twice, which the obse
 ## What it does not do
 
 - While the verdict stands, a client sees it: a job can be `failed`, or no longer `done`, and `result --wait` ends with that failure.
-- Files that are given up are not repaired when a further disk dies. A drain moves the sound ones, but not a copy that is named damaged.
+- Files that are given up were not repaired when a further disk died, [until later](last-copies.md). A drain moves the sound ones, but not a copy that is named damaged.
 - An extension that has failed for the lost circuit stays failed. The job comes back with its earlier result.
 - If a run has gone on under another arithmetic, and a verdict sends it back before that change, what it gave up is forgotten, since its result must say truly where the arithmetic changed.
 

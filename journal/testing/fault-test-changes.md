@@ -822,6 +822,18 @@ The designs are in [taking-back.md](../saving/taking-back.md) and [third-copies.
 | The campaign's profile `false-losses` | Two new faults take three machines where the old ones, which stay, take two | Two no longer take every copy of a result | Stricter |
 | The audit's `gentle_faults_cost_no_rollback` | `taken_back` ends an attempt in an orderly way, as `lost` and `retired` do | It can only follow one of those. "Destroy both copies" needed no change, as it takes the file from every disk | As strict. It excuses the same attempt's end as `lost` does, and no other |
 
+### Last copies
+
+[An unexpected folder is not drained before `machine serve`](../bugs/operating/a-bare-mount-point-was-drained.md). These tests required the opposite, or relied on it.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_so_may_a_new_disk_once_every_saved_file_has_its_copies` | Now `…_once_the_operator_has_said_that_it_is_new`. It first requires a refusal | It required the bug | To come |
+| `test_a_disk_that_may_hide_missing_files_…` and `test_a_copy_on_another_drained_machine_…`, where the disk is not mounted | Once the holders are back, the folder must still not be drained. It must be after `machine serve` | Likewise | To come |
+| `test_a_disk_that_is_mounted_in_the_last_moment_…` | The operator says `machine serve` first | Otherwise that moment never comes | To come |
+| `test_a_drain_that_moves_only_what_the_store_knows_is_caught` | The repair of strays is switched off | It made up for the planted bug | To come |
+| The audit's drains that wait for `DRAINED` | The operator says `machine serve` first | An earlier fault may have emptied that disk | To come |
+
 ### The file `DRAINED`, and notice
 
 [Only a disk in sight is drained, and says so itself](../saving/drained-disks.md). Unless a row names another file, the test is in `tests/simulation/files/test_draining.py`.
