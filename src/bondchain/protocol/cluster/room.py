@@ -15,7 +15,7 @@ from bondchain.protocol.files import Transfer, is_sound, size_of
 from bondchain.protocol.ledger import KEPT_MANIFESTS
 
 # A reserve is the lesser of these. The share is of all that the data folder holds and could still take.
-RESERVE_BYTES, RESERVE_SHARE = 2**30, 0.25
+DISK_RESERVE_BYTES, DISK_RESERVE_SHARE = 2**30, 0.25
 
 
 def free_bytes(roster: Roster, machine: str) -> float:
@@ -43,7 +43,9 @@ class Reserves:
         free = free_bytes(self._roster, machine)
         most_free = self._most_free_bytes[machine] = max(free, self._most_free_bytes.get(machine, 0))
         left_bytes = min(free, most_free - self._admitted_bytes[machine]) - size_of(name)
-        if left_bytes < RESERVE_BYTES and left_bytes < RESERVE_SHARE * (most_free + self._held(machine)):
+        if left_bytes < DISK_RESERVE_BYTES and left_bytes < DISK_RESERVE_SHARE * (
+            most_free + self._held(machine)
+        ):
             return False
         self._admitted[machine].add(name)
         self._admitted_bytes[machine] += size_of(name)

@@ -28,8 +28,8 @@ class Scrubber:
     def __init__(self, roster: Roster, ledger: Ledger) -> None:
         self._machines, self._ledger = roster.machines, ledger
         self._unfinished: Collection[str] = ()  # The jobs.
-        self._first = _Round(roster, ledger, self._unfinished_runs)
-        self._second = _Round(roster, ledger, lambda: ledger.runs)
+        self._first = _RoundOfRuns(roster, ledger, self._unfinished_runs)
+        self._second = _RoundOfRuns(roster, ledger, lambda: ledger.runs)
 
     def may_make_spare_copies(self, run: str) -> bool:
         """If not, a later round sees to them."""
@@ -53,7 +53,7 @@ class Scrubber:
             runs += self._next_runs_of(self._second, copying, repairing)
         return runs
 
-    def _next_runs_of(self, own: "_Round", copying: list[str], repairing: list[str]) -> list[str]:
+    def _next_runs_of(self, own: "_RoundOfRuns", copying: list[str], repairing: list[str]) -> list[str]:
         def its_own(runs: list[str]) -> list[str]:
             return [run for run in runs if self._round_of(run) is own]
 
@@ -72,7 +72,7 @@ class Scrubber:
                 file_count += len(self._ledger.saved[run].copies)
         return runs
 
-    def _round_of(self, run: str) -> "_Round":
+    def _round_of(self, run: str) -> "_RoundOfRuns":
         return self._first if job_of(run) in self._unfinished else self._second
 
     def _unfinished_runs(self) -> list[str]:
@@ -80,7 +80,7 @@ class Scrubber:
         return [run.id for job in jobs for run in self._ledger.runs_in(job)]
 
 
-class _Round:
+class _RoundOfRuns:
     def __init__(self, roster: Roster, ledger: Ledger, all_runs: Callable[[], Iterable[str]]) -> None:
         self._roster, self._ledger, self._all_runs = roster, ledger, all_runs
         self.urgent: dict[str, None] = {}  # Runs that do not wait for their turn.
