@@ -2,7 +2,7 @@
 
 A swap is fused with the gates beside it, so the compiler notes which gates *exchange* their two qubits. Where
 it has not, we judge each gate by its matrix, and believe that only if it brings every qubit to its place at
-each barrier and at the end, with no more swaps than the program has.
+each barrier and at the end, with just as many swaps as the program has.
 """
 
 from collections.abc import Iterable, Iterator
@@ -30,9 +30,11 @@ def order_at(program: Program, layer: int) -> tuple[int, ...] | None:
     if (is_exchange := program.exchanges()) is not None:
         gates = zip(program.stored_gates(), is_exchange.tolist(), strict=True)
         return _orders(program, (gate[:2] for gate, is_one in gates if is_one), [layer])[layer]
+    if program.is_dynamic:  # A recipe's gates do not show in the matrix.
+        return None
     judged, known = list(_judged_exchanges(program)), {*header.barrier_layers, program.depth}
     orders = _orders(program, judged, sorted({layer, *known}))
-    is_borne_out = len(judged) <= header.swap_count and all(
+    is_borne_out = len(judged) == header.swap_count and all(
         orders[each] == header.order_read_at(each) for each in known
     )
     return orders[layer] if is_borne_out else None
