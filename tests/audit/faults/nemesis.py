@@ -75,7 +75,7 @@ class Nemesis:
         self.record.add("whole")
 
     def wait_for_copies(self, within_s: float) -> bool:
-        """Nothing mends a leftover or a stray, and a folder does not tell those from the rest.
+        """A damaged leftover or stray may stay, and a folder does not tell those from the rest.
 
         So what is still short after a while is pruned. To do so at once would hide what must go unasked.
         """
