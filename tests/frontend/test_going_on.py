@@ -77,7 +77,7 @@ def test_bars_and_standard_errors_may_begin_or_end_in_mid_series():
     first = run(kicks(2), 16, "Z1", at_barriers=True, keep_state=True, entropies=True)
     second = run(kicks(1), 32, after=first, error_bars=True)
     third = run(kicks(1), after=second)
-    assert [len(rung.series) for rung in third.ladder] == [4, 4] and third.max_bond == 32
+    assert [len(rung.series) for rung in third.ladder] == [1, 4] and third.max_bond == 32
     fourth = run(kicks(1), after=third, error_bars=False)
     assert list(np.isnan(fourth.series.errors[:, 0])) == [True, True, False, False, True]
     coin = QuantumCircuit(8, 1)

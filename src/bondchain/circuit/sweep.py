@@ -79,6 +79,14 @@ def parameter_names(path: Path, name: str) -> list[str]:
         return [parameter.name for parameter in reader.load(read_file(path)).parameters]
 
 
+def at_point(path: Path, name: str, values: Array) -> "QuantumCircuit":
+    """The circuit in a file, with these values for its parameters."""
+    from bondchain.circuit.readers import sweep as reader
+
+    with refusals_named(name):
+        return reader.bound(reader.load(read_file(path)), values)
+
+
 def check_member(data: bytes, request: Request, ladder: Ladder | None) -> None:
     """Raises BadInput unless the program suits the rest."""
     program = Program(io.BytesIO(data))

@@ -35,14 +35,14 @@ def submit(
     priority: Annotated[int, Option(help="Among your own runs, higher goes first.")] = 0,
     # Off by default. `Submission.keep_state` in schemas/submission.py says why, and when to turn it on.
     keep_state: Annotated[
-        bool, Option("--keep-state", help="For `result --save-state`, or to start from: run:ID.")
-    ] = False,
+        bool | None,
+        Option(help="For `result --save-state`, or to start from: run:ID. Default: only with --after."),
+    ] = None,
 ) -> None:
     """Queue a circuit, and print the run's full id once the submission is durable."""
     key = secrets.token_hex(12) if key is None else key
-    job, tuning = job_for(lambda: client), replace(tuning, priority=priority)
-    keep_state |= job.earlier is not None
-    submission = job.submission(key, tuning, name=name or job.name, keep_state=keep_state)
+    job, tuning = job_for(lambda: client).keeping_state(keep_state), replace(tuning, priority=priority)
+    submission = job.submission(key, tuning, name=name or job.name)
     print(remote.submit(client, job, submission), flush=True)
 
 

@@ -25,6 +25,7 @@ from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
 from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
 from bondchain.reference.state import StateLabel, StateSurvey, save_state
+from bondchain.results.following import End, not_its_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result, Series
@@ -214,7 +215,7 @@ class Client:
             except NotEnded:
                 while (status := self.status(run, PROBE_EVERY_S)).ended_at is None:
                     if status.max_bond > of.max_bond:
-                        raise _extended_meanwhile(run) from None
+                        raise not_its_state(run) from None
 
     def _sites_but(self, fetched: Container[int], run: str, of: Result) -> Iterator[Site]:
         shards = self._connection.get(list[Shard], "runs", run, "state")
@@ -247,13 +248,13 @@ class Client:
     def survey(self, run: str, of: Result | None = None) -> StateSurvey:
         """What it takes to compile a circuit that starts from that state, which stays on the cluster."""
         survey = self._connection.get(StateSurvey, "runs", run, "survey", timeout_s=LONGEST_CALL_S)
-        if of and of.rungs:
+        if of:
             self.check_is_not_extended(run, of)
         return survey
 
     def check_is_not_extended(self, run: str, since: Result) -> None:
-        if self.result(run).state_digest != since.state_digest:
-            raise _extended_meanwhile(run)
+        if End.of(self.result(run)).digest != End.of(since).digest:
+            raise not_its_state(run)
 
     def save_checkpoint(self, run: str, folder: Path) -> Checkpoint:
         """Save the newest checkpoint of a run that has not finished as a state, and say which it was."""
@@ -352,10 +353,3 @@ class Client:
     def revoke(self, user_or_id: str) -> None:
         """Revoke one token by its id, or all of a user's. For operators."""
         self._connection.delete("tokens", user_or_id)
-
-
-def _extended_meanwhile(run: str) -> BadInput:
-    return BadInput(
-        f"run {run} was extended meanwhile, and its state is no longer that of this result.",
-        "fetch its result and its state again.",
-    )

@@ -136,8 +136,8 @@ class SeriesFeed:
 
 def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
     """Rungs run side by side, and a point that a smaller cap has yet to read would pass for not converged."""
-    lengths = [len(rung.series or ()) for rung in so_far.ladder]
-    return so_far.max_bond == ladder.max_bond and bool(lengths) and min(lengths) == lengths[-1]
+    ends = [rung.series.plain_layers[-1] if rung.series else -1 for rung in so_far.ladder]
+    return so_far.max_bond == ladder.max_bond and bool(ends) and min(ends) == ends[-1]
 
 
 def _without_passing_names(listed: MemberList, job: JobDescription) -> MemberList:
@@ -412,7 +412,7 @@ class Execution:
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
             with self._display.compiling():
                 self._compiled = compile_job(self._job, Path(scratch, "program"), identity)
-            self._job = dataclasses.replace(self._job, request=self._compiled.request)
+            self._job = self._job.as_compiled(self._compiled)
             yield
 
     def _run_here(self, patience_s: float, until: int | None = None) -> Result:
@@ -654,7 +654,7 @@ class Execution:
                 self._state = State(sites := sorted(sites, key=lambda site: site.index), label)
             if job.save_state:
                 save_state(job.save_state, sites, label)
-                self._state = self._state or SavedState(job.save_state.absolute(), label.made_by)
+                self._state = self._state or SavedState(job.save_state.absolute(), result)
         except BadInput as error:
             self.state_error = error
 

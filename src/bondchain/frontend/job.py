@@ -26,6 +26,7 @@ from bondchain.readout.request import Request, check_has_one_state, is_averaged,
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.start import starting_from
 from bondchain.reference.state import StateSurvey, check_destination, check_needs_no_state
+from bondchain.results.following import End, check_may_follow
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import (
     MOST_MEMBERS,
@@ -59,7 +60,7 @@ class JobDescription:
     values: Array | None = None  # Of the circuit's parameters, if it has any, in Qiskit's order.
     names_a_shot: bool = False  # A trajectory was asked for by its number, which may be 0.
     weaves: bool = True  # As in `CompileOptions`.
-    keep_state: bool = False  # The result is to hold the final state.
+    keep_state: bool | None = False  # The result is to hold the final state. None: if there is just one.
     earlier: Result | None = None  # Of the run that this one gives more steps.
     bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
@@ -85,7 +86,11 @@ class JobDescription:
         return self.of_list([replace(self, circuit=circuit) for circuit in circuits])
 
     def for_points(self, values: Any) -> "JobDescription":
-        """The sweep that does this for each row of values. A data frame's columns may name the parameters."""
+        """The sweep that does this for each row of values."""
+        return self.of_list(self.at_points(values))
+
+    def at_points(self, values: Any) -> "list[JobDescription]":
+        """A job for each row of values. A data frame's columns may name the parameters."""
         values = as_rows(values, self.circuit)[0]
         fix = "give a table of real numbers, with a row for each point and a column for each parameter."
         try:
@@ -98,7 +103,7 @@ class JobDescription:
             raise BadInput("some of the parameters' values are masked.", "fill them in, or drop their rows.")
         if columns := list(map(str, getattr(values, "columns", ()))):
             table = table[:, _column_order(columns, parameter_names(self.circuit))]
-        return self.of_list([replace(self, values=row) for row in table])
+        return [replace(self, values=row) for row in table]
 
     def __post_init__(self) -> None:
         if any(member.earlier for member in self.members):
@@ -124,7 +129,17 @@ class JobDescription:
 
     @property
     def wants_state(self) -> bool:
-        return self.keep_state or bool(self.save_state)
+        return bool(self.keep_state or self.save_state)
+
+    def keeping_state(self, wish: bool | None) -> Self:
+        """Without a wish, a job that follows another keeps its state too, if it can."""
+        can_keep = self.request.stop_below_fidelity is None and not self.request.light_cone
+        return replace(self, keep_state=wish if self.earlier and can_keep else bool(wish))
+
+    def as_compiled(self, compiled: "Compiled") -> Self:
+        """With what only the compiler could settle."""
+        keep_state = not compiled.listed if self.keep_state is None else self.keep_state
+        return replace(self, request=compiled.request, keep_state=keep_state)
 
     @property
     def start_survey(self) -> StateSurvey | None:
@@ -151,7 +166,8 @@ class JobDescription:
         return replace(self, request=self.request.seeded(identity), members=members)
 
     def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
-        fields = {"name": self.name, "keep_state": self.wants_state, "ladder": self.ladder, **overrides}
+        keep_state = self.wants_state or self.keep_state
+        fields = {"name": self.name, "keep_state": keep_state, "ladder": self.ladder, **overrides}
         if self.names_a_shot:
             fields["names_a_shot"] = True
         tuning = structs.replace(tuning, lend=tuning.lend and self.lend)
@@ -163,7 +179,8 @@ class JobDescription:
             folders, folder_of = {}, cache(lambda state: stack.enter_context(state.as_folder()))
             for part, state in ("start", self.start_state), ("bra", self.bra):
                 if isinstance(state, KeptState) and state.client.is_same_as(client):
-                    submission = structs.replace(submission, **{f"{part}_from": state.run})
+                    named = {f"{part}_from": state.run, f"{part}_end": state.end_digest or UNSET}
+                    submission = structs.replace(submission, **named)
                 elif state:
                     folders[part] = folder_of(state)
             start, bra = folders.get("start"), folders.get("bra")
@@ -283,7 +300,7 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
     """It also checks the rest of the job against the program."""
     circuit, options = job.circuit, _options_for(job)
     if isinstance(circuit, Path):
-        written = write_compiled_file(circuit, path, options, CompileLimits(), None)
+        written = write_compiled_file(circuit, path, options, CompileLimits(), None, job.values)
     else:
         from bondchain.circuit.compiler import refusals_named, write_compiled
         from bondchain.circuit.readers.sweep import bound
@@ -295,7 +312,8 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
     header = written.header
     with path.open("rb") as file:  # Making a reader checks the request against the program.
         request = structs.replace(job.request, bra_digest=job.bra.survey.digest if job.bra else UNSET)
-        Reader(Program(file), structs.replace(request, probes=True) if job.ladder else request)
+        request = structs.replace(request, probes=True) if job.ladder else request
+        Reader(Program(file), request)
     if job.bra:
         job.bra.survey.check_suits_as_bra(header)
     if job.ladder:
@@ -304,6 +322,8 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
         job.start_state.check_suits(header)
     else:
         check_needs_no_state(header)
+    if job.earlier:
+        check_may_follow(End.of(job.earlier), job.earlier_series, request, header)
     if job.wants_state:
         check_has_one_state(job.request, header)
     return written

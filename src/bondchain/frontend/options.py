@@ -20,7 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend import going_on
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.overlap import in_order_of_run
-from bondchain.frontend.state import Connect, KeptState, State
+from bondchain.frontend.state import Connect, KeptState, State, state_named
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.ladder import choose_ladder
@@ -209,12 +209,12 @@ def make_job(
     trust: Any = "bars" if values["trust"] is None else values["trust"]
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
-    is_echo, start = bra is start, None if start is None else State.of(start, connect)
+    is_echo, start = bra is start, None if start is None else state_named(start, connect)
     if start and _must_be_put_in_order(start, request, names_a_shot):
         start, name = start.in_order(), start.name
         start.name = name
     if bra is not None:
-        others["bra"] = bra = in_order_of_run(State.of(start if is_echo else bra, connect), start, request)
+        others["bra"] = bra = in_order_of_run(state_named(start if is_echo else bra, connect), start, request)
     if earlier:
         going_on.check_goes_on(earlier, request, bool(noise), bra)
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)

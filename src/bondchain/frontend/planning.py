@@ -70,7 +70,7 @@ def plan(
         )
     connect = cache(partial(Client.from_environment, server=server, token=token))
     options = {name: value for name, value in options.items() if name not in _COSTING_NOTHING}
-    job, _ = describe_job(circuit, max_bond, observables, connect, **options)
+    job = describe_job(circuit, max_bond, observables, connect, **options)
     is_for_cluster = not is_for_this_host and (server or os.environ.get("BONDCHAIN_SERVER"))
     found = plan_job(job, Tuning(), host, cores and int(cores), connect() if is_for_cluster else None)
     for warning in found.warnings:
@@ -109,7 +109,7 @@ def plan_job(
             compile_s=compile_s,
             program_bytes=round(repeats * compiled.path.stat().st_size),
             checkpoint_every_s=tuning.checkpoint_every_s,
-            saves_state=job.wants_state,
+            saves_state=job.as_compiled(compiled).wants_state,
             free_disk_bytes=_free_bytes(host.folder or Path(scratch)) if is_on_own_disk else math.inf,
         )
         with compiled.path.open("rb") as file:

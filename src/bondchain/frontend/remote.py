@@ -1,11 +1,13 @@
 """A run on a shared cluster that outlives the command which submits it: submitting it, and following it."""
 
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from bondchain.client import Client
+from bondchain.client.connection import NotThere
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
@@ -27,8 +29,11 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
             path = Path(scratch, "circuits")
             members = write_sources(job, path)
         elif path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
-            path, noise = Path(scratch, "program"), ""
-            submission = replace(submission, compiled_with=compile_job(job, path).compiled_with)
+            # If the run that kept a state is deleted, only the job with this key still knows that state.
+            with suppress(NotThere):
+                compiled = compile_job(job, Path(scratch, "program"))
+                path, noise = compiled.path, ""
+                submission = replace(submission, compiled_with=compiled.compiled_with)
         try:
             return job.send(client, path, replace(submission, noise=noise), members)
         except Unreachable as error:
@@ -56,4 +61,5 @@ def follow(client: Client, run: str, display: Display, on_points: OnPoints) -> R
 def with_history(client: Client, run: str, result: Result) -> Result:
     """A cluster's result, with the run's name and timeline, which a report needs."""
     status = client.status(run)
-    return result.with_origin(Origin(status.name, final_state=RUN_PREFIX + status.id), client.timeline(run))
+    final_state = RUN_PREFIX + status.id if result.state_digest else ""
+    return result.with_origin(Origin(status.name, final_state=final_state), client.timeline(run))

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.client import Client
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Conflict
 from bondchain.frontend.circuit_files import one_by_one
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
@@ -88,9 +88,7 @@ def run(
         progress: Show progress, on stderr or in the notebook.
     """
     connect = cache(partial(Client.from_environment, server=server, token=token))
-    job, is_one_point = describe_job(
-        circuit, max_bond, observables, connect, parameters, keep_state, save_state, **options
-    )
+    job = describe_job(circuit, max_bond, observables, connect, parameters, keep_state, save_state, **options)
     if on_series and not job.request.wants_series:
         raise BadInput(
             "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
@@ -107,9 +105,13 @@ def run(
         return answer is True or answer is np.True_
 
     with Display(quiet=not progress) as display:
-        result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
-    if is_one_point and result.members:
-        result = result[0]
+        try:
+            result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
+        except Conflict:
+            if not dir or job.values is None or job.wants_state or job.earlier:
+                raise
+            # The folder may hold one point of a file as a sweep, which is how release 0.3 ran it.
+            result = Execution(job.of_list([job]), display).by(runner)[0]
     for warning in result.warnings:
         warnings.warn(warning, stacklevel=2)
     return result
@@ -131,8 +133,8 @@ def describe_job(
     keep_state: bool | None = None,
     save_state: PathLike | None = None,
     **options: Any,
-) -> tuple[JobDescription, bool]:
-    """From the arguments of `run`. It also says whether the parameters were those of a single point."""
+) -> JobDescription:
+    """From the arguments of `run`."""
     is_list = isinstance(circuit, list | tuple | np.ndarray)
     given: Any = circuit if is_list else [circuit]
     sources = one_by_one(map(_circuit_or_path, given))
@@ -142,15 +144,14 @@ def describe_job(
     starts = _several_bit_strings(options.get("start_bits"))
     job_from = partial(make_job, next(iter(sources), Path()), max_bond, texts, connect)
     job = job_from(**options | {"start_bits": starts[0]} if starts else options)
-    if keep_state is None:
-        keep_state = job.earlier is not None and job.request.stop_below_fidelity is None
-    elif not isinstance(keep_state, bool | np.bool_):
+    if not isinstance(keep_state, bool | np.bool_ | None):
         raise BadInput(
             f"keep_state cannot be {keep_state!r}.", "give True or False. save_state takes a folder."
         )
     asked = job.request
     reads_more = asked.shots or asked.texts or asked.entropies or asked.spectra or job.bra
-    if observables is not None and not (texts or reads_more or save_state or keep_state):
+    keep_state = job.keeping_state(None if keep_state is None else bool(keep_state)).keep_state
+    if observables is not None and keep_state is False and not (texts or reads_more or save_state):
         raise BadInput(
             "the list of observables is empty, and nothing else is asked for.",
             "give an observable, or None for Z on every qubit.",
@@ -159,18 +160,14 @@ def describe_job(
         raise BadInput("a sweep has one circuit.", "run one for each, or give the Estimator several pubs.")
     if starts and (is_list or parameters is not None):
         raise BadInput("a list of bit strings to start from goes with one circuit.", "run one job for each.")
-    is_one_point = False
     if starts:
         job = JobDescription.of_list([job_from(**options | {"start_bits": bits}) for bits in starts])
     elif is_list:
         job = job.for_each(sources)
     elif parameters is not None:
         rows, is_one_point = as_rows(parameters, job.circuit)
-        job = job.for_points(rows)
-        if is_one_point and not isinstance(job.circuit, Path):  # A file is bound only as a sweep.
-            job = job.members[0]
-    job = dataclasses.replace(job, save_state=_optional_path(save_state), keep_state=bool(keep_state))
-    return job, is_one_point
+        job = job.at_points(rows)[0] if is_one_point else job.for_points(rows)
+    return dataclasses.replace(job, save_state=_optional_path(save_state), keep_state=keep_state)
 
 
 def describe_host(

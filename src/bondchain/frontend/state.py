@@ -7,7 +7,7 @@ for, so a job can start from one that would not fit on this host.
 import os
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from numbers import Integral
 from pathlib import Path
@@ -23,6 +23,7 @@ from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.reference import editing, export, importing
 from bondchain.reference import state as saved
+from bondchain.results.following import End
 from bondchain.results.result import Result
 
 RUN_PREFIX = "run:"  # With a run's id, it names the state that the run has kept on its cluster.
@@ -85,28 +86,11 @@ class State:
     @staticmethod
     def of(given: Any, connect: Connect = Client.from_environment) -> "State":
         """From any of those forms, from a result that has kept its state, or from a name like "run:r12"."""
-        if isinstance(given, State):
-            return given
-        if isinstance(given, Result):
-            return _state_of_result(given, connect)
-        if names_a_run(given):
-            return KeptState(os.fspath(given).removeprefix(RUN_PREFIX), connect)
-        if isinstance(given, str | os.PathLike):
-            return SavedState(Path(given))
-        if importing.is_instance(given, "tenpy", "MPS"):
-            return State.from_tenpy(given)
-        if importing.is_instance(given, "quimb", "MatrixProductState"):
-            return State.from_quimb(given)
-        if isinstance(given, list | tuple | np.ndarray) and np.iterable(given):
-            if any(isinstance(each, State | Result | str | os.PathLike) for each in given):
-                raise BadInput(
-                    "a job starts from one state, and this is a list of them.", "run one for each."
-                )
-            return State.from_arrays(given)
-        raise BadInput(
-            f"a {type(given).__name__} is not a matrix product state.",
-            "give a `bondchain.State`, the folder of a saved one, or a result that has kept its own.",
-        )
+        state = state_named(given, connect)
+        if isinstance(state, KeptState):
+            with suppress(BadInput):  # Its run may not be done yet. Then its first use decides which it is.
+                _ = state.result
+        return state
 
     # What it is.
 
@@ -171,19 +155,15 @@ class State:
         place = old.index(at) if at < len(old) else at
         order = [qubit + int(count) * (qubit >= int(at)) for qubit in old]
         order[place:place] = range(at, at + count)
-        return self._with(editing.with_zero_sites(self._own_sites(), count, place), order)
+        of_no_run = saved.StateLabel(parent=self.label.parent, lacks_phase=self.label.lacks_phase)
+        return _in_memory(editing.with_zero_sites(self._own_sites(), count, place), order, of_no_run)
 
     def in_order(self, order: Sequence[int] = ()) -> "State":
         """The same state with this qubit on each site, by exact swaps. By default qubit i goes to site i."""
         order = tuple(order)
         if not is_order(order, self.qubit_count):
             raise BadInput("the order does not have each qubit of the state once.")
-        return self._with(editing.reordered(self._own_sites(), self.order, order), order)
-
-    def _with(self, sites: Sequence[Site], order: Sequence[int]) -> "State":
-        is_as_given = list(order) == list(range(len(order)))
-        order = () if is_as_given else tuple(map(int, order))
-        return State(sites, saved.StateLabel(order, self.label.parent, lacks_phase=self.label.lacks_phase))
+        return _in_memory(editing.reordered(self._own_sites(), self.order, order), order, self.label)
 
     # Going out.
 
@@ -243,29 +223,48 @@ class State:
 class SavedState(State):
     """One in a folder. It may have come from anywhere, so it is checked whenever it is read."""
 
-    def __init__(self, folder: Path, made_by: str = "") -> None:
-        """If it is to be a certain result's, `made_by` is that one's `state_digest`."""
-        self._made_by = made_by
-        self._folder, self.name = folder, str(folder)
+    def __init__(self, folder: Path, result: Result | None = None) -> None:
+        """It must be that of the `result`, if one is given. In any case it stays what the folder now has."""
+        self._folder, self.name, self._result = folder.absolute(), str(folder), result
+        with suppress(BadInput):  # If nothing is there yet, its first use decides which it is.
+            _ = self._checksums
 
-    @property
-    def folder(self) -> Path:
-        if self._made_by and saved.label_of(self._folder).made_by != self._made_by:
-            raise BadInput(f"{self.name} no longer holds the state of this result.", "say where that is now.")
-        return self._folder
+    @cached_property
+    def _checksums(self) -> object:
+        checksums = saved.checksums_of(self._folder)
+        if self._result and not saved.label_of(self._folder).is_of(self._result):
+            raise self._replaced()
+        return checksums
+
+    def _replaced(self) -> BadInput:
+        which = "of this result" if self._result else "that it held when it was named"
+        return BadInput(f"{self.name} no longer holds the state {which}.", "say where that is now.")
+
+    def _check_is_unchanged(self) -> None:
+        if self._checksums != saved.checksums_of(self._folder):
+            raise self._replaced()
+
+    @contextmanager
+    def as_folder(self) -> Iterator[Path]:
+        self._check_is_unchanged()
+        yield self._folder
+        self._check_is_unchanged()
 
     @cached_property
     def sites(self) -> tuple[Site, ...]:  # type: ignore[override]
-        return tuple(saved.load_state(self.folder))
+        with self.as_folder() as folder:
+            return tuple(saved.load_state(folder))
 
     @cached_property
     def label(self) -> saved.StateLabel:  # type: ignore[override]
-        return saved.label_of(self.folder)
+        with self.as_folder() as folder:
+            return saved.label_of(folder)
 
     @cached_property
     def survey(self) -> saved.StateSurvey:
-        sites = (site for shard in saved.stream_state(self.folder) for site in shard)
-        return saved.StateSurvey.of(list(map(saved.SiteFacts.of, sites)), self.label)
+        with self.as_folder() as folder:
+            sites = (site for shard in saved.stream_state(folder) for site in shard)
+            return saved.StateSurvey.of(list(map(saved.SiteFacts.of, sites)), self.label)
 
     def _bonds(self) -> list[int]:
         return list(self.survey.bond_dimensions)
@@ -273,23 +272,24 @@ class SavedState(State):
     def check_suits(self, header: Header) -> None:
         super().check_suits(header)
         if header.is_dynamic:  # Its draws need more of the Schmidt values, so each site is checked again.
-            for _ in saved.stream_state(self.folder, header):
-                pass
+            with self.as_folder() as folder:
+                for _ in saved.stream_state(folder, header):
+                    pass
 
     def start_sites(self, header: Header) -> list[Site]:
-        return saved.load_state(self.folder, header)
-
-    @contextmanager
-    def as_folder(self) -> Iterator[Path]:
-        yield self.folder
+        with self.as_folder() as folder:
+            return saved.load_state(folder, header)
 
 
 class KeptState(State):
-    """One that a run has kept on its cluster. A job on that cluster takes it from there."""
+    """One that a run has kept on its cluster. A job on that cluster takes it from there.
+
+    The run's name only says where to look. Once its `result` is known, the state is that result's or none.
+    """
 
     def __init__(self, run: str, connect: Connect, result: Result | None = None) -> None:
-        self.run, self.name, self._connect = run, RUN_PREFIX + run, connect
-        self._result = result
+        self.run, self._connect, self._result = run.removeprefix(RUN_PREFIX), connect, result
+        self.name = RUN_PREFIX + self.run
 
     @cached_property
     def client(self) -> Client:
@@ -297,9 +297,18 @@ class KeptState(State):
 
     @property
     def result(self) -> Result:
-        """Once it is known, the state must stay that of this result, whatever extension the run gets."""
         self._result = self._result or self.client.result(self.run)
         return self._result
+
+    @property
+    def end_digest(self) -> str:
+        """By this a cluster knows which state is meant. Empty as long as that is whichever the run keeps."""
+        return End.of(self._result).digest if self._result else ""
+
+    @cached_property
+    def order(self) -> tuple[int, ...]:
+        """No extension changes it, so to ask for it does not decide which state is meant."""
+        return (self._result or self.client.result(self.run)).qubit_order
 
     @cached_property
     def sites(self) -> tuple[Site, ...]:  # type: ignore[override]
@@ -311,13 +320,43 @@ class KeptState(State):
 
     @cached_property
     def survey(self) -> saved.StateSurvey:
-        return self.client.survey(self.run, self._result)
+        return self.client.survey(self.run, self.result)
 
     def _bonds(self) -> list[int]:
         return list(self.result.plain_bond_dimensions)
 
     def _stream(self) -> Iterator[Site]:
         return iter(self.sites) if "sites" in vars(self) else self.client.state(self.run, self.result)
+
+
+def state_named(given: Any, connect: Connect) -> State:
+    """As `State.of`, but it asks no cluster yet: a submission is repeated whatever has become of the run."""
+    if isinstance(given, State):
+        return given
+    if isinstance(given, Result):
+        return _state_of_result(given, connect)
+    if names_a_run(given):
+        return KeptState(os.fspath(given), connect)
+    if isinstance(given, str | os.PathLike):
+        return SavedState(Path(given))
+    if importing.is_instance(given, "tenpy", "MPS"):
+        return State.from_tenpy(given)
+    if importing.is_instance(given, "quimb", "MatrixProductState"):
+        return State.from_quimb(given)
+    if isinstance(given, list | tuple | np.ndarray) and np.iterable(given):
+        if any(isinstance(each, State | Result | str | os.PathLike) for each in given):
+            raise BadInput("a job starts from one state, and this is a list of them.", "run one for each.")
+        return State.from_arrays(given)
+    raise BadInput(
+        f"a {type(given).__name__} is not a matrix product state.",
+        "give a `bondchain.State`, the folder of a saved one, or a result that has kept its own.",
+    )
+
+
+def _in_memory(sites: Sequence[Site], order: Sequence[int], label: saved.StateLabel) -> State:
+    is_as_given = list(order) == list(range(len(order)))
+    order = () if is_as_given else tuple(map(int, order))
+    return State(sites, label._replace(order=order, is_one_qubit=False))
 
 
 def names_a_run(given: object) -> bool:
@@ -330,13 +369,14 @@ def names_a_run(given: object) -> bool:
 
 def _state_of_result(result: Result, connect: Connect) -> State:
     """A result that was read from a file holds no state, but may say where that was left."""
+    End.of(result)  # This refuses a partial result.
     name = result.origin.final_state
     if result.has_state or not name:
         state: State = result.state
         return state
     if name.startswith(RUN_PREFIX):
-        return KeptState(name.removeprefix(RUN_PREFIX), connect, result)
-    return SavedState(Path(name), result.state_digest)
+        return KeptState(name, connect, result)
+    return SavedState(Path(name), result)
 
 
 def _as_path(folder: Any) -> Path:

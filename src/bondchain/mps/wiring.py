@@ -65,6 +65,10 @@ class Wiring(Struct, frozen=True):
         return own[:, :shown_count], tuple(qubits[:shown_count])
 
     @property
+    def has_final_measurements(self) -> bool:
+        return any(qubit != UNMEASURED for qubit in self.measured_qubits)
+
+    @property
     def _own_count(self) -> int:
         return len(self.measured_qubits) - 2 * len(self.overwritten_bits or ())
 

@@ -17,8 +17,10 @@ from qiskit.transpiler import Target
 from bondchain.circuit.compiler import refusals_named
 from bondchain.circuit.dynamic.noise import read_model
 from bondchain.circuit.refusals import MAX_QUBITS
+from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.options import ACCURACY, SPEED, START
+from bondchain.frontend.state import State
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
 from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
@@ -81,12 +83,15 @@ class Backend(BackendV2):  # type: ignore[misc]
         self._launcher_at = partial(
             launcher_of_shots, nodes=nodes, threads=threads, server=server, token=token, progress=progress
         )
+        self._connect = partial(Client.from_environment, server=server, token=token)
         self._targets: dict[frozenset[str] | None, Target] = {}  # By their basis.
         self.set_options(max_bond=max_bond, **options)
         self._launcher(self.options)  # Making one checks the settings.
 
     def set_options(self, **options: Any) -> None:
         """Change these options for all later jobs."""
+        if options.get("start_state") is not None:  # A name means the state that it has now.
+            options["start_state"] = State.of(options["start_state"], self._connect)
         super().set_options(**_without_hardware_options(options))
 
     @classmethod

@@ -316,6 +316,11 @@ def share_of_size_limit(request: Request, header: Header) -> float:
     return max(number_count / MAX_NUMBERS, share_of_sample_limit(request, header))
 
 
+def numbers_per_point(request: Request, header: Header) -> int:
+    """As they count towards MAX_SERIES_NUMBERS."""
+    return _parse_arrays(request, header)[1] // len({*series_layers(request, header), header.depth})
+
+
 def share_of_sample_limit(request: Request, header: Header) -> float:
     shots = request.shots * _sampled_point_count(request, header)
     return max(shots / MAX_SHOTS, shots * _bits_per_shot(header) / MAX_SAMPLED_BITS)

@@ -17,7 +17,7 @@ from typing import IO, NamedTuple
 
 import numpy as np
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
@@ -39,6 +39,7 @@ from bondchain.mps.site import (
     write_sites,
 )
 from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, read_pattern, sector_slices
+from bondchain.results.following import End
 from bondchain.results.result import Result
 from bondchain.system.memory import ensure_room
 
@@ -79,13 +80,19 @@ class StateLabel(NamedTuple):
     made_by: str = ""  # The `state_digest` of that run's result.
     is_one_qubit: bool = False  # Its second site is only a spare.
     lacks_phase: bool = False  # Its run, or an earlier one, was a trajectory.
+    end: End | None = None  # How that run ended.
 
     @classmethod
     def of(cls, result: Result) -> "StateLabel":
         lacks_phase = result.trajectory_count > 0 or result.start_lacks_phase
-        return cls(
-            result.qubit_order, result.start_digest, result.state_digest, result.qubit_count == 1, lacks_phase
-        )
+        digests = result.start_digest, result.state_digest
+        return cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
+
+    def is_of(self, result: Result) -> bool:
+        """Is this the label of the state that the result's run ended in?"""
+        if self.end:
+            return self.end.digest == End.of(result).digest
+        return (self.made_by, self.parent) == (result.state_digest, result.start_digest)
 
 
 NO_LABEL = StateLabel()
@@ -220,6 +227,7 @@ def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list
     """Into a folder that exists. They are not yet durable."""
     paths, texts = [], {"parent": label.parent, "made_by": label.made_by}
     texts |= {"spare_site": "1" * label.is_one_qubit, "no_phase": "1" * label.lacks_phase}
+    texts["end"] = json.encode(label.end).decode("latin-1") if label.end else ""
     for shard in _in_shards(sites):
         paths.append(folder / saved_shard_name(shard[0].index))
         with paths[-1].open("wb") as file:
@@ -238,17 +246,38 @@ def shards_in(folder: Path) -> list[Path]:
 
 
 def label_of(folder: Path) -> StateLabel:
-    with _opened(path := shards_in(folder)[0], str(path)) as file:
+    return label_in_shard(shards_in(folder)[0])
+
+
+def label_in_shard(path: Path) -> StateLabel:
+    with _opened_shard(path) as file:
+        order = read_order(file)
+        return _label_in(file, () if order == tuple(range(len(order))) else order)
+
+
+def checksums_of(folder: Path) -> list[list[tuple[str, int]]]:
+    """Of each array in each shard. They change with the state, and are found without reading it."""
+    found = []
+    for path in shards_in(folder):
+        with _opened_shard(path) as file, zipfile.ZipFile(_SmallReads(file)) as archive:
+            found.append([(each.filename, each.CRC) for each in archive.infolist()])
+    return sorted(found)
+
+
+@contextmanager
+def _opened_shard(path: Path) -> Iterator[IO[bytes]]:
+    with _opened(path, str(path)) as file:
         try:
-            order = read_order(file)
-            return _label_in(file, () if order == tuple(range(len(order))) else order)
+            yield file
         except DAMAGE as error:
             raise BadInput(f"{path} is not a sound shard: {str(error)[:200]}.", _FIX) from error
 
 
 def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
-    parent, made_by, spare, no_phase = read_texts(file, "parent", "made_by", "spare_site", "no_phase")
-    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase))
+    names = "parent", "made_by", "spare_site", "no_phase", "end"
+    parent, made_by, spare, no_phase, end = read_texts(file, *names)
+    ended = json.decode(end, type=End) if end else None
+    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase), ended)
 
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:

@@ -117,7 +117,7 @@ def _along_the_chain(result: Result) -> Plate | None:
         qubits, names = list(family), list(family.values())
         axes = figure.add_subplot(len(families), 1, at + 1, title=f"⟨{_short(shape)}⟩")
         if series:
-            bars = _rows(series.error_bars, names).T if has_bars else None
+            bars = np.where(series.is_compared, _rows(series.error_bars, names), 0).T if has_bars else None
             _value_map(axes, qubits, series.layers, _rows(series.observables, names).T, bars)
         else:
             bars = _rows(result.error_bars, names) if has_bars else None

@@ -3,6 +3,7 @@
     result.py      the result
     fields.py      its fields, and how they read as arrays
     assembly.py    making one from a run's points, or from the results of a list's members
+    following.py   whether a job may give an earlier run more steps
     joining.py     a run's series after that of the run which it continues
     stacking.py    the series of a list's members as one
     arithmetic.py  which fingerprints a result depends on

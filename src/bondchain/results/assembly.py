@@ -63,6 +63,7 @@ def assemble(
         outcomes=count_outcomes(bits, header.wiring),
         plain_classical_bits=bit_strings(bits) if last.bits else [],
         measured_qubits=measured_qubits,
+        has_final_measurements=header.wiring.has_final_measurements,
         plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,

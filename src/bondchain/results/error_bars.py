@@ -105,12 +105,8 @@ def with_error_bars(smaller: Result, larger: Result) -> Result:
             plain_correlation_error_estimates=table_estimates,
         )
     layers = [reading.probes.layer for reading in comparison.readings]
-    if not_converged_from := _not_converged_from(larger, layers, errors.bars[:, : len(observables)]):
-        warnings.append(
-            f"Not converged: {len(not_converged_from):,} of {len(observables):,} observables have no error "
-            f"bar, the first of them from about layer {min(not_converged_from.values()):,} on. "
-            "Raise the bond cap, or read earlier."
-        )
+    not_converged_from = _not_converged_from(larger, layers, errors.bars[:, : len(observables)])
+    warnings += not_converged_warning(larger, not_converged_from)
     return replace(
         larger,
         error_bars=_at_the_end(observables),
@@ -121,6 +117,17 @@ def with_error_bars(smaller: Result, larger: Result) -> Result:
         plain_series=series,
         warnings=warnings,
     )
+
+
+def not_converged_warning(result: Result, not_converged_from: dict[str, int]) -> list[str]:
+    """The list is empty if all observables have bars."""
+    if not not_converged_from:
+        return []
+    return [
+        f"Not converged: {len(not_converged_from):,} of {len(result.observables):,} observables have no "
+        f"error bar, the first of them from about layer {min(not_converged_from.values()):,} on. "
+        "Raise the bond cap, or read earlier."
+    ]
 
 
 def _by_name(errors: Array, result: Result) -> tuple[dict[str, Any], dict[str, Any]]:

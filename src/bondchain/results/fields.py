@@ -239,9 +239,9 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
     plain_error_estimates: dict[str, list[float | None]] = {}  # None in a part that ran at only one cap.
     plain_correlation_error_estimates: dict[str, list[list[list[float | None]]]] = {}
-    plain_standard_errors: dict[str, list[float]] = {}
-    plain_correlation_standard_errors: dict[str, list[list[list[float]]]] = {}
-    plain_entropy_standard_errors: list[list[float]] = []
+    plain_standard_errors: dict[str, list[float | None]] = {}  # None in a part that is no mean.
+    plain_correlation_standard_errors: dict[str, list[list[list[float | None]]]] = {}
+    plain_entropy_standard_errors: list[list[float | None]] = []
     plain_density_matrices: dict[str, list[list[list[list[float]]]]] = {}
     plain_charge_distributions: dict[str, list[list[float]]] = {}
     plain_overlap: list[Amplitude] = []
@@ -285,8 +285,17 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
 
     @cached_property
     def errors(self) -> Floats:
-        """The error bars or standard errors of `values`, as in `Result.errors`."""
-        return self._in_order_given(self.standard_errors or self.error_bars)
+        """The error bars or standard errors of `values`, as in `Result.errors`, point by point."""
+        of_means, bars = map(self._in_order_given, (self.standard_errors, self.error_bars))
+        return np.where(np.isnan(of_means), bars, of_means)
+
+    @cached_property
+    def is_compared(self) -> list[bool]:
+        """Whether two caps have read each point. Only then does a missing bar mean "not converged"."""
+        bars, estimates = self.plain_error_bars.values(), self.plain_error_estimates.values()
+        if not estimates:  # Release 0.2 had bars but no estimates, and joined no series.
+            return [bool(bars)] * len(self)
+        return [any(each is not None for each in point) for point in zip(*estimates, *bars, strict=True)]
 
     @cached_property
     def estimated_errors(self) -> Floats:
@@ -348,6 +357,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     error_estimates: dict[str, float] = {}  # Tighter than the bars, and never withheld: see estimates.py.
     plain_correlation_error_estimates: dict[str, list[list[float]]] = {}
     tolerance: float | None = None
+    bond_limit: int | None = None  # The largest cap that the tolerance was allowed to use.
     trust: Trust = "bars"
     tolerance_met: bool | None = None  # See tolerance.py. None without one, or before the end.
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
@@ -389,6 +399,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     plain_samples: list[str]
     outcomes: dict[str, int] = {}  # The samples in the circuit's classical bits, as Qiskit's `get_counts`.
     measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
+    has_final_measurements: bool = False  # They were only sampled. Not each one shows in the above.
     plain_classical_bits: list[str] = []  # Of each shot of a dynamic circuit. Character i is bit i.
     plain_series: Series | None
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
@@ -534,7 +545,10 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
         return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
 
     def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:
-        ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
+        of_smaller = replace(origin, final_state="")  # Only the largest cap leaves a state.
+        ladder = tuple(
+            rung.with_origin(origin if rung is self.ladder[-1] else of_smaller) for rung in self.ladder
+        )
         return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:

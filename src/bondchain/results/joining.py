@@ -1,75 +1,155 @@
-"""One series from two: that of a run, after that of the run which it continues."""
+"""One series from two: that of a run, after that of the run which it continues.
 
-from collections.abc import Mapping
-from typing import Any
+following.py has seen to it that they fit. So joining only appends, and an error that one part lacks is None.
+"""
 
-from msgspec.structs import fields, replace
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
+from msgspec.structs import asdict, replace
+
+from bondchain.results.error_bars import not_converged_warning
 from bondchain.results.result import Result, Series
 
-_NO_FILLER = object()
+# The fields of a series that hold errors, each with the field of their values.
+ERRORS_OF = {
+    f"plain_{prefix}{kind}": values
+    for prefix, values in (("", "plain_observables"), ("correlation_", "plain_correlations"))
+    for kind in ("error_bars", "error_estimates", "standard_errors")
+} | {"plain_entropy_standard_errors": "plain_entropies"}
+# What only one of two runs may have, and what stands for it in the other. Old releases lack the last two.
+MAY_BE_MISSING = dict.fromkeys(ERRORS_OF) | {"log_fidelity_pessimistic": None, "magnification": 1.0}
+DOES_NOT_FIT = "The earlier run's series has other readings, so this series has only its own points."
+LOST_EARLIER = "The tolerance is not met, as some values had lost their error bars in the earlier run."
+_BARS = "plain_error_bars", "plain_correlation_error_bars"
+
+
+class Column(NamedTuple):
+    """Names a list in a series that has an entry for each point."""
+
+    field: str
+    key: Any = None  # If the field is a dictionary of such lists.
+
+
+def columns_of(series: Series) -> dict[Column, Sequence[Any]]:
+    """Those that it has."""
+    return {
+        Column(field, key): entries
+        for field, own in asdict(series).items()
+        if field != "request"
+        for key, entries in (own.items() if isinstance(own, Mapping) else [(None, own)])
+        if len(entries)
+    }
 
 
 def continued(earlier: Series | None, result: Result) -> Result:
     """The result of a run that began where the earlier series ends, with that series before its own.
 
-    Every rung of a ladder began from the same state, and so gets the same past.
+    A smaller cap of a ladder has only its own points, since the earlier ones are not what it would have read.
     """
-    if not earlier or result.plain_series is None:
+    if not earlier or (own := result.plain_series) is None:
         return result
-    return replace(
-        result,
-        plain_series=_one_after_the_other(earlier, result.plain_series),
-        not_converged_from={
-            name: earlier.plain_layers[-1] + at for name, at in result.not_converged_from.items()
-        },
-        ladder=tuple(continued(earlier, rung) for rung in result.ladder),
+    first_layer = earlier.plain_layers[-1]
+    series, warnings = _counting_on(earlier, own), result.warnings
+    if own and _values_in(own) != _values_in(earlier):  # A release that checked less has confirmed the job.
+        warnings = [*warnings, DOES_NOT_FIT]
+    else:
+        series = _one_after_the_other(earlier, series)
+    whole = _with_series(replace(result, warnings=warnings), series, first_layer)
+    smaller = (
+        _with_series(rung, _counting_on(earlier, rung.plain_series or own), first_layer)
+        for rung in result.ladder[:-1]
     )
+    largest = (_with_series(rung, series, first_layer) for rung in result.ladder[-1:])
+    return replace(whole, ladder=(*smaller, *largest))
 
 
-def is_rectangular(series: Series) -> bool:
-    """Does each column that it has have an entry for each point?"""
-    columns = (getattr(series, field.name) for field in fields(Series) if field.name != "request")
-    lengths = {len(each) for one in columns for each in (one.values() if isinstance(one, dict) else [one])}
-    return lengths <= {0, len(series)} and len(series.gate_indices) == len(series)
+def _values_in(series: Series) -> set[Column]:
+    return {each for each in columns_of(series) if each.field not in MAY_BE_MISSING}
 
 
-def _one_after_the_other(earlier: Series, later: Series) -> Series:
-    repeated_count = list(later.plain_layers[:1]).count(0)  # A point before any gate is the earlier's last.
-
-    def join(first: Any, second: Any, filler: object) -> Any:
-        if isinstance(second, Mapping):
-            by_key = {
-                key: join(first.get(key, []), second.get(key, []), filler) for key in {**second, **first}
-            }
-            return {key: column for key, column in by_key.items() if column}
-        if filler is not _NO_FILLER and (first or second):
-            blank = _filled((first or second)[-1], filler)
-            first, second = first or [blank] * len(earlier), second or [blank] * len(later)
-        return [*first, *second[repeated_count:]] if first and len(second) == len(later) else []
-
-    later = replace(
+def _counting_on(earlier: Series, later: Series) -> Series:
+    return replace(
         later,
         plain_layers=[earlier.plain_layers[-1] + layer for layer in later.plain_layers],
         gate_indices=[earlier.gate_indices[-1] + index for index in later.gate_indices],
     )
-    columns = {
-        field.name: join(
-            getattr(earlier, field.name), getattr(later, field.name), _filler(field.name, field.type)
-        )
-        for field in fields(Series)
-        if field.name != "request"
+
+
+def _one_after_the_other(earlier: Series, later: Series) -> Series:
+    # A point before any gate is the earlier's last.
+    repeated_count = list(later.plain_layers[:1]).count(earlier.plain_layers[-1])
+    firsts, seconds = columns_of(earlier), columns_of(later)
+    last_compared = max((at for at, is_so in enumerate(earlier.is_compared) if is_so), default=None)
+    patterns = {each: entries[-1] for each, entries in (seconds | firsts).items()}
+    # Wherever there are bars, the estimates must tell which points were compared at all.
+    patterns |= {
+        each._replace(field=each.field.replace("bars", "estimates")): pattern
+        for each, pattern in patterns.items()
+        if each.field in _BARS
     }
-    return Series(**columns)
+    fields: dict[str, Any] = {
+        field: {} if isinstance(own, Mapping) else [] for field, own in asdict(later).items()
+    }
+    del fields["request"]
+    for each, pattern in patterns.items():
+        first, second = firsts.get(each), seconds.get(each)
+        if first and second and each.field in _BARS and last_compared is not None:
+            second = [_still_withheld(first[last_compared], bars) for bars in second]
+        if not (first and second):
+            blank = _filled(pattern, MAY_BE_MISSING[each.field]) if each.field in MAY_BE_MISSING else None
+            first, second = first or [blank] * len(earlier), second or [blank] * len(later)
+        entries = [*first, *second[repeated_count:]]
+        if each.key is None:
+            fields[each.field] = entries
+        else:
+            fields[each.field][each.key] = entries
+    return Series(**fields)
 
 
-def _filler(name: str, kind: object) -> object:
-    """For a column that only one of the two runs has, as when the second has error bars or draws outcomes."""
-    if name.endswith("standard_errors"):
-        return 0.0
-    return None if "None" in str(kind) else _NO_FILLER
+def _still_withheld(before: Any, bars: Any) -> Any:
+    """A value that has once lost its bar stays without, as it does within one run."""
+    if hasattr(before, "__len__"):
+        return list(map(_still_withheld, before, bars)) if _lacks_any(before) else bars
+    return None if before is None else bars
+
+
+def _lacks_any(bars: Any) -> bool:
+    return any(map(_lacks_any, bars)) if isinstance(bars, list) else bars is None
 
 
 def _filled(entry: Any, filler: object) -> object:
     """It has the shape of the entry."""
-    return [_filled(entry[at], filler) for at in range(len(entry))] if hasattr(entry, "__len__") else filler
+    return [_filled(each, filler) for each in entry] if hasattr(entry, "__len__") else filler
+
+
+def _with_series(result: Result, series: Series, first_layer: int) -> Result:
+    """What the result says of convergence follows from the whole series. Its own begins at `first_layer`."""
+    if not result.error_bars:
+        return replace(result, plain_series=series)
+    compared = [at for at, is_so in enumerate(series.is_compared) if is_so]
+    lost_from = {name: first_layer + layer for name, layer in result.not_converged_from.items()}
+    for name, bars in series.plain_error_bars.items():
+        if compared and bars[compared[-1]] is None:
+            layer = next(series.plain_layers[at] for at in compared if bars[at] is None)
+            lost_from[name] = min(layer, lost_from.get(name, layer))
+    of_tables = {
+        key: _still_withheld(series.plain_correlation_error_bars[key][compared[-1]], bars)
+        if compared
+        else bars
+        for key, bars in result.plain_correlation_error_bars.items()
+    }
+    outdated = not_converged_warning(result, result.not_converged_from)
+    warnings = [each for each in result.warnings if each not in outdated]
+    warnings += not_converged_warning(result, lost_from)
+    lacks_bars = bool(lost_from) or _lacks_any(list(of_tables.values()))
+    misses_tolerance = lacks_bars and result.tolerance_met and result.trust == "bars"
+    return replace(
+        result,
+        plain_series=series,
+        error_bars=result.error_bars | dict.fromkeys(lost_from),
+        plain_correlation_error_bars=of_tables,
+        not_converged_from={name: lost_from[name] for name in result.observables if name in lost_from},
+        tolerance_met=False if misses_tolerance else result.tolerance_met,
+        warnings=[*warnings, LOST_EARLIER] if misses_tolerance else warnings,
+    )

@@ -109,6 +109,7 @@ class _LadderPolicy(Policy):
             ladder=tuple(rungs) if len(rungs) > 1 else (),
             rungs=climb.rungs,
             tolerance=self._ladder.tolerance,
+            bond_limit=self._ladder.max_bond if self._ladder.tolerance else None,
             trust=self._ladder.trust,
             tolerance_met=climb.tolerance_met,
             warnings=rungs[-1].warnings + warnings,

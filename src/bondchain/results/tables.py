@@ -155,17 +155,20 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
 
 def series_table(series: Series) -> TextTable:
     """A row for each point. Columns have fixed widths, so that rows can be printed as they arrive."""
-    bars, estimates = series.plain_standard_errors or series.plain_error_bars, series.plain_error_estimates
-    names = list(series.plain_observables)[: SERIES_COLUMNS_WITH_BARS if bars else SERIES_COLUMNS]
+    of_means, bars = series.plain_standard_errors, series.plain_error_bars
+    estimates, has_errors = series.plain_error_estimates, bool(of_means or bars)
+    names = list(series.plain_observables)[: SERIES_COLUMNS_WITH_BARS if has_errors else SERIES_COLUMNS]
 
     def cells(name: str, at: int) -> list[str]:
-        value = series.plain_observables[name][at]
-        if not bars:
-            return [_number(value, 10).ljust(15)]
-        if not estimates:
-            return [_with_bar(value, bars[name][at]).ljust(26)]
-        estimate = estimates[name][at]
-        return [_with_bar(value, bars[name][at], estimate).ljust(26), _estimate_text(estimate)]
+        """The parts of a series that was continued may each have errors of another kind, or none."""
+        value, estimate = series.plain_observables[name][at], estimates[name][at] if estimates else None
+        if of_means and of_means[name][at] is not None:
+            text = _with_bar(value, of_means[name][at])
+        elif series.is_compared[at]:
+            text = _with_bar(value, bars[name][at], estimate)
+        else:
+            text = _number(value, 10)
+        return [text.ljust(26 if has_errors else 15), *([_estimate_text(estimate)] if estimates else [])]
 
     def row(at: int) -> list[str]:
         layer, largest_bond = series.plain_layers[at], max(series.plain_bond_dimensions[at], default=1)

@@ -39,7 +39,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # This gains a final state that can be fetched, or run on from. It is off because the state then stays on
     # the cluster's disks, and counts to its owner's quota. Neither gain nor cost was measured. Turn it on if
     # you will need the state itself. It has no journal entry.
-    keep_state: bool = False
+    keep_state: bool | None = False  # None: keep it, unless each shot ends in a state of its own.
     # Off by default. See `error_bars` and `tolerance` in frontend/options.py, which make a ladder.
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
     # The circuit is a program that the sender has itself just compiled. Only an operator's word counts.
@@ -56,17 +56,20 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     compiled_with: Annotated[str, Meta(pattern=r"^[0-9a-f]{16}(?!\n)$")] | UnsetType = UNSET
     start_from: Label | UnsetType = UNSET  # A run of the sender's own, whose kept state is the start.
     bra_from: Label | UnsetType = UNSET  # Likewise for the bra.
+    # The `End.digest` of the result whose state is meant. Without it, that is whichever the run keeps.
+    start_end: Label | UnsetType = UNSET
+    bra_end: Label | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)
         if self.ladder:
             self.ladder.check(self.truncation, self.request)
-        if self.keep_state and self.request.light_cone:
+        if self.keep_state is not False and self.request.light_cone:
             raise BadInput(
                 "a light cone does not make the circuit's state, so it has none to keep.", "drop either."
             )
         # The sites have moved on by the time that the fidelity at a layer is known.
-        if self.keep_state and self.request.stop_below_fidelity is not None:
+        if self.keep_state is not False and self.request.stop_below_fidelity is not None:
             raise BadInput(
                 "a run that may stop early cannot keep its state.",
                 "leave out one of the two. To keep the state at that point, end the circuit there.",

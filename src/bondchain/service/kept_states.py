@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, TypeVar
 from msgspec import msgpack
 
 from bondchain.mps.basis import Axis, in_users_basis
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.reach import out_of_reach
@@ -25,9 +26,12 @@ from bondchain.protocol.files import FetchError, input_name, size_of
 from bondchain.protocol.ledger import Ledger, StatePart
 from bondchain.protocol.names import job_of, short_id
 from bondchain.protocol.run.stalls import name_some
+from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.reference.start import StateNote, read_note
 from bondchain.reference.state import SiteFacts, StateLabel, StateSurvey
+from bondchain.results.assembly import assemble
+from bondchain.results.following import End
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import in_child
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
@@ -44,6 +48,8 @@ class TakenState(NamedTuple):
     source: str  # The full id of the job that has kept it.
     note: StateNote
     shards: tuple[Shard, ...]  # Named by their content alone.
+    end_digest: str  # Empty if a job of an earlier release has taken it.
+    end: End | None = None  # None if a job has taken it before, and has had all checks then.
 
 
 def kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
@@ -73,10 +79,14 @@ class KeptStates:
             if (job := term.ledger.job(name)).spec.owner != user:
                 raise Forbidden(f"run {given} belongs to somebody else, and only its owner may use its state")
             shards = kept_shards(term.ledger, name)
+            last_point = term.ledger.saved[term.ledger.main_run(name).id].point_files[-1]
         self.check_is_in_reach(name)
-        note = self._note_of(tuple(job.program_and_request), tuple(shard.file for shard in shards))
+        of_result = *job.program_and_request, last_point
+        note, end = self._note_of(of_result, tuple(shard.file for shard in shards))
         by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
-        return TakenState(name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)))
+        return TakenState(
+            name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)), end.digest, end
+        )
 
     def check_is_in_reach(self, name: str) -> None:
         """The refusal is one to ask again after, since the files may come back at any moment."""
@@ -103,13 +113,16 @@ class KeptStates:
         first, *shards = getattr(job.spec.inputs, part)
         note = self._read(_note_in, [input_name(name, first.file)])
         assert note is not None
-        return TakenState(source, note, tuple(shards))
+        return TakenState(source, note, tuple(shards), (job.spec.kept_ends or {}).get(part, ""))
 
-    def _survey(self, program_and_request: tuple[str, ...], shards: tuple[str, ...]) -> StateNote:
-        label, axes = self._read(_label_and_axes, program_and_request)
+    def _survey(self, of_result: tuple[str, ...], shards: tuple[str, ...]) -> tuple[StateNote, End]:
+        label, axes = self._read(_label_and_axes, of_result)
+        assert label.end is not None
         with ThreadPoolExecutor(PORTIONS_AT_ONCE, "survey") as threads:
             found = threads.map(lambda portion: self._read(_facts_in, portion, axes), _portions(shards))
-            return StateNote(StateSurvey.of((facts for each in found for facts in each), label), axes)
+            return StateNote(
+                StateSurvey.of((facts for each in found for facts in each), label), axes
+            ), label.end
 
     def _read(self, function: Callable[..., T], names: Sequence[str], *arguments: Any) -> T:
         """Call the function with the paths of these files: in a child, unless they are small."""
@@ -140,12 +153,13 @@ def _note_in(paths: list[Path]) -> StateNote | None:
 
 
 def _label_and_axes(paths: list[Path]) -> tuple[StateLabel, tuple[Axis, ...]]:
+    """From a run's program, its request and its last point."""
     with paths[0].open("rb") as file:
         header = Program(file).header
-    parent = msgpack.decode(paths[1].read_bytes(), type=Request).start_digest or ""
-    return StateLabel(
-        header.order_read_at(header.depth), parent, lacks_phase=header.lacks_phase
-    ), header.final_axes
+    request = msgpack.decode(paths[1].read_bytes(), type=Request)
+    point = msgpack.decode(paths[2].read_bytes(), type=Point)
+    result = assemble(header, Truncation(1), request, [point], "")  # A label says nothing of the truncation.
+    return StateLabel.of(result), header.final_axes
 
 
 def _facts_in(paths: list[Path], axes: tuple[Axis, ...]) -> list[SiteFacts]:

@@ -17,10 +17,11 @@ from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.ledger import Inputs, Spec, StatePart
 from bondchain.protocol.placement.forecast import expected_fill
-from bondchain.readout.request import check_has_one_state, is_averaged, settled
+from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.start import NOTE_SUFFIX, StateNote
 from bondchain.reference.state import StateSurvey, check_needs_no_state
+from bondchain.results.following import not_its_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
 from bondchain.runtime.disk import Disk
@@ -63,23 +64,21 @@ class Preparation:
         began_s, parts = time.monotonic(), self.upload.parts
         start = self._given_state("start", parts.get("state", []))
         bra = self._given_state("bra", parts.get("bra", []))
+        if "series" in parts and ("members" in parts or not (start and self.submission.request.wants_series)):
+            raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
         spec = self._of_list(start, bra) if "members" in parts else self._of_circuit(start, bra, weaves)
-        inputs = replace(spec.inputs, bra=self._shards_of(bra, None))
-        if "series" in parts:
-            if "members" in parts or not (start and self.submission.request.wants_series):
-                raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
-            self.upload.check([series := self.upload.only("series")])
-            rewrite_series(series, self.limits)
-            inputs = replace(inputs, earlier_series=self._keep(series, ".series"))
         states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
+        kept = {part: each.kept for part, each in states.items() if each and each.kept}
         compilers = dict.fromkeys((self.submission.compiled_with, spec.compiled_with))
         return replace(
             spec,
-            inputs=inputs,
+            inputs=replace(spec.inputs, bra=self._shards_of(bra, None)),
             identity=self.identity,
             compiled_with="+".join(each for each in compilers if each),
             compile_s=time.monotonic() - began_s,
-            kept_from={part: each.kept.source for part, each in states.items() if each and each.kept},
+            kept_from={part: each.source for part, each in kept.items()},
+            kept_ends={part: each.end_digest for part, each in kept.items() if each.end_digest}
+            or msgspec.UNSET,
         )
 
     @property
@@ -97,6 +96,7 @@ class Preparation:
             bra.survey.check_suits_as_bra(header)
         if not given:
             check_needs_no_state(header)
+        series = self._earlier_series(given, request, header) if given else ""
         start = self._shards_of(given, header)
         if submission.keep_state:
             check_has_one_state(request, header)
@@ -104,7 +104,8 @@ class Preparation:
             members = self.upload.folder / "shots"
             task = ListShots(request, submission.truncation, bool(start))
             outline = self.compilers.do(task, (path, members), self.limits, ListOutline)
-            return replace(self._of_members(path, members, outline, start), compiled_with=compiled_with)
+            spec = self._of_members(path, members, outline, start, series)
+            return replace(spec, compiled_with=compiled_with)
         files = self._keep(path, ".program"), self._write(packed(request), ".request")
         if submission.ladder:
             submission.ladder.check_size(request, header)
@@ -112,15 +113,26 @@ class Preparation:
             owner=self.caller.user,
             key=submission.key,
             name=submission.name,
-            inputs=Inputs(*files, submission.truncation, start),
+            inputs=Inputs(*files, submission.truncation, start, earlier_series=series),
             site_count=header.site_count,
             gate_count=header.gate_count,
             tuning=submission.tuning,
-            keep_state=submission.keep_state,
+            keep_state=submission.keep_state is not False,
             ladder=submission.ladder,
             compiled_with=compiled_with,
             fill=expected_fill(header),
         )
+
+    def _earlier_series(self, start: GivenState, request: Request, header: Header) -> str:
+        """The name of its content, if there is one. Raises BadInput unless the job may follow it."""
+        if "series" not in self.upload.parts:
+            return ""
+        start.survey.check_suits(header)
+        self.upload.check([path := self.upload.only("series"), *start.paths[:1]])
+        end = start.kept.end if start.kept else start.paths[0].absolute()
+        request = replace(request, probes=True) if self.submission.ladder else request
+        rewrite_series(path, end, request, header, self.limits)
+        return self._keep(path, ".series")
 
     def _of_list(self, given: GivenState | None, bra: GivenState | None) -> Spec:
         submission = self.submission
@@ -148,7 +160,7 @@ class Preparation:
         return replace(spec, compiled_with="" if self._is_trusted else own_arithmetic())
 
     def _of_members(
-        self, programs: Path, members: Path, outline: ListOutline, start: tuple[Shard, ...]
+        self, programs: Path, members: Path, outline: ListOutline, start: tuple[Shard, ...], series: str = ""
     ) -> Spec:
         caller, submission = self.caller, self.submission
         if outline.result_share > MOST_RESULTS and not caller.operator:  # The leader puts them together.
@@ -157,7 +169,7 @@ class Preparation:
                 f"submit about {MOST_RESULTS / outline.result_share:.0%} of them at a time, or ask for less.",
             )
         files = self._keep(programs, ".program"), self._keep(members, ".request")
-        inputs = Inputs(*files, submission.truncation, start, member=SMALL_MEMBERS)
+        inputs = Inputs(*files, submission.truncation, start, member=SMALL_MEMBERS, earlier_series=series)
         sizes = outline.site_count, outline.gate_count
         return Spec(
             caller.user, submission.key, submission.name, inputs, *sizes, submission.tuning, outline=outline
@@ -191,8 +203,12 @@ class Preparation:
             raise BadInput(
                 f"the form has shards of a state, and {part}_from names one too.", "give only one."
             )
+        meant = getattr(self.submission, f"{part}_end")
         kept = self.kept_states.taken_before(self.caller.user, self.submission.key, part, run)
-        kept = kept or self.kept_states.take(self.caller.user, run)
+        if not kept or (meant and kept.end_digest not in ("", meant)):
+            kept = self.kept_states.take(self.caller.user, run)
+            if meant and kept.end_digest != meant:
+                raise not_its_state(run)
         compiled_for = getattr(self.submission.request, f"{part}_digest")
         if compiled_for and compiled_for != kept.note.survey.digest:
             raise Refused(f"run {run} no longer keeps the state that the circuit was compiled for")

@@ -37,6 +37,8 @@ from bondchain.service.assembling import Results, sources_of
 
 # A site of a start state may have been turned into another basis and back, in either precision.
 SINGLE_ROUNDING, DOUBLE_ROUNDING = 1e-6, 1e-12
+# The errors of a start state that every release has stored as they came. The others grow only with these.
+CARRIED = "discarded", "log_fidelity", "wipeouts", "blurred", "surprise"
 
 
 class Verdict(NamedTuple):
@@ -65,9 +67,11 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
     may_be_same &= old.earlier_series == new.earlier_series
     # The request names the bra by its digest. But a kept one is copied from its run, shard by shard.
     may_be_same &= old.bra == new.bra or "bra" not in spec.kept_from | job.spec.kept_from
-    # Equal shards need no comparing. Those of a kept state are never written afresh, so they must be equal.
-    stop_of_old, stop_of_new = (2 if old.start == new.start else 2 + len(each.start) for each in (old, new))
-    may_be_same &= old.start == new.start or "start" not in spec.kept_from | job.spec.kept_from
+    # A kept state is never written afresh, so its shards and its note must be equal. Any other is compared
+    # even if its shards are equal, since only the program says in which bases they are.
+    is_kept = "start" in spec.kept_from | job.spec.kept_from
+    stop_of_old, stop_of_new = (2 if is_kept else 2 + len(each.start) for each in (old, new))
+    may_be_same &= old.start == new.start or not is_kept
     if not (may_be_same and copies.keys() >= set(job.input_names)):
         return spec
 
@@ -77,7 +81,9 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
             [upload / each for each in new.contents()[:stop_of_new]],
         )
         takes_any_seed = has_drawn_seeds and "seed" in job.spec.former_defaults
-        verdict = in_child(compare_inputs, old_files, new_files, old.is_in_batches, takes_any_seed)
+        verdict = in_child(
+            compare_inputs, old_files, new_files, old.is_in_batches, takes_any_seed, has_drawn_seeds
+        )
         if verdict.is_same_job and job.phase in (
             "failed",
             "staging",
@@ -114,7 +120,9 @@ def is_key_of_other_files(process: CoordinatorProcess, spec: Spec) -> bool:
         return term.ledger.job(name).spec.inputs.contents() != spec.inputs.contents()
 
 
-def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, takes_any_seed: bool) -> Verdict:
+def compare_inputs(
+    old: Sequence[Path], new: Sequence[Path], is_list: bool, takes_any_seed: bool, has_drawn_seeds: bool
+) -> Verdict:
     """What the child does. Each sequence has the files of `Inputs.contents`."""
     from bondchain.circuit.equivalence import Likeness, likeness_of  # The leader itself needs no compiler.
     from bondchain.circuit.shape import with_program
@@ -127,6 +135,9 @@ def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, take
         own = replace(one.request, seed=other.request.seed if is_seed_free else one.request.seed)
         if replace(own, start_digest=UNSET) != replace(other.request, start_digest=UNSET):
             return Verdict(False)
+        has_other_digest = one.request.start_digest not in (UNSET, other.request.start_digest)
+        if has_other_digest and not has_drawn_seeds and _draws_outcomes(one):
+            return Verdict(False)  # The digest enters the draws, and whoever names a seed relies on those.
         if (one.data, one.shape) != (other.data, other.shape):
             try:
                 programs = [Program(io.BytesIO(with_program(each).data)) for each in (one, other)]
@@ -137,10 +148,8 @@ def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, take
                 return Verdict(False)
             if own.wants_series or own.stop_below_fidelity is not None:
                 reads_same_states &= likeness is Likeness.SAME_READINGS
-    if old[2:]:
-        (before, roundings), (now, _) = map(_sketch_of_start, (old, new))
-        if before.shape != now.shape or np.any(abs(before - now).max(axis=1) > roundings):
-            return Verdict(False)
+    if old[2:] and not _is_same_start(_sketch_of_start(old), _sketch_of_start(new)):
+        return Verdict(False)
     return Verdict(True, reads_same_states)
 
 
@@ -154,20 +163,39 @@ def _circuits(files: Sequence[Path], is_list: bool) -> Iterator[ListedCircuit]:
             )
 
 
-def _sketch_of_start(files: Sequence[Path]) -> tuple[Array, Array]:
-    """A few numbers for each site, which change with any of its entries, and their rounding."""
-    with files[0].open("rb") as program:
-        axes = Program(program).header.start_axes
-    rows, roundings = {}, {}
-    for path in files[2:]:
+def _draws_outcomes(circuit: ListedCircuit) -> bool:
+    return not circuit.shape and Program(io.BytesIO(circuit.data)).is_dynamic
+
+
+class _SiteSketch(NamedTuple):
+    numbers: Array  # A few, which change with any of its entries in the user's basis.
+    rounding: float  # Of those.
+    losses: Array  # What a run takes over of its errors.
+
+
+def _is_same_start(before: Sequence[_SiteSketch], now: Sequence[_SiteSketch]) -> bool:
+    """Another release or machine may import the same arrays with other last bits, and so another digest."""
+    return len(before) == len(now) and all(
+        abs(one.numbers - other.numbers).max() <= one.rounding
+        and np.allclose(one.losses, other.losses, rtol=one.rounding, atol=DOUBLE_ROUNDING)
+        for one, other in zip(before, now, strict=True)
+    )
+
+
+def _sketch_of_start(files: Sequence[Path]) -> list[_SiteSketch]:
+    with files[0].open("rb") as program, files[2].open("rb") as first:
+        axes = note.axes if (note := read_note(first)) else Program(program).header.start_axes
+    sketches = {}
+    for path in files[3 if note else 2 :]:
         with path.open("rb") as shard:
-            if note := read_note(shard):
-                axes = note.axes
-            for site in [] if note else read_sites(shard):
+            for site in read_sites(shard):
                 tensor = (in_users_basis(site, axes[site.index]) if axes else site).tensor
-                rows[site.index] = *tensor.shape, _mixed(tensor), site.schmidt @ noise(len(site.schmidt))
-                roundings[site.index] = SINGLE_ROUNDING if site.tensor.is_single else DOUBLE_ROUNDING
-    return np.array([rows[at] for at in sorted(rows)]), np.array([roundings[at] for at in sorted(rows)])
+                sketches[site.index] = _SiteSketch(
+                    np.array([*tensor.shape, _mixed(tensor), site.schmidt @ noise(len(site.schmidt))]),
+                    SINGLE_ROUNDING if site.tensor.is_single else DOUBLE_ROUNDING,
+                    np.array([getattr(site, name) for name in CARRIED]),
+                )
+    return [sketches[at] for at in sorted(sketches)]
 
 
 def _mixed(tensor: BlockTensor) -> complex:

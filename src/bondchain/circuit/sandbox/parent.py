@@ -31,6 +31,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.readout.request import Request
 from bondchain.reference.state import StateSurvey
+from bondchain.results.following import End
 from bondchain.results.members import ListOutline
 from bondchain.system import children
 
@@ -70,10 +71,16 @@ def compile_file(
 
 
 def write_compiled_file(
-    path: Path, out: Path, options: CompileOptions, limits: CompileLimits, readout: Request | None
+    path: Path,
+    out: Path,
+    options: CompileOptions,
+    limits: CompileLimits,
+    readout: Request | None,
+    values: Any = None,
 ) -> Written:
+    """`values` are those of the circuit's parameters, if it has any."""
     name = options.name or str(path)
-    arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout
+    arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout, values
     try:
         reply = _ask("compile", arguments, limits, _kind_of(path), path.is_file)  # Not from a pipe.
     except TimeoutError:
@@ -163,10 +170,16 @@ def survey_state(paths: list[Path], limits: CompileLimits) -> StateSurvey:
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), StateSurvey)
 
 
-def rewrite_series(path: Path, limits: CompileLimits) -> None:
-    """Check the JSON of a series in a child, and replace it by MessagePack that we wrote ourselves."""
+def rewrite_series(
+    path: Path, end: End | Path | None, request: Request, header: Header, limits: CompileLimits
+) -> None:
+    """Check in a child that a job may follow this series, and replace its JSON by our own MessagePack.
+
+    In place of the earlier run's `end`, it takes a shard of that run's state.
+    """
+    arguments = path.absolute(), end, request, header
     try:
-        reply = _ask("rewrite_series", (path.absolute(),), limits, can_begin_again=lambda: False)
+        reply = _ask("rewrite_series", arguments, limits, can_begin_again=lambda: False)
     except TimeoutError:
         raise CompilerGaveOut(f"checking the earlier series took more than {limits.time_s:g} s.") from None
     _answer(reply, "the earlier series", path, limits)

@@ -24,15 +24,16 @@ from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.qpy_lists import split_qpy
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, PID, Reply
-from bondchain.circuit.sweep import check_member, compile_points, parameter_names
+from bondchain.circuit.sweep import at_point, check_member, compile_points, parameter_names
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
+from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.start import starting_from
-from bondchain.reference.state import StateSurvey, rewrite_shards, survey_of
-from bondchain.results.joining import is_rectangular
+from bondchain.reference.state import StateSurvey, label_in_shard, rewrite_shards, survey_of
+from bondchain.results.following import End, check_may_follow
 from bondchain.results.members import ListedCircuit, ListOutline, decode_list, list_shots, write_list
 from bondchain.results.result import Series
 from bondchain.system.children import adopt_orphans, die_when_closed
@@ -41,8 +42,10 @@ from bondchain.system.memory import total_bytes
 LONGEST_MESSAGE = 8000  # Characters.
 
 
-def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | None) -> Written:
-    written = write_compiled(path, out, options)
+def _compile(
+    path: Path, out: Path, options: CompileOptions, readout: Request | None, values: Array | None = None
+) -> Written:
+    written = write_compiled(path if values is None else at_point(path, options.name, values), out, options)
     if readout is not None:
         with out.open("rb") as file:
             Reader(Program(file), readout)  # This raises BadInput if the two do not suit each other.
@@ -110,18 +113,14 @@ def _list_shots(
     return ListOutline.of(listed)
 
 
-def _rewrite_series(path: Path) -> int:
-    fix = "send the `series` of the earlier run's result, as it is."
+def _rewrite_series(path: Path, end: End | Path | None, request: Request, header: Header) -> int:
     try:
         series = msgspec.json.decode(path.read_bytes(), type=Series)
-        is_sound = is_rectangular(series) and all(
-            0 <= at < 2**62 for at in series.plain_layers + series.gate_indices
-        )
         path.write_bytes(msgspec.msgpack.encode(series))
     except (ValueError, OverflowError, RecursionError) as error:
+        fix = "send the `series` of the earlier run's result, as it is."
         raise BadInput(f"the earlier series is malformed: {error}.", fix) from None
-    if not is_sound:
-        raise BadInput("the columns of the earlier series do not fit together.", fix)
+    check_may_follow(label_in_shard(end).end if isinstance(end, Path) else end, series, request, header)
     return len(series)
 
 

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from functools import cached_property
 from typing import Literal, NamedTuple
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
@@ -97,6 +97,8 @@ class Spec(Struct, frozen=True):
     former_defaults: tuple[str, ...] = ()
     fill: float = 1.0  # The share of a large site that its blocks should take up. Only plans go by it.
     kept_from: dict[StatePart, str] = {}  # The jobs whose final states it copies while it is staging.
+    # The `End.digest` of each of those, for when they are gone. It is left out if empty, so that seals stay.
+    kept_ends: dict[StatePart, str] | UnsetType = UNSET
 
     def kept_contents(self) -> dict[str, str]:
         """The inputs that come from those jobs and not from the upload, each with its job."""
