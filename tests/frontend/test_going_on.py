@@ -14,7 +14,7 @@ from bondchain import State
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend import execution
-from tests import command
+from tests import command, stages
 from tests.fuzz.states import prepared, steps
 
 run = partial(bondchain.run, progress=False)
@@ -252,3 +252,36 @@ def test_each_part_of_a_series_keeps_the_estimates_that_it_has(has_bars, tmp_pat
     assert tuple(np.isfinite(both.series.estimated_errors[:, 0])) == has_bars
     assert tuple(np.isfinite(both.series.correlation_error_estimates["ZZ 0-2"][:, 0, 1])) == has_bars
     assert "estimate" in repr(both)
+
+
+def test_the_limit_of_a_tolerance_is_taken_over():
+    first = run(stages.kicks(1, 12), 8, tolerance=1e-4, keep_state=True)
+    assert run(stages.kicks(10, 12), after=first).max_bond == 8
+    assert run(stages.kicks(10, 12), after=first, tolerance=1e-5).max_bond == 8
+
+
+def test_the_state_is_kept_by_default_only_if_there_is_one(where):
+    first = run(kicks(1), 16, at_barriers=True, keep_state=True, **where)
+    assert run(kicks(1), after=first, shots=5, **where).has_state
+    assert not run(stages.measured_first(kicks(1)), after=first, shots=5, **where).has_state
+
+
+@pytest.mark.parametrize("is_a_file", [False, True])
+def test_a_single_point_is_an_ordinary_run(is_a_file, tmp_path):
+    (step := QuantumCircuit(2)).rx(Parameter("turn"), 0)
+    step.cz(0, 1), step.barrier()
+    (path := tmp_path / "step.qasm").write_text(qasm3.dumps(step))
+    turn, told = partial(run, path if is_a_file else step, parameters={"turn": 0.4}), []
+    first = turn(4, "Z0", at_barriers=True, save_state=tmp_path / "state", on_series=told.append)
+    assert len(told) == 1
+    assert turn(after=first).series.values[:, 0] == pytest.approx(np.cos([0.4, 0.8]))
+
+
+def test_a_folder_that_holds_a_single_point_as_a_sweep_is_resumed(tmp_path):
+    (step := QuantumCircuit(2)).rx(Parameter("turn"), 0)
+    (path := tmp_path / "step.qasm").write_text(qasm3.dumps(step))
+    in_folder = partial(run, path, 4, dir=tmp_path / "run", nodes=1, shots=50)
+    as_sweep = in_folder(parameters=[[1.5]])
+    assert in_folder(parameters={"turn": 1.5}).plain_samples == as_sweep[0].plain_samples
+    with pytest.raises(BadInput, match="own --dir"):
+        in_folder(parameters={"turn": 1.4})

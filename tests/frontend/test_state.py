@@ -17,6 +17,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.tensor import BlockTensor
 from bondchain.primitives import Backend, Estimator, Sampler
 from tests.fuzz.states import EXACT, FORMS, KINDS, assert_holds, by_way_of, gauged, prepared, steps, vector_of
+from tests.stages import all_spins_along
 
 run = partial(bondchain.run, progress=False)
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -213,3 +214,19 @@ def test_the_primitives_start_from_a_state():
     drawn = Sampler(4, start_state=state).run([circuit], shots=5).result()[0].data.meas.get_counts()
     counts = Backend(max_bond=4, start_state=state).run(circuit, shots=5).result().get_counts()
     assert drawn == counts == {"11": 5}
+
+
+def test_a_state_in_a_folder_stays_the_one_that_was_named(tmp_path, monkeypatch):
+    for name, vector in ("up", [1, 0]), ("down", [0, 1]):
+        all_spins_along(vector, 2).save(tmp_path / name / "state")
+    monkeypatch.chdir(tmp_path / "up")
+    state, unused = State.of("state"), State.of("state")
+    estimator, backend = Estimator(4, start_state="state"), Backend(4, start_state="state")
+    monkeypatch.chdir(tmp_path / "down")
+    (circuit := QuantumCircuit(2)).cz(0, 1)
+    assert state.read("Z0").values == estimator.run([(circuit, "IZ")]).result()[0].data.evs == 1
+    assert backend.run(circuit.measure_all(inplace=False), shots=2).result().get_counts() == {"00": 2}
+    Path("state/sites-000000.npz").replace(tmp_path / "up/state/sites-000000.npz")
+    for each in state, unused:
+        with pytest.raises(BadInput, match="no longer holds the state"):
+            each.read()

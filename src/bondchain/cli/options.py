@@ -5,11 +5,14 @@ import os
 import re
 import sys
 from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
 from functools import cache, partial
 from inspect import Parameter
 from pathlib import Path
 from typing import Annotated, Any
 
+from blake3 import blake3
 from msgspec.structs import replace
 from typer import Argument, Option
 
@@ -28,7 +31,7 @@ from bondchain.frontend.options import (
     JobOption,
     make_job,
 )
-from bondchain.frontend.state import Connect
+from bondchain.frontend.state import Connect, names_a_run
 from bondchain.frontend.text_files import read_observables, read_parameters
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
@@ -81,6 +84,28 @@ def _as_parameter(option: JobOption, panel: str) -> Parameter:
 _job_parameters = [_as_parameter(option, panel) for panel, options in _PANELS.items() for option in options]
 
 
+@dataclass(frozen=True)
+class JobAsGiven:
+    """It may name an earlier run, so it is whole only with a way to the cluster."""
+
+    make: Callable[[Connect], JobDescription]
+    arguments: list[object]
+
+    def __call__(self, connect: Connect) -> JobDescription:
+        return self.make(connect)
+
+    def digest(self, *more: object) -> str:
+        """Of all arguments, and of what their files hold. Empty unless one of them names a run."""
+        if not any(isinstance(each, Path) and names_a_run(each) for each in self.arguments):
+            return ""
+        whole = blake3(repr([*self.arguments, *more]).encode())
+        for path in (each for each in self.arguments if isinstance(each, Path)):
+            with suppress(OSError):  # Whoever uses the file says what is wrong with it.
+                for file in filter(Path.is_file, [path, *sorted(path.glob("*.npz"))]):
+                    whole.update(blake3().update_mmap(file).digest())
+        return whole.hexdigest(16)
+
+
 def _read_job(
     circuits: Annotated[
         list[Path],
@@ -110,13 +135,14 @@ def _read_job(
     ] = None,
     *,
     options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
-) -> Callable[[Connect], JobDescription]:
-    """It may name an earlier run, so it is whole only with a way to the cluster."""
+) -> JobAsGiven:
     caps = None if max_bond is None else _parse_caps(max_bond)
     if options["start_bits"] == "":
         raise BadInput("--start-bits is empty.", "give a 0 or 1 for each qubit, or leave it out.")
     files = {each.name: _only(each.flag, options[each.name]) for each in JOB_OPTIONS if each.kind is Path}
     listed = [text for path in observables or () for text in read_observables(path)]
+    given = [item for pair in (options | files).items() if pair[1] is not None for item in pair]
+    arguments: list[object] = [*circuits, caps, observe, listed, *(parameters or ()), *given]
     circuits = one_by_one(circuits)
     if parameters and len(circuits) > 1:
         raise BadInput("a sweep has one circuit.", "run one for each.")
@@ -127,10 +153,10 @@ def _read_job(
             return job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
         return job.for_each(circuits) if len(circuits) > 1 else job
 
-    return job_for
+    return JobAsGiven(job_for, arguments)
 
 
-JobForCluster = Annotated[Callable[[Connect], JobDescription], MadeBy(_read_job)]
+JobForCluster = Annotated[JobAsGiven, MadeBy(_read_job)]
 
 
 def _make_job(job_for: JobForCluster) -> JobDescription:

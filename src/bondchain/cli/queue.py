@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, TypeVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 from typer import Argument, Option
 
@@ -40,10 +41,19 @@ def submit(
     ] = None,
 ) -> None:
     """Queue a circuit, and print the run's full id once the submission is durable."""
+    tuning = replace(tuning, priority=priority)
+    digest = "" if key is None else job_for.digest(key, name, keep_state, tuning)
     key = secrets.token_hex(12) if key is None else key
-    job, tuning = job_for(lambda: client).keeping_state(keep_state), replace(tuning, priority=priority)
-    submission = job.submission(key, tuning, name=name or job.name)
-    print(remote.submit(client, job, submission), flush=True)
+    try:
+        job = job_for(lambda: client).keeping_state(keep_state)
+        submission = job.submission(key, tuning, name=name or job.name, command_digest=digest or UNSET)
+        run = remote.submit(client, job, submission)
+    except BadInput:  # This may be a repeat, and the earlier run may have been deleted or extended since.
+        found = client.run_of_command(digest) if digest else None
+        if found is None or found.state == "failed":
+            raise
+        run = found.id
+    print(run, flush=True)
 
 
 def watch(run: RunArgument, client: Connected) -> None:

@@ -137,6 +137,11 @@ class Client:
         """Your unfinished runs, and the newest `limit` of the others. An operator gets everybody's."""
         return self._connection.get(list[answers.Summary], "runs", params={"limit": limit})
 
+    def run_of_command(self, digest: str) -> answers.Summary | None:
+        """Your confirmed run whose submission had this `command_digest`, if there is one."""
+        found = self._connection.get(list[answers.Summary], "runs", params={"command_digest": digest})
+        return found[0] if found else None
+
     def history(self, run: str) -> bytes:
         """The run's layouts, checkpoints, restarts and pauses, as JSON lines, oldest first."""
         return self._connection.call("GET", "runs", run, "history", or_stale=True)

@@ -59,6 +59,9 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # The `End.digest` of the result whose state is meant. Without it, that is whichever the run keeps.
     start_end: Label | UnsetType = UNSET
     bra_end: Label | UnsetType = UNSET
+    # Any digest of what the sender was asked for. By this it finds the job again if it can no longer make the
+    # same submission, because the run whose settings it took over is deleted or extended.
+    command_digest: Label | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)

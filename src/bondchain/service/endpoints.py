@@ -124,9 +124,14 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return answers.Receipt(short_id(job), job)
 
     @api.endpoint("GET", "/runs", large=True)
-    def runs(caller: Caller, limit: Count = 1000) -> list[answers.Summary]:
-        """Your unfinished runs and the newest `limit` of those that have ended. Operators get everybody's."""
-        return queries.runs(caller, limit)
+    def runs(caller: Caller, limit: Count = 1000, command_digest: str = "") -> list[answers.Summary]:
+        """Your unfinished runs and the newest `limit` of those that have ended. Operators get everybody's.
+
+        With a `command_digest`, only your own that were submitted with that, and are confirmed.
+        """
+        return (
+            queries.runs_of_command(caller, command_digest) if command_digest else queries.runs(caller, limit)
+        )
 
     # `stale`, here and below, gains an answer while there is no leader or quorum. The gain was not measured.
     # It is off because the answer may be out of date. Turn it on once no leader answers, as our client does

@@ -69,6 +69,7 @@ class Preparation:
         spec = self._of_list(start, bra) if "members" in parts else self._of_circuit(start, bra, weaves)
         states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
         kept = {part: each.kept for part, each in states.items() if each and each.kept}
+        ends = {part: each.end_digest for part, each in kept.items() if each.end_digest}
         compilers = dict.fromkeys((self.submission.compiled_with, spec.compiled_with))
         return replace(
             spec,
@@ -77,8 +78,8 @@ class Preparation:
             compiled_with="+".join(each for each in compilers if each),
             compile_s=time.monotonic() - began_s,
             kept_from={part: each.source for part, each in kept.items()},
-            kept_ends={part: each.end_digest for part, each in kept.items() if each.end_digest}
-            or msgspec.UNSET,
+            kept_ends=ends or msgspec.UNSET,
+            command_digest=self.submission.command_digest,
         )
 
     @property

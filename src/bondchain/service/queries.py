@@ -190,6 +190,12 @@ class Queries:
         summaries += [_summarise(excerpt, job, roster, {}) for job in ended]  # These need no lock.
         return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
 
+    def runs_of_command(self, caller: Caller, digest: str) -> list[Summary]:
+        with self._process.leading() as term:
+            jobs = map(term.ledger.job, term.ledger.jobs_of(caller.user))
+            found = (job.id for job in jobs if job.spec.command_digest == digest and job.phase != "staging")
+            return [_summarise(term.ledger, job, self._process.roster, term.controllers) for job in found]
+
     def out_of_reach(self) -> list[OutOfReach]:
         """It goes through every saved file, so it holds the lock for one job at a time."""
         with self._process.leading() as term:

@@ -168,6 +168,7 @@ def carry_out(
     match command:
         case Submit(spec) if name := ledger.find(spec.owner, spec.key):
             draft = _submit_again(draft_job(ledger, name, wall_s), spec)
+            _use_upload(draft, ledger.job(name), spec)
             if draft.entry.phase == "staging" and _lacks_a_kept_state(ledger, name):
                 _check_states_are_still_kept(ledger, spec)
             if draft.entry.spec.ladder != ledger.job(name).spec.ladder:  # It will end in another state.
@@ -205,6 +206,18 @@ def carry_out(
             return revocations.noting(keys) | counted, ""
         case Recall(recalled):
             return _recall(ledger, recalled), ""
+
+
+def _use_upload(draft: Draft | JobDraft, before: Job | Run, spec: Spec) -> None:
+    """A submission that changes a job is from then on the one that made it, and mends its inputs."""
+    if draft.entry.spec == before.spec:
+        return
+    draft.update(
+        spec=replace(draft.entry.spec, upload_seal=spec.upload_seal, command_digest=spec.command_digest)
+    )
+    if before.phase == "done" and not draft.runs[0].saved.copies.keys() >= set(before.input_names):
+        draft.reopen("staging")
+        draft.runs[0].reopen("staging")
 
 
 def _recall(ledger: Ledger, facts: tuple[str, ...]) -> Changes:

@@ -97,8 +97,9 @@ class Spec(Struct, frozen=True):
     former_defaults: tuple[str, ...] = ()
     fill: float = 1.0  # The share of a large site that its blocks should take up. Only plans go by it.
     kept_from: dict[StatePart, str] = {}  # The jobs whose final states it copies while it is staging.
-    # The `End.digest` of each of those, for when they are gone. It is left out if empty, so that seals stay.
-    kept_ends: dict[StatePart, str] | UnsetType = UNSET
+    # The next two are left out where they say nothing, so that the seals of stored jobs stay as they are.
+    kept_ends: dict[StatePart, str] | UnsetType = UNSET  # The `End.digest` of each of those states.
+    command_digest: str | UnsetType = UNSET  # As in `Submission`.
 
     def kept_contents(self) -> dict[str, str]:
         """The inputs that come from those jobs and not from the upload, each with its job."""
