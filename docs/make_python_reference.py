@@ -44,7 +44,7 @@ INTERNAL = {
     "Result": {"held_count", "with_origin", "with_state"},
     "Series": {"request"},
     "State": {"__init__", "as_folder", "check_suits", "start_sites", "survey"},
-    "Client": {"as_operator", "check_is_not_extended", "is_same_as", "state", "survey"},
+    "Client": {"as_operator", "check_is_not_extended", "is_same_as", "run_of_command", "state", "survey"},
 }
 WITH_KEYS_OF_JSON = (bondchain.Result, bondchain.Series)  # formats.md describes their fields.
 

@@ -23,7 +23,7 @@ def client(tmp_path_factory):
         yield cluster.user().client
 
 
-@pytest.mark.parametrize("kind", ["plain", "under a condition"])
+@pytest.mark.parametrize("kind", ["plain", "under a condition", "into a bit that is written again"])
 def test_a_measurement_at_the_end_of_a_stage_is_not_dropped(kind):
     stage, last = QuantumCircuit(2, 2), QuantumCircuit(2)
     stage.h([0, 1]), last.h(0)
@@ -33,6 +33,8 @@ def test_a_measurement_at_the_end_of_a_stage_is_not_dropped(kind):
             stage.measure(0, 0)
     else:
         stage.measure(0, 0)
+    if kind == "into a bit that is written again":
+        stage.measure(1, 0), stage.x(1)
     first = run(stage, 4, "Z0", keep_state=True, seed=1)
     with pytest.raises(BadInput, match="ends in measurements"):
         run(last, after=first)

@@ -1,13 +1,16 @@
 """A joined series has each part's own values and errors, and what its result says follows from all of it."""
 
 import re
+from array import array
 
 import numpy as np
 import pytest
+from msgspec import json, msgpack
 from msgspec.structs import replace
 
 import bondchain
-from bondchain.results.joining import continued
+from bondchain.results.compact import compacted, json_pieces
+from bondchain.results.joining import continued, read_series
 from bondchain.results.tables import series_table
 from tests.stages import exact_series, kicks, measured_first, run
 
@@ -65,6 +68,16 @@ def test_a_stored_job_that_follows_other_readings_gives_its_own():
     both = continued(first.plain_series, own)
     np.testing.assert_array_equal(both.series.values, own.series.values)
     assert "only its own points" in both.warnings[-1]
+
+
+def test_a_long_earlier_series_is_joined_in_its_compact_form():
+    asked = {"correlations": "ZZ", "entropies": True, "spectra": 7, "amplitudes": "0" * 18}
+    own = run(kicks(17, 18, angle=0.05), [2, 4], at_barriers=True, **asked)
+    earlier = read_series(msgpack.encode(own.plain_series), compacted)
+    assert isinstance(earlier.plain_correlations["ZZ"][0][0], array)
+    assert b"".join(json_pieces(continued(earlier, compacted(own)))) == json.encode(
+        continued(own.plain_series, own)
+    )
 
 
 def test_a_series_of_release_0_1_costs_the_next_no_column():

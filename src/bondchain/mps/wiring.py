@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from bondchain.mps.tensor import Array
 
 UNMEASURED = -1
+NO_BIT = -1  # Stands for the bit of a final measurement, if that is written again later.
 SHOWN_QUBITS = 8
 
 
@@ -25,6 +26,7 @@ class Wiring(Struct, frozen=True):
     register_sizes: tuple[int, ...] = ()
     final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit. Empty if none moved.
     needs_zero_start: bool = False  # The compiler relied on the start |0...0>, as for a leading reset.
+    hides_measurements: bool | UnsetType = UNSET  # It has final measurements that no bit shows.
     # The classical bit of each final measurement under a condition. Each has two *extra bits*, which follow
     # the circuit's own in `measured_qubits`: whether it counts, and the sample of its qubit.
     overwritten_bits: tuple[int, ...] | UnsetType = UNSET
@@ -46,6 +48,7 @@ class Wiring(Struct, frozen=True):
             tuple(qubit_of_bit.get(bit, UNMEASURED) for bit in range(bit_count)),
             tuple(size for size in groups if size),
             tuple(final_layout) if has_moved else (),
+            hides_measurements=NO_BIT in qubit_of_bit or UNSET,
         )
 
     def with_extra_bits(self, overwritten_bits: Sequence[int], qubit_of_bit: Mapping[int, int]) -> "Wiring":
@@ -66,7 +69,7 @@ class Wiring(Struct, frozen=True):
 
     @property
     def has_final_measurements(self) -> bool:
-        return any(qubit != UNMEASURED for qubit in self.measured_qubits)
+        return bool(self.hides_measurements) or any(qubit != UNMEASURED for qubit in self.measured_qubits)
 
     @property
     def _own_count(self) -> int:

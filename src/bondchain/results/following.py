@@ -95,7 +95,7 @@ def check_may_follow(end: End | None, series: Series | None, request: Request, h
     """
     if end:
         end.check_may_be_followed(series, request, header.qubit_count)
-    if series:
+    if series is not None and columns_of(series):
         _check_size(len(series), request, header)
         _check_columns(series, _shapes(request, header))
 

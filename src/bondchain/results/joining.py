@@ -3,10 +3,11 @@
 following.py has seen to it that they fit. So joining only appends, and an error that one part lacks is None.
 """
 
-from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple, get_args, get_origin
 
-from msgspec.structs import asdict, replace
+from msgspec import Raw, msgpack
+from msgspec.structs import asdict, fields, replace
 
 from bondchain.results.error_bars import not_converged_warning
 from bondchain.results.result import Result, Series
@@ -40,6 +41,25 @@ def columns_of(series: Series) -> dict[Column, Sequence[Any]]:
         for key, entries in (own.items() if isinstance(own, Mapping) else [(None, own)])
         if len(entries)
     }
+
+
+def read_series(packed: bytes, shrink: Callable[[Any], Any]) -> Series:
+    """From MessagePack. Each entry goes through `shrink` as it is read, so a long series stays small."""
+
+    def read(raw: bytes | Raw, kind: Any) -> Any:
+        *keys, inner = get_args(kind)
+        if keys:
+            by_key = msgpack.decode(raw, type=dict[Any, Raw])
+            return {key: read(column, inner) for key, column in by_key.items()}
+        if get_origin(inner) is not list:
+            return shrink(msgpack.decode(raw, type=kind))
+        decode = msgpack.Decoder(inner).decode
+        return [shrink(decode(entry)) for entry in msgpack.decode(raw, type=list[Raw])]
+
+    stored = msgpack.decode(packed, type=dict[str, Raw])
+    stored.pop("request", None)
+    own = (field for field in fields(Series) if field.encode_name in stored)
+    return Series(**{field.name: read(stored[field.encode_name], field.type) for field in own})
 
 
 def continued(earlier: Series | None, result: Result) -> Result:
@@ -88,10 +108,10 @@ def _one_after_the_other(earlier: Series, later: Series) -> Series:
         for each, pattern in patterns.items()
         if each.field in _BARS
     }
-    fields: dict[str, Any] = {
+    joined: dict[str, Any] = {
         field: {} if isinstance(own, Mapping) else [] for field, own in asdict(later).items()
     }
-    del fields["request"]
+    del joined["request"]
     for each, pattern in patterns.items():
         first, second = firsts.get(each), seconds.get(each)
         if first and second and each.field in _BARS and last_compared is not None:
@@ -101,10 +121,10 @@ def _one_after_the_other(earlier: Series, later: Series) -> Series:
             first, second = first or [blank] * len(earlier), second or [blank] * len(later)
         entries = [*first, *second[repeated_count:]]
         if each.key is None:
-            fields[each.field] = entries
+            joined[each.field] = entries
         else:
-            fields[each.field][each.key] = entries
-    return Series(**fields)
+            joined[each.field][each.key] = entries
+    return Series(**joined)
 
 
 def _still_withheld(before: Any, bars: Any) -> Any:

@@ -26,11 +26,11 @@ from bondchain.reference.shot_blocks import Branches
 from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import Shelf, compacted, for_series, json_pieces
-from bondchain.results.joining import continued
+from bondchain.results.joining import continued, read_series
 from bondchain.results.members import MemberList
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.policies import Decision
-from bondchain.results.result import Counts, Origin, Result, Series, Timing
+from bondchain.results.result import Counts, Origin, Result, Timing
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.disk import Disk
@@ -131,7 +131,8 @@ class Assembly:
         """
         whole, scope = self._combined(open_file, shrink, shelve), self._job.policy.scope
         for name in self._series_names:
-            whole = continued(_decode(open_file, name, Series), whole)
+            with open_file(name) as file:
+                whole = continued(read_series(file.read(), shrink), whole)
         if self._series_names != self._job.series_files:
             whole = replace(whole, warnings=[*whole.warnings, EARLIER_SERIES_LOST])
         own = (within(scope, run.arithmetic or "") for run in self._needed_runs())

@@ -47,7 +47,7 @@ from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.expressions import Expression, Register
 from bondchain.mps.dynamic.recipes import Action
 from bondchain.mps.tensor import Array
-from bondchain.mps.wiring import UNMEASURED
+from bondchain.mps.wiring import NO_BIT, UNMEASURED
 
 _BLANK_GATES = {size: operations.matrix_gate(0, size, lambda: np.zeros(())) for size in (1, 2)}
 _SURELY_ZERO, _SURELY_ONE = (1.0, 0.0), (0.0, 1.0)  # The chances of a bit that is cleared, or set.
@@ -136,6 +136,8 @@ class _EventCollector(CallCollector):
                 is_kept[number] = bit in self._read_bits
                 if bit in names and not is_kept[number]:
                     self.qubit_of_bit[names[bit]] = qubit
+                elif not is_kept[number]:
+                    self.qubit_of_bit[NO_BIT] = qubit
         joined = operations.join(self.flush())
         event_rows = np.flatnonzero(is_event(joined.rows, joined.matrices))
         is_left = joined.rows[:, 0] != NONE  # The gates and events that stay.
