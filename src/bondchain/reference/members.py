@@ -9,7 +9,7 @@ Gates go through the native loop, so that other threads can have the interpreter
 
 import io
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache, partial
 from typing import Any, Literal, NamedTuple
 
@@ -44,6 +44,7 @@ PACE = TilePace(0.05, 0.05, 0.05, 1.0, 0)  # The loop returns often enough for a
 BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair at once would cost more.
 COPIES_TO_PAUSE = 2  # Of the sites: a shard, and the bookmark that holds it.
 BRA_FOLLOWS = b""  # It stands between the shards of two states, as no shard is empty.
+NO_MORE_SHARDS = b"."  # It follows the last that a worker process is sent.
 NO_MEMORY_EXIT_CODE = 12  # Of a worker process that could not even take in an order, or give its reply.
 
 
@@ -53,7 +54,7 @@ class TurnOrder(NamedTuple):
     bookmark: bytes = b""
     time_s: float = math.inf
     memory_bytes: int = 2**62  # Beyond what it has when it is idle.
-    start_shards: tuple[bytes, ...] | None = ()  # None if they are the same as last time.
+    start_shards: Iterable[bytes] = ()  # They follow the order one by one, unless the worker has them.
 
 
 class WorkerReply(Struct):
@@ -275,10 +276,9 @@ class _Trajectories:
             sites, points = self._shared
             turn.sites, turn.points, turn.is_past_shared_part = list(sites), list(points), True
         program = self._program.for_trajectory(self._request.seed, shot, self._request.start_digest, company)
-        layers = self._reader_for(1).layers
+        layers, self._read_program.trajectory = self._reader_for(1).layers, program.trajectory
         self._read_at(layers[:-1], program, self._reader_for(1), turn)
         turn.run_gates(program, self._truncation, layers[-1])
-        self._read_program.trajectory = program.trajectory
         self._read(self._reader_for(1 + len(company.shots)), layers[-1], turn)
         return turn.points
 
@@ -309,4 +309,6 @@ class _Trajectories:
 
     def _read(self, reader: Reader, layer: int, turn: _Turn) -> None:
         turn.read(reader, layer)
-        turn.points[-1] = self._sorted_copy.added_to(turn.points[-1], turn.sites, turn.on_step)
+        turn.points[-1] = self._sorted_copy.added_to(
+            turn.points[-1], turn.points[-2:-1], turn.sites, turn.on_step
+        )
