@@ -10,6 +10,7 @@ from qiskit.circuit import Parameter, ParameterVector
 from qiskit.circuit.library import PauliEvolutionGate, efficient_su2
 from qiskit.quantum_info import SparsePauliOp, random_unitary
 
+import bondchain
 from benchmarks.lists.sweeps import CASES
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
@@ -189,3 +190,35 @@ def test_a_point_that_outgrows_its_node_can_become_an_ordinary_run():
     circuit = efficient_su2(4, reps=1)
     listed = write_list(io.BytesIO(), compiled(circuit, points_for(circuit)), Truncation(8))
     assert all(member.can_be_spread for member in listed.members)
+
+
+def with_gathered_phase(field):
+    circuit = QuantumCircuit(2, global_phase=field)
+    for _ in range(2):
+        circuit.rxx(0.3 + field, 0, 1)
+        circuit.barrier()
+    return circuit
+
+
+def warns_of_phase(result):
+    return any("global_phase" in warning for warning in result.warnings)
+
+
+@pytest.mark.filterwarnings("ignore:.*global_phase")
+@pytest.mark.parametrize("fields", [[0, 0.7], [0.7, 0]])
+def test_each_point_warns_of_a_gathered_phase_as_it_would_alone(fields):
+    bra = bondchain.State.from_arrays([np.array([1.0, 0.0]).reshape(1, 2, 1)] * 2)
+    circuit, points = with_gathered_phase(Parameter("h")), [[each] for each in fields]
+    result = bondchain.run(circuit, 4, parameters=points, bra=bra, at_barriers=True, progress=False)
+    assert list(map(warns_of_phase, result.members)) == list(map(bool, fields))
+
+
+@pytest.mark.filterwarnings("ignore:.*global_phase")
+@pytest.mark.parametrize("at_barriers", [False, True])
+def test_a_series_of_amplitudes_warns_of_it_too(at_barriers):
+    circuit = with_gathered_phase(0.7)
+    result = bondchain.run(circuit, 4, amplitudes=["00"], at_barriers=at_barriers, progress=False)
+    assert warns_of_phase(result) == at_barriers
+    assert not warns_of_phase(
+        bondchain.run(circuit, 4, entropies=True, at_barriers=at_barriers, progress=False)
+    )

@@ -78,7 +78,7 @@ def compared(lines, state):
     result = result_of(
         lines, amplitudes=tuple(f"{number:04b}"[::-1] for number in range(16)), shots=1, seed=0
     )
-    np.testing.assert_allclose(result.amplitudes, state.data, rtol=0, atol=1e-10)
+    np.testing.assert_allclose(result.amplitudes, np.asarray(state), rtol=0, atol=1e-10)
     return result
 
 

@@ -38,6 +38,7 @@ from tests.fuzz.physics import matrix_elements, physicists_readings, woven_matri
 from tests.fuzz.series import series, series_in_a_loop
 from tests.fuzz.shots import shared_shots
 from tests.fuzz.states import held_states
+from tests.fuzz.written import WRITTEN
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -217,6 +218,7 @@ TARGETS = {
         *MEANINGS,
         *ROUTES,
         *DIALECTS,
+        *WRITTEN,
         shared_shots,
         cones,
         fans,

@@ -68,7 +68,8 @@ def _outline(header: Header) -> object:
 
 def _has_same_wiring(old: Header, new: Header) -> bool:
     """No digest covers this. A program that says nothing of its circuit names no classical bits."""
-    wirings = ((replace(each.wiring, needs_zero_start=False), each.earlier_values) for each in (old, new))
+    notes = {"needs_zero_start": False, "has_global_phase": False}  # These change no number.
+    wirings = ((replace(each.wiring, **notes), each.earlier_values) for each in (old, new))
     return not old.is_compiled or len(set(wirings)) == 1
 
 

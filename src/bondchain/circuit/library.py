@@ -151,6 +151,7 @@ GATES: dict[str, Gate] = {
     for name, (angle_count, build) in table.items()
 }
 GATES |= {alias: GATES[name] for alias, name in _ALIASES.items()}
+WIDE_GATES = {"ccx", "cswap", "rccx", "rc3x", "c3x", "c3sqrtx", "c4x"}  # Qiskit knows their definitions.
 GLOBAL_PHASE = matrix_gate(1, 1, lambda angle: np.eye(2) * turn(angle)[:, None, None])  # On any qubit.
 
 # A circuit that uses no other standard gates is taken to come from a transpiler.

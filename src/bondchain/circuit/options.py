@@ -73,6 +73,11 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
         return self.weaves and self.has_many_shots and self.reads_only_means and self.starts_from_zero
 
     @property
+    def may_show_early_phases(self) -> bool:
+        """May an overlap or an amplitude be read before the circuit's end?"""
+        return bool(self.bra) or ((self.keep_barriers or self.counts_layers) and not self.reads_only_means)
+
+    @property
     def counts_layers(self) -> bool:
         return self.every_layers is not None or (self.may_stop and not self.keep_barriers)
 

@@ -9,7 +9,8 @@ Those passes are part of the arithmetic fingerprint, so all points of one run ar
 from functools import cached_property, lru_cache
 
 import numpy as np
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import UNSET, DecodeError, Struct, msgpack
+from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.compiler import program_of, refusals_named
@@ -62,6 +63,7 @@ class Shape(Struct, frozen=True, dict=True):
     def _parsed_at(self, angles: Array) -> Parsed:
         """The steps are those of the reader, and in its order, so that equal angles give equal bytes."""
         angles, placed = np.concatenate([angles, np.frombuffer(self.constants, "<f8")]), []
+        wiring = self.wiring
         for group in self.groups:
             positions = _integers(group.positions)
             if isinstance(group, FixedCalls):
@@ -71,8 +73,10 @@ class Shape(Struct, frozen=True, dict=True):
             if group.gate != PHASE or own_angles.any():  # The reader leaves out a phase of 0.
                 qubits = _integers(group.qubits, len(positions), -1)
                 placed.append((positions, place(GATES[group.gate], own_angles, qubits)))
+            else:
+                wiring = replace(wiring, has_global_phase=UNSET)
         batch = shrink(weave(placed, self._call_count)[0], self.qubit_count, self.options.keeps_steps)
-        return Parsed(self.qubit_count, [batch], self.wiring, set(self.standard_names))
+        return Parsed(self.qubit_count, [batch], wiring, set(self.standard_names))
 
     @cached_property
     def _call_count(self) -> int:

@@ -28,8 +28,9 @@ class Wiring(Struct, frozen=True):
     # The classical bit of each final measurement under a condition. Each has two *extra bits*, which follow
     # the circuit's own in `measured_qubits`: whether it counts, and the sample of its qubit.
     overwritten_bits: tuple[int, ...] | UnsetType = UNSET
-    # The circuit has a `global_phase`, which belongs to no one place in it. This is noted only for a bra.
+    # The circuit has a `global_phase`, which belongs to no one place in it. It is noted only if it may show.
     has_global_phase: bool | UnsetType = UNSET
+    set_bits: tuple[int, ...] | UnsetType = UNSET  # Those that a circuit with no draws leaves at a known 1.
 
     @classmethod
     def of(
@@ -59,6 +60,7 @@ class Wiring(Struct, frozen=True):
         """The circuit's own part of bits[shot, bit], and of the qubits that they hold."""
         count, shown_count = self._own_count, sum(self.register_sizes)
         own, qubits = bits[:, :count].copy(), list(measured_qubits[:count])
+        own[:, list(self.set_bits or ())] = 1
         for at, bit in enumerate(self.overwritten_bits or ()):
             counts, samples = bits[:, count + 2 * at : count + 2 * at + 2].T
             own[:, bit], qubits[bit] = np.where(counts, samples, own[:, bit]), UNMEASURED
@@ -69,12 +71,12 @@ class Wiring(Struct, frozen=True):
         return len(self.measured_qubits) - 2 * len(self.overwritten_bits or ())
 
     def fits(self, qubit_count: int) -> bool:
-        overwritten_bits = self.overwritten_bits or ()
+        named_bits = *(self.overwritten_bits or ()), *(self.set_bits or ())
         return (
             all(UNMEASURED <= qubit < qubit_count for qubit in self.measured_qubits)
             and all(size > 0 for size in self.register_sizes)
             and sum(self.register_sizes) <= self._own_count
-            and all(0 <= bit < self._own_count for bit in overwritten_bits)
+            and all(0 <= bit < self._own_count for bit in named_bits)
             and len(self.final_layout) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
         )
@@ -144,7 +146,7 @@ def count_outcomes(bits: Array, wiring: Wiring) -> dict[str, int]:
 
 def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:
     warnings = []
-    if shots and set(wiring.measured_qubits) == {UNMEASURED}:
+    if shots and set(wiring.measured_qubits) == {UNMEASURED} and not wiring.set_bits:
         warnings.append(
             "The circuit has classical bits but measures nothing into them, so every outcome is 0. "
             "The samples hold all the qubits."

@@ -61,7 +61,7 @@ def assemble(
         warnings=_warnings(header, request, last),
         trajectory_count=int(header.is_dynamic),
         outcomes=count_outcomes(bits, header.wiring),
-        plain_classical_bits=bit_strings(bits) if last.bits else [],
+        plain_classical_bits=bit_strings(bits) if last.bits or header.wiring.set_bits else [],
         measured_qubits=measured_qubits,
         plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
@@ -190,14 +190,15 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "For the entropies or spectra, the qubits were kept in the order given. So this trajectory is "
             "shot 0 of a larger job only if that has --keep-order."
         )
-    if request.bra_digest:
+    if request.bra_digest or request.amplitudes:
         warnings += _phase_warnings(header, request)
     warnings += wiring_warnings(header.wiring, 0 if header.is_dynamic else request.shots)
     return [warning for warning in warnings if warning]
 
 
 def _phase_warnings(header: Header, request: Request) -> Iterator[str]:
-    if (header.start_lacks_phase or header.bra_lacks_phase) and request.start_digest != request.bra_digest:
+    has_other_bra = request.bra_digest and request.start_digest != request.bra_digest
+    if (header.start_lacks_phase or header.bra_lacks_phase) and has_other_bra:
         yield (
             f"The {'bra' if header.bra_lacks_phase else 'start state'} comes from a trajectory of a dynamic "
             "or noisy circuit, which has no global phase. So all matrix elements share an arbitrary one."
@@ -205,8 +206,9 @@ def _phase_warnings(header: Header, request: Request) -> Iterator[str]:
     if header.wiring.has_global_phase and (request.wants_series or request.stop_below_fidelity):
         yield (
             "The circuit has a global_phase, and all of it counts from the start. If it is the sum of the "
-            "steps' phases, as after compose or transpile, then matrix elements have the right phase only at "
-            "the end. To keep each phase in its place, append the step as an instruction, or in a for_loop."
+            "steps' phases, as after compose or transpile, then amplitudes and matrix elements have the "
+            "right phase only at the end. To keep each phase in its place, append the step as an "
+            "instruction, or in a for_loop."
         )
 
 

@@ -39,8 +39,8 @@ def trajectory(program, number=0, max_bond=64, **request):
     return points[-1], sites
 
 
-def of_program(program, most=300):
-    """Run every trajectory, by choosing its outcomes for it. Final measurements are then made exactly."""
+def of_program(program, most=300, samples=True):
+    """Run every trajectory, by choosing its outcomes for it. With `samples`, make the final measurements."""
     found, unexplored, header = defaultdict(float), [[]], program.header
     while unexplored:
         if (most := most - 1) < 0:
@@ -62,7 +62,7 @@ def of_program(program, most=300):
         bits = tuple(int(bit) for bit in point.bits.ljust(len(header.wiring.measured_qubits), "0"))
         found[bits] += np.prod(chances) * np.outer(state.T, state.T.conj())
     for bit, qubit in enumerate(header.wiring.measured_qubits):
-        found = found if qubit < 0 else measured(found, qubit, bit)
+        found = found if qubit < 0 or not samples else measured(found, qubit, bit)
     own = defaultdict(float)
     for bits, rho in found.items():
         (shown,), _ = header.wiring.without_extra_bits(np.array([bits], int), header.wiring.measured_qubits)

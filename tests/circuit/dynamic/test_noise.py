@@ -6,10 +6,11 @@ from qiskit import QuantumCircuit, qasm2, qasm3
 from qiskit.circuit import Delay, Measure, Reset
 from qiskit.circuit import library as gates
 from qiskit.circuit.library import PauliEvolutionGate, PauliGate, XXPlusYYGate
-from qiskit.quantum_info import Kraus, Pauli, SuperOp, random_quantum_channel, random_unitary
+from qiskit.quantum_info import Kraus, Pauli, pauli_basis, random_quantum_channel, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer import noise as aer
 
+import bondchain
 from bondchain.circuit.dynamic.noise import as_json
 from tests.circuit.dynamic.mixtures import assert_same_mixture, of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
@@ -136,8 +137,9 @@ def test_mixtures_of_unitaries_cost_no_gates():
     model.add_all_qubit_quantum_error(aer.phase_damping_error(0.1), "ry")
     circuit = entangled(8).compose(entangled(8))
     written_as_kraus = circuit.copy()
-    written_as_kraus.append(Kraus(SuperOp(ERRORS["depolarizing"])), [6, 7])
-    for noisy in compiled(circuit, noise=as_json(model)), compiled(written_as_kraus):
+    written_as_kraus.append(Kraus([pauli.to_matrix() / 4 for pauli in pauli_basis(2)]), [6, 7])
+    written_as_kraus.append(ERRORS["depolarizing"], [6, 7])  # In QPY, its operators are not unitary.
+    for noisy in compiled(circuit, noise=as_json(model)), compiled(as_qpy(written_as_kraus)):
         assert noisy.is_dynamic and noisy.header.gate_count == compiled(circuit).header.gate_count
 
 
@@ -282,3 +284,27 @@ def test_initialize_has_the_noise_that_aer_gives_it(state, name):
 def test_labels_that_aer_ignores_are_ignored(operation, is_label_named):
     (labelled := operation.to_mutable()).label = "mine"
     assert_noise_is_aers(labelled, "mine" if is_label_named else operation.name)
+
+
+# The six states at the ends of the axes, each with the weight 1/3.
+AXES = [(np.eye(2) + sign * Pauli(letter).to_matrix()) / np.sqrt(12) for letter in "XYZ" for sign in (1, -1)]
+
+
+@pytest.mark.parametrize(
+    "channel",
+    [
+        Kraus([np.diag([1, 0]), np.diag([0, 1])]),
+        aer.reset_error(0.5, 0.5),
+        Kraus([np.kron(first, second) for first in AXES for second in AXES]),
+        ERRORS["depolarizing"].compose(aer.reset_error(0.5, 0.5).expand(RELAXING)),
+    ],
+    ids=["projectors", "resets", "36 projectors", "device"],
+)
+def test_a_channel_that_measures_leaves_no_entanglement_in_any_trajectory(channel):
+    circuit = QuantumCircuit(3)
+    circuit.h(0)
+    circuit.cx(0, 1)
+    circuit.append(channel, [1, 2][: channel.num_qubits])
+    assert_same_mixture(compiled(circuit), circuit)
+    result = bondchain.run(circuit, 4, entropies=True, shots=50, seed=1, progress=False)
+    np.testing.assert_allclose(result.entropies, 0, atol=1e-9)

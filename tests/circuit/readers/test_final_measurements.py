@@ -19,10 +19,11 @@ START = "x q[0]; h q[1]; measure q[0] -> c[0];"
         (QASM3 + START + "if (c[0]) c[1] = measure q[1]; else c[1] = measure q[2];", True),
         (QASM3 + START + "if (c[0]) c[1] = measure q[1]; c[1] = 0; if (c[1]) x q[2];", True),
         (QASM3 + START + "if (c[0]) c[1] = measure q[1]; if (c[1]) x q[2];", False),
-        (QASM3 + START + "if (c[0]) c[1] = measure q[1]; if (!c[0]) c[1] = 0; c[2] = c[1];", False),
+        (QASM3 + START + "if (c[0]) c[1] = measure q[1]; if (!c[0]) c[1] = 0; c[2] = !c[1];", False),
+        (QASM3 + START + "if (c[0]) c[1] = measure q[1]; if (!c[0]) c[1] = 0; c[2] = c[1];", True),
         (QASM3 + START + "if (c[0]) c[1] = measure q[1]; z q[1];", False),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_a_final_measurement_under_a_condition_leaves_the_state_alone(text, is_final):
     point, _ = trajectory(compiled(text), observables=("X1",))

@@ -69,3 +69,20 @@ def test_a_call_does_what_its_body_says_and_its_own_bits_are_in_no_result(tmp_pa
 def test_a_wrong_call_is_refused(tmp_path, statements, words):
     with pytest.raises(BadInput, match=words):
         run(tmp_path, START + statements)
+
+
+def test_a_subroutine_in_the_index_of_a_target_runs_once(tmp_path):
+    text = "def flip(qubit a) -> int { x a; return 0; } bit[2] c; c[flip(q[0])] ^= 1; c[1] = measure q[0];"
+    assert run(tmp_path, START + text, shots=2).outcomes == {"11": 2}
+
+
+def test_the_bits_of_a_loop_of_one_pass_are_in_no_result(tmp_path):
+    text = "bit[1] c; x q[1]; for int i in [0:0] { bit b; b = measure q[1]; } c[0] = measure q[0];"
+    assert run(tmp_path, START.replace("const int n = 3; qubit[n]", "qubit[3]") + text, shots=2).outcomes == {
+        "0": 2
+    }
+
+
+def test_a_loop_that_is_left_by_return_no_longer_counts_towards_the_size(tmp_path):
+    text = "def f(qubit a) { for int i in [0:99] { x a; return; } }" + "f(q[0]);" * 5
+    assert run(tmp_path, START + text).values.tolist() == [-1, 1, 1]

@@ -1,7 +1,9 @@
 """Noise models, in the JSON of Aer's `NoiseModel.to_dict(serializable=True)`. Aer itself is not needed.
 
-An error there is a list of small circuits, each with a probability. Here it becomes a *channel*. If it can
-be, that is a mixture of unitaries, whose outcome does not depend on the state and so needs no staircase.
+An error there is a list of small circuits, each with a probability. Here it becomes a *channel*. If its
+Kraus operators are multiples of unitaries, that is a *mixture*, whose outcome does not depend on the state
+and so needs no staircase. The operators are kept: others could make the same mixed state, but not the same
+trajectories.
 """
 
 import decimal
@@ -141,10 +143,12 @@ def channels_of_error(error: Any, qubit_count: int) -> list[Channel]:
     return _channels(_decode(as_json(error), _Error), qubit_count)
 
 
-def channels_of_kraus(operators: Sequence[Array], qubit_count: int) -> list[Channel]:
-    """In Qiskit's order of qubits."""
+def channels_of_kraus(
+    operators: Sequence[Array], qubit_count: int, are_arbitrary: bool = False
+) -> list[Channel]:
+    """In Qiskit's order of qubits. `are_arbitrary`: Aer has chosen them, in place of those of an error."""
     _check_width(qubit_count)
-    return _simplest(_on_pair(np.array(operators, complex), tuple(range(qubit_count))))
+    return _simplest(_on_pair(np.array(operators, complex), tuple(range(qubit_count))), are_arbitrary)
 
 
 def readout_of(rows: Sequence[Any]) -> Readout:
@@ -217,8 +221,8 @@ def _mixture(unitaries: Array, chances: Array) -> list[Channel]:
     return [Channel(unitaries, _normalised(chances.tolist()) if len(chances) > 1 else ())]
 
 
-def _simplest(operators: Array) -> list[Channel]:
-    """The channel with these Kraus operators: as a mixture, if they show one or if it is a Pauli channel."""
+def _simplest(operators: Array, are_arbitrary: bool = False) -> list[Channel]:
+    """The channel with these Kraus operators: as a mixture, if they show one."""
     if not abs(multiply(adjoint(operators), operators).sum(axis=0) - np.eye(4)).max() <= TOLERANCE:
         raise Refusal("the Kraus operators of a channel do not keep the norm.", "check that sum K†K = 1.")
     operators = _fewest(operators)
@@ -227,7 +231,8 @@ def _simplest(operators: Array) -> list[Channel]:
     if are_unitary(unitaries := operators * (1 / np.sqrt(weights))[:, None, None], 1e-12):
         return _mixture(unitaries, weights)
     process = _gram(np.sum(operators[:, None] * _PAULI_PAIRS.conj(), axis=(2, 3)) / 4)
-    if abs(process - np.diag(process.diagonal())).max() < 1e-14:
+    is_pauli_channel = abs(process - np.diag(process.diagonal())).max() < 1e-14
+    if is_pauli_channel and (are_arbitrary or are_unitary(unitaries, TOLERANCE)):
         return _mixture(_PAULI_PAIRS, process.diagonal().real)
     return [Channel(operators)]
 
@@ -238,9 +243,22 @@ def _gram(vectors: Array) -> Array:
 
 
 def _fewest(operators: Array) -> Array:
-    """At most 16 operators for the same channel, by Cholesky's method, which keeps exact zeros."""
-    if len(operators) <= 16:
+    """Operators that are multiples of each other leave the same state, so they can be one outcome."""
+    if len(operators) <= len(_PAULI_PAIRS):  # So few are not worth the search.
         return operators
+    entries = operators.reshape(-1, 16)
+    squares = entries.real**2 + entries.imag**2
+    weights, firsts, totals = squares.sum(axis=1), dict[bytes, int](), np.zeros(len(entries))
+    for number in np.flatnonzero(weights > NEGLIGIBLE).tolist():
+        ray = _gram(entries[None, number]) * (1 / weights[number])  # It is the same for every multiple.
+        totals[firsts.setdefault((ray.round(12) + 0).tobytes(), number)] += weights[number]
+    if len(kept := list(firsts.values())) > MAX_OUTCOMES:
+        return _sixteen_others(operators)
+    return np.asarray(operators[kept] * np.sqrt(totals[kept] / weights[kept])[:, None, None])
+
+
+def _sixteen_others(operators: Array) -> Array:
+    """For the same mixed state, by Cholesky's method, which keeps exact zeros."""
     choi, found = _gram(operators.reshape(-1, 16)), list[Array]()
     while len(found) < 16 and (weights := choi.diagonal().real).max() > NEGLIGIBLE:
         found.append(choi[:, weights.argmax()] * (1 / math.sqrt(weights.max())))

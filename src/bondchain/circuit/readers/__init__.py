@@ -8,7 +8,9 @@
     gates/          what each of Qiskit's operations stands for
     qasm3/          loads OpenQASM 3 as a QuantumCircuit
     dynamic.py      adds measurement, reset, conditions and noise
-    final_measurements.py  finds the measurements under a condition that are final, for dynamic.py
+    noise_places.py which operations get a model's noise, for dynamic.py
+    writes.py       the events that give bits their values, for dynamic.py
+    final_measurements.py  finds the measurements that are final, for writes.py
     classical.py    classical bits and expressions on them, for dynamic.py
     sweep.py        reads a parametrised circuit for all its points at once
     bulk.py         a shortcut for large files with plain syntax

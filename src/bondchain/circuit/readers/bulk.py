@@ -33,7 +33,6 @@ _CALL = re.compile(rf"({_NAME})\b ?(?:\((.*)\))?([^();]*);")
 _OPERAND = re.compile(rf" ?(?:({_NAME})({_SIZE})?|\${INTEGER}) ?")
 _OLD_MEASURE = re.compile(r"measure ([^-]+)->([^;]+);")
 _NEW_MEASURE = re.compile(r"([^=]+)= ?measure ([^;]+);")
-_WIDE_GATES = {"ccx", "cswap", "rccx", "rc3x", "c3x", "c3sqrtx", "c4x"}  # Qiskit knows their definitions.
 _KEYWORDS = {"barrier", "measure", "reset", "if", "while", "gphase", "gate", "qubit", "bit", "pi"}
 _MEASURED = -2  # A measurement into classical bit b has _MEASURED - b in place of a second qubit.
 _MEASURE = Gate(0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), operations.BLANK))
@@ -243,7 +242,7 @@ class _BulkReader:
             return library.GLOBAL_PHASE
         if self._version == 3 and not self._has_include and name not in self._registers:
             name = library.BRAKET_NAMES.get(name, name)
-        if name in _WIDE_GATES:
+        if name in library.WIDE_GATES:
             from bondchain.circuit.readers.calls import legacy_gate
 
             return legacy_gate(name, self._options)

@@ -307,12 +307,15 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     if was_transpiled and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
-    if options.bra and circuit.global_phase != 0:
-        wiring = replace(wiring, has_global_phase=True)
     if circuit.cregs and (local := circuit.cregs[-1]).name == kinds.LOCAL_BITS:
         shown = Wiring.of({}, circuit.num_clbits - local.size, register_sizes[:-1])
         wiring = replace(wiring, register_sizes=shown.register_sizes)
-    return replace(wiring, needs_zero_start=calls.needs_zero_start)
+    return with_phase_noted(replace(wiring, needs_zero_start=calls.needs_zero_start), circuit, options)
+
+
+def with_phase_noted(wiring: Wiring, circuit: QuantumCircuit, options: CompileOptions) -> Wiring:
+    is_noted = options.may_show_early_phases and circuit.global_phase != 0
+    return replace(wiring, has_global_phase=True) if is_noted else wiring
 
 
 def legacy_gate(name: str, options: CompileOptions) -> Gate:
@@ -338,13 +341,6 @@ def is_channel(operation: Any) -> bool:
     """One of Aer's errors, or an instruction of Qiskit's or Aer's that has only its name and its numbers."""
     is_bare = type(operation) is qk.Instruction and operation.params and operation.definition is None
     return hasattr(operation, "_quantum_error") or bool(is_bare and operation.name in ("kraus", "roerror"))
-
-
-def is_one_gate(operation: Any) -> bool:
-    """Is it from Qiskit's library, or does it have a matrix of its own? Otherwise it is a user's block."""
-    kind = getattr(operation, "base_class", type(operation))
-    has_matrix = hasattr(operation, "__array__") and not isinstance(operation, _DefinedGate)
-    return has_matrix or kind.__module__.startswith("qiskit.circuit.library")
 
 
 def _has_foreign_subclass(kind: type) -> bool:

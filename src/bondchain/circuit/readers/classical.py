@@ -41,6 +41,10 @@ def both(outer: Expression, inner: Expression) -> Expression:
     return formula("&", outer, inner)
 
 
+def either(first: Expression, second: Expression) -> Expression:
+    return second if first == 0 else formula("|", first, second)
+
+
 def negated(condition: Expression) -> Expression:
     return formula("==", condition, 0)
 
@@ -69,9 +73,56 @@ class Memory:
 
     def __init__(self) -> None:
         self.bits: dict[Cell, int] = {}
+        self.constants = {NEVER_WRITTEN: 0}  # The bits whose values are known beforehand.
+        self.sampled_qubits: dict[int, int] = {}  # By the bit of a measurement that is known to be final.
+        self._holders: dict[int, Cell] = {}
+
+    def hold(self, cell: Cell, bit: int) -> None:
+        self.bits[cell], self._holders[bit] = bit, cell
+
+    def cells_in(self, value: Expression) -> list[Cell]:
+        return [self._holders[bit] for bit in bits_in(value)]
+
+    def sampled_qubit(self, cell: Cell) -> int | None:
+        return self.sampled_qubits.get(self.bits.get(cell, NEVER_WRITTEN))
+
+    def register_of(self, cells: list[Cell]) -> Expression:
+        """As the program's events see them. A sample is drawn only after those, so to them it is 0."""
+        bits = (self.bits.get(cell, NEVER_WRITTEN) for cell in cells)
+        return register(tuple(NEVER_WRITTEN if bit in self.sampled_qubits else bit for bit in bits))
 
     def value_of(self, cells: list[Cell]) -> Expression:
-        return register(tuple(self.bits.get(cell, NEVER_WRITTEN) for cell in cells))
+        """The same, but as a number if they are all known."""
+        value = self.register_of(cells)
+        if isinstance(value, Register) and all(bit in self.constants for bit in value.bits):
+            return sum(self.constants[bit] << place for place, bit in enumerate(value.bits))
+        return value
+
+    def copied_cells(self, node: Any, bit_of: Mapping[Clbit, int]) -> dict[int, Cell] | None:
+        """The cell of each digit that is not 0, if the expression only picks and joins cells. Else None."""
+        found: dict[int, Cell] = {}
+        # Each part, with the place to which its digit 0 goes, and those that it can reach.
+        waiting = [(node, 0, range(_width(node)))]
+        while waiting:
+            node, first, places = waiting.pop()
+            places = range(max(places.start, first), min(places.stop, first + _width(node)))
+            match node:
+                case expr.Var():
+                    cells = self.cells(node, bit_of)
+                    if not found.keys().isdisjoint(places):
+                        return None
+                    found.update((place, cells[place - first]) for place in places)
+                case expr.Cast() if node.type != Bool() or _width(node.operand) == 1:
+                    waiting.append((node.operand, first, places))
+                case expr.Index(index=expr.Value(value=index)):
+                    waiting.append((node.target, first - index, places))
+                case expr.Binary(op=expr.Binary.Op.SHIFT_LEFT, right=expr.Value(value=shift)):
+                    waiting.append((node.left, first + shift, places))
+                case expr.Binary(op=expr.Binary.Op.BIT_OR):
+                    waiting += (node.left, first, places), (node.right, first, places)
+                case _:
+                    return None
+        return found
 
     def cells(self, node: Any, bit_of: Mapping[Clbit, int]) -> list[Cell]:
         """Of a bit, a register, a variable, or one digit of those."""

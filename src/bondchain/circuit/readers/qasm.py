@@ -4,6 +4,7 @@ Whatever is done to the text here keeps every statement on its line, so that a r
 """
 
 import re
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import text_loops
 from bondchain.circuit.readers.bulk import NotPlain, read_plain
 from bondchain.circuit.readers.dialects import braket, rewriting
+from bondchain.circuit.readers.dialects.definitions import Rewritten, WrittenGate
 from bondchain.circuit.readers.expressions import Unusual
 from bondchain.circuit.refusals import Refusal, line_at
 
@@ -52,10 +54,11 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
     version = 3 if is_version_3 else 2
     if version == 2:
         _check_comment_ends(as_written)
+    plain = Rewritten(text, version)
     if rewriting.may_need_rewriting(text, version):
-        text, version = rewriting.as_openqasm(_without_comments(text), version)
+        text, version, _ = plain = rewriting.as_openqasm(_without_comments(text), version)
     if options.noise:  # It goes by the names of the gates, which the bulk reader does not keep.
-        return _read_with_qiskit(text, version, options, len(text))
+        return _read_with_qiskit(plain, options, len(text))
     try:
         return read_plain(text, version, options)
     except NotPlain as stop:
@@ -68,7 +71,7 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
             written_out, repeats = text_loops.written_out(_without_comments(text))
             return read_plain(written_out, version, options, repeats)
     try:  # Most often the statement is simply wrong, and Qiskit can say why without reading a million others.
-        _read_with_qiskit(excerpt, version, options, len(text))
+        _read_with_qiskit(plain._replace(text=excerpt), options, len(text))
     except Refusal as refusal:
         raise Refusal(refusal.problem, refusal.fix, refusal.line or line) from None
     if version == 3 and text.count(b";") > MAX_UNUSUAL_3:
@@ -77,7 +80,7 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
             "rewrite it with plain calls of gates, or save the circuit as QPY or OpenQASM 2.",
             line,
         )
-    return _read_with_qiskit(text, version, options, len(text))
+    return _read_with_qiskit(plain, options, len(text))
 
 
 def _with_plain_lines(text: bytes) -> bytes:
@@ -103,26 +106,28 @@ def _check_comment_ends(text: bytes) -> None:
             )
 
 
-def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_size: int) -> Parsed:
-    source, defined = _checked_source(text, version, file_size)
+def _read_with_qiskit(plain: Rewritten, options: CompileOptions, file_size: int) -> Parsed:
+    source, defined = _checked_source(plain.text, file_size)
     # Importing Qiskit takes longer than most plain files.
+    from bondchain.circuit.readers.noise_places import with_written_gates
     from bondchain.circuit.readers.qiskit import load_qasm, read_circuit
 
-    return read_circuit(load_qasm(source, version, defined), options, is_one_file=True)
+    circuit = with_written_gates(load_qasm(source, plain.version, defined), plain.gates)
+    return read_circuit(circuit, options, is_one_file=True)
 
 
-def source_with_inputs(text: bytes) -> str:
-    """An OpenQASM 3 file with `input` variables, once it is safe to parse."""
+def source_with_inputs(text: bytes) -> tuple[str, Mapping[str, WrittenGate]]:
+    """An OpenQASM 3 file with `input` variables, once it is safe to parse, and `Rewritten.gates`."""
     text = _with_plain_lines(text)
     if not _INPUT.search(text):
         raise Refusal("this file has no parameters.", "give QPY, or OpenQASM 3 with `input float theta;`.")
     if _INCLUDE.search(text) or text.count(b";") > MAX_UNUSUAL_3:
         raise Refusal("a file with inputs cannot be so long, or include files.", "save it as QPY.")
-    text, _ = rewriting.as_openqasm(_without_comments(text), 3)
-    return _checked_source(text, 3, len(text))[0]
+    text, _, gates = rewriting.as_openqasm(_without_comments(text), 3)
+    return _checked_source(text, len(text))[0], gates
 
 
-def _checked_source(text: bytes, version: int, file_size: int) -> tuple[str, set[str]]:
+def _checked_source(text: bytes, file_size: int) -> tuple[str, set[str]]:
     """The text without its comments, and the names of the gates that it defines."""
     text = _without_comments(text)
     if match := _LONG_EXPRESSION.search(braket.PRAGMA.sub(b"", text) if b"pragma" in text else text):

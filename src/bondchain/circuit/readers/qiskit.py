@@ -4,10 +4,11 @@ import dataclasses
 import io
 import re
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2, qpy
-from qiskit.circuit.library import GlobalPhaseGate
+from qiskit.circuit.library import CXGate, GlobalPhaseGate, UGate
 
 from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import Parsed
@@ -22,6 +23,18 @@ from bondchain.circuit.refusals import NotUnitary, Refusal
 
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
 _PHASE = re.compile(r"gphase\s*\(")
+_RENAMED_BY_QISKIT = {"U", "CX", "rc3x", "c3x", "c3sqrtx", "c4x"}
+# Each of those keeps its written name as a label, for a noise model.
+_STANDARD_GATES = [
+    dataclasses.replace(gate, constructor=partial(gate.constructor, label=gate.name))
+    if gate.name in _RENAMED_BY_QISKIT
+    else gate
+    for gate in (
+        *qasm2.LEGACY_CUSTOM_INSTRUCTIONS,
+        qasm2.CustomInstruction("U", 3, 1, UGate, builtin=True),
+        qasm2.CustomInstruction("CX", 0, 2, CXGate, builtin=True),
+    )
+]
 
 
 def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
@@ -30,7 +43,7 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
         from bondchain.circuit.readers.qasm3.statements import load_qasm3  # Its parser is slow to import.
 
         return load_qasm3(text)
-    legacy = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined]
+    legacy = [gate for gate in _STANDARD_GATES if gate.name not in defined]
     if not defined.isdisjoint(library.GATES.keys() | {"ccx"}) and _QELIB1.search(text):
         # Qiskit lets no file define a gate of qelib1.inc anew, so the others are built in, not included.
         text = _QELIB1.sub(lambda include: "\n" * include[0].count("\n"), text)

@@ -13,11 +13,12 @@ from qiskit.circuit import Parameter, ParameterExpression, ParameterVector, Para
 from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.readers.calls import CallCollector, GateConverter
+from bondchain.circuit.readers.calls import CallCollector, GateConverter, with_phase_noted
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.formulas import IS_QISKIT_OLD
 from bondchain.circuit.readers.gates.kinds import one_thread_at_a_time
+from bondchain.circuit.readers.noise_places import with_written_gates
 from bondchain.circuit.readers.qasm import source_with_inputs
 from bondchain.circuit.readers.qiskit import load_qpy, read_circuit
 from bondchain.circuit.refusals import Refusal
@@ -42,7 +43,8 @@ def load(data: bytes) -> QuantumCircuit | ReadAtEachPoint:
         return load_qpy(data)
     from bondchain.circuit.readers.qasm3 import statements, syntax, values  # The parser is slow to import.
 
-    tree = syntax.parse(source_with_inputs(data))
+    source, written_gates = source_with_inputs(data)
+    tree = syntax.parse(source)
     carrier = QuantumCircuit(1)  # It puts the inputs in the order that any circuit would.
     for name in syntax.input_names(tree):
         carrier.rz(Parameter(name), 0)
@@ -52,11 +54,12 @@ def load(data: bytes) -> QuantumCircuit | ReadAtEachPoint:
         _check_none_is_renamed(syntax.input_names(tree))
     with suppress(values.NeedsInputs):
         if not IS_QISKIT_OLD:  # It would make -2*x of x - 3/x.
-            return _with_vectors(statements.circuit_of_tree(tree))
+            return _with_vectors(with_written_gates(statements.circuit_of_tree(tree), written_gates))
 
     def circuit_at(point: Array) -> QuantumCircuit:
         numbers = [float(item.params[0]) for item in bound(carrier, point).data]
-        return statements.circuit_of_tree(tree, dict(zip(syntax.input_names(tree), numbers, strict=True)))
+        inputs = dict(zip(syntax.input_names(tree), numbers, strict=True))
+        return with_written_gates(statements.circuit_of_tree(tree, inputs), written_gates)
 
     return ReadAtEachPoint(carrier.parameters, circuit_at)
 
@@ -137,7 +140,8 @@ def read_sweep(
         angles = _angles_at(circuit, calls.expressions, calls.phase_place(), values)
     except Refusal:
         return None  # If it is the circuit's fault, or a point's, compiling that point will say so.
-    facts = first.qubit_count, first.wiring, tuple(sorted(first.standard_names))
+    wiring = with_phase_noted(first.wiring, circuit, options)  # The phase may be 0 at the first point.
+    facts = first.qubit_count, wiring, tuple(sorted(first.standard_names))
     found = Shape(options, *facts, groups, constants, angles.shape[1])
     if not found.is_sound():
         return None

@@ -12,6 +12,8 @@ MAX_WRITTEN_OUT_BYTES = (
 _HEAD = rb"\bfor\s++u?int\s++(\w++)\s++in\s*+\[\s*+(\d{1,9})\s*+:\s*+(\d{1,9})\s*+\]\s*+\{"
 _BODY = rb"(?:[^{}]++|\{(?:[^{}]++|\{[^{}]*+\})*+\})*+"  # It may hold braces, two deep.
 _LOOP = re.compile(rb"%b(%b)\}" % (_HEAD, _BODY))  # Its variable, its first and last value, and its body.
+# Written out, a body has no scope of its own. So it must declare nothing.
+_DECLARATION = re.compile(rb"[{}]|\b(?:qubit|bit|qreg|creg|include|OPENQASM)\b")
 
 
 def has_loop(text: bytes) -> bool:
@@ -30,7 +32,9 @@ def written_out(text: bytes, room_bytes: int = MAX_WRITTEN_OUT_BYTES) -> tuple[b
         nonlocal growth
         variable, count = loop[1], int(loop[3]) - int(loop[2]) + 1
         body, _ = written_out(loop[4], room_bytes - growth)
-        is_plain = body.rstrip().endswith(b";") and not re.search(rb"[{}]|\b%b\b" % variable, body)
+        is_plain = body.rstrip().endswith(b";") and not (
+            _DECLARATION.search(body) or re.search(rb"\b%b\b" % variable, body)
+        )
         if not (is_plain and 0 < count * len(body) <= room_bytes - growth + len(loop[4])):
             raise Unusual
         line_ends = b"\n" * (loop[0].count(b"\n") - body.count(b"\n"))

@@ -119,3 +119,13 @@ def test_pennylanes_conditions_on_one_bit(tmp_path):
     if(mcms[1]==1) order2 q[2];
     measure q[2] -> c[2];"""
     np.testing.assert_allclose(run(tmp_path, text).values, [1, -1, np.cos(0.5)])
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize(
+    "text", ["H 0\nCX 0 1\nMPP Y0*Y1", "SPP Y0\nMX 0", "SPP_DAG Y0*Z1\nMX 0"], ids=range(3)
+)
+def test_stims_pauli_products_with_a_y(tmp_path, text, version):
+    circuit = stim.Circuit(text)
+    bits = run(tmp_path, circuit.to_qasm(open_qasm_version=version), shots=8, seed=1).classical_bits
+    assert (bits == circuit.reference_sample()).all()

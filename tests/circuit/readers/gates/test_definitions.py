@@ -8,11 +8,11 @@ import scipy.linalg
 from qiskit import QuantumCircuit
 from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, InverseModifier, Parameter
 from qiskit.circuit import library as gates
-from qiskit.quantum_info import SparsePauliOp, random_clifford, random_statevector, random_unitary
+from qiskit.quantum_info import Pauli, SparsePauliOp, random_clifford, random_statevector, random_unitary
 from threadpoolctl import threadpool_limits
 
 from bondchain.circuit.readers import sweep
-from tests.circuit.programs import assert_same_state, compiled, refusal
+from tests.circuit.programs import assert_same_state, compiled, refusal, state_of
 from tests.fuzz.meanings import X, assert_makes, controlled, generic_start, on_qubits, rotation
 
 
@@ -155,3 +155,46 @@ def test_a_clifford_has_the_matrix_that_qiskit_gives_it(count, modifiers):
             each.u(0.7, 0.4, 0.2, range(4))
             each.append(AnnotatedOperation(gate, list(modifiers)) if modifiers else gate, range(width))
         assert_same_state(compiled(circuit), wanted)
+
+
+@pytest.mark.parametrize("letters", ["I", "-II", "IIII", "IZI"])
+@pytest.mark.parametrize("control", [None, "annotated", "plain"])
+def test_a_pauli_rotation_about_the_identity_keeps_its_phase(letters, control):
+    gate = gates.PauliProductRotationGate(Pauli(letters), 1.4)
+    ours, exact = (
+        after_hadamards(each.control(1, annotated=control == "annotated") if control else each)
+        for each in (gate, gates.UnitaryGate(gate.to_matrix()))
+    )
+    np.testing.assert_allclose(state_of(compiled(ours)), state_of(compiled(exact)), atol=1e-11)
+
+
+def after_hadamards(gate):
+    circuit = QuantumCircuit(gate.num_qubits)
+    circuit.h(circuit.qubits)
+    circuit.append(gate, circuit.qubits)
+    return circuit
+
+
+@pytest.mark.parametrize("has_definition", [False, True])
+@pytest.mark.parametrize("method", ["to_matrix", "__array__"])
+@pytest.mark.parametrize("width", [1, 3])
+def test_a_users_gate_does_what_its_matrix_says_whatever_its_definition(width, method, has_definition):
+    matrix = random_unitary(2**width, seed=1).data
+    gate = type("Mine", (Gate,), {method: lambda *_, **__: matrix})("mine", width, [])
+    gate.definition = QuantumCircuit(width) if has_definition else None
+    assert_same_state(compiled(circuit := after_hadamards(gate)), circuit)
+
+
+@pytest.mark.parametrize("kind", ["closed", "open", "twice", "inside", "mcmt"])
+def test_a_controlled_block_that_was_reversed_runs_backwards(kind):
+    block = QuantumCircuit(1)
+    block.unitary(random_unitary(2, seed=1), [0])
+    block.ry(1, 0)
+    gate = block.to_gate().control(1, ctrl_state=int(kind != "open"), annotated=False)
+    if kind == "mcmt":
+        gate = gates.MCMTGate(block.to_gate(), 1, 2)
+        assert gate.definition  # Only then is it reversed.
+    for each in gate, gate.reverse_ops():
+        outer = after_hadamards(each).to_gate() if kind == "inside" else each
+        circuit = after_hadamards(outer.control(1, annotated=False) if kind in ("twice", "inside") else outer)
+        assert_same_state(compiled(circuit), circuit)

@@ -1,9 +1,11 @@
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, ControlModifier, InverseModifier, PowerModifier
+from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, InverseModifier, PowerModifier
 from qiskit.circuit import library as gates
 
+from bondchain.circuit.readers.gates.kinds import is_standard
+from bondchain.circuit.readers.gates.modifiers import as_standard
 from tests.circuit.programs import QASM3, assert_same_state, compiled, refusal, state_of
 from tests.circuit.readers.gates.test_definitions import assert_acts_as
 from tests.fuzz.meanings import controlled
@@ -59,3 +61,18 @@ def test_a_whole_power_of_a_wide_gate_is_its_repeats():
         circuit.cp(0.2, at, at + 1)
     assert_same_state(compiled(f"{start} pow(2) @ step {operands};"), circuit)
     assert "too many" in refusal(f"{start} pow(0.5) @ step {operands};")
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_controls_make_the_same_standard_gates_with_an_older_qiskit(count, monkeypatch):
+    """Its `control(annotated=True)` always gives an annotated operation."""
+    for model in gates.get_standard_gate_name_mapping().values():
+        if not (is_standard(model) and model.num_qubits):
+            continue
+        gate = model.base_class(*[0.1, 0.2, 0.3, 0.4][: len(model.params)])
+        newest = gate.control(count, ctrl_state=1, annotated=True)
+        has_name = is_standard(newest) or type(newest) in (gates.MCXGate, gates.MCPhaseGate)
+        with monkeypatch.context() as older:
+            older.setattr(model.base_class, "control", Gate.control)
+            found = as_standard(gate, ControlModifier(count, 1))
+        assert found == (newest if has_name else None), gate.name

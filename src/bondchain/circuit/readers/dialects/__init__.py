@@ -1,7 +1,10 @@
 """What other tools write beyond OpenQASM, rewritten as OpenQASM before any reader sees it.
 
-    rewriting.py    applies the others, and mends the small things of Qiskit, PennyLane and Stim
-    definitions.py  gives a file the gates that it calls, and takes for granted
+    rewriting.py    applies the others, and mends Qiskit's global phases
+    version_2.py    goes through the statements of OpenQASM 2
+    names.py        which of its names need new ones
+    definitions.py  what a file declares, and the gates that it takes for granted
+    stim.py         what Stim leaves undeclared
     braket.py       Amazon Braket's gates and pragmas
     quantinuum.py   pytket's `hqslib1.inc`, with its conditions and assignments
 

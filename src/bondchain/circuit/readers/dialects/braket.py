@@ -6,20 +6,21 @@ by another name are in library.BRAKET_NAMES.
 
 import re
 
+from bondchain.circuit.readers.dialects.definitions import Supplied
 from bondchain.circuit.refusals import Refusal, line_at
 
 GATES = (
-    b"iswap a,b { s a; s b; cz a,b; swap a,b; }",
-    b"pswap(phi) a,b { p(phi) a; p(phi) b; cp(-2*phi) a,b; swap a,b; }",
-    b"xy(phi) a,b { rxx(-phi/2) a,b; ryy(-phi/2) a,b; }",
-    b"cphaseshift00(phi) a,b { x a; x b; cp(phi) a,b; x a; x b; }",
-    b"cphaseshift01(phi) a,b { x a; cp(phi) a,b; x a; }",
-    b"cphaseshift10(phi) a,b { x b; cp(phi) a,b; x b; }",
-    b"ecr a,b { rzx(pi/2) a,b; x a; }",
-    b"gpi(phi) a { rz(-phi) a; x a; rz(phi) a; }",
-    b"gpi2(phi) a { rz(-phi) a; rx(pi/2) a; rz(phi) a; }",
-    b"prx(theta,phi) a { rz(-phi) a; rx(theta) a; rz(phi) a; }",
-    b"ms(phi,chi,theta) a,b { rz(-phi) a; rz(-chi) b; rxx(theta) a,b; rz(phi) a; rz(chi) b; }",
+    Supplied(b"iswap a,b { s a; s b; cz a,b; swap a,b; }"),
+    Supplied(b"pswap(phi) a,b { p(phi) a; p(phi) b; cp(-2*phi) a,b; swap a,b; }"),
+    Supplied(b"xy(phi) a,b { rxx(-phi/2) a,b; ryy(-phi/2) a,b; }"),
+    Supplied(b"cphaseshift00(phi) a,b { x a; x b; cp(phi) a,b; x a; x b; }"),
+    Supplied(b"cphaseshift01(phi) a,b { x a; cp(phi) a,b; x a; }"),
+    Supplied(b"cphaseshift10(phi) a,b { x b; cp(phi) a,b; x b; }"),
+    Supplied(b"ecr a,b { rzx(pi/2) a,b; x a; }"),
+    Supplied(b"gpi(phi) a { rz(-phi) a; x a; rz(phi) a; }"),
+    Supplied(b"gpi2(phi) a { rz(-phi) a; rx(pi/2) a; rz(phi) a; }"),
+    Supplied(b"prx(theta,phi) a { rz(-phi) a; rx(theta) a; rz(phi) a; }", "r"),
+    Supplied(b"ms(phi,chi,theta) a,b { rz(-phi) a; rz(-chi) b; rxx(theta) a,b; rz(phi) a; rz(chi) b; }"),
 )
 PRAGMA = re.compile(rb"#?\bpragma\b[ \t]+([^\r\n]*)")
 

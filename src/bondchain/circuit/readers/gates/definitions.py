@@ -32,6 +32,7 @@ _GIVEN_BY_NUMBERS = (
     gates.Isometry,
     gates.UCGate,
 )
+_PAULI_ROTATION = getattr(gates, "PauliProductRotationGate", ())  # An older Qiskit has none.
 # By how the name of one of Aer's instructions begins: what does the same here. The first that fits counts.
 _IN_PLACE_OF_AERS = {
     "save_expval": "give `observables` to bondchain.run (--observe), or use the Estimator. To read them at "
@@ -47,8 +48,11 @@ _IN_PLACE_OF_AERS = {
 }
 
 
-def definition_of(operation: Any) -> QuantumCircuit:
-    return guarded(lambda: _definition(operation), f"check the parameters of `{operation.name}`.")
+def definition_of(operation: Any, keeps_parts: bool = False) -> QuantumCircuit:
+    """For `keeps_parts`, see `modifiers.Opener`."""
+    return guarded(
+        lambda: _definition(operation, keeps_parts), f"check the parameters of `{operation.name}`."
+    )
 
 
 def parts_of(circuit: QuantumCircuit, wires: Sequence[int]) -> Iterator[tuple[Any, list[int]]]:
@@ -109,10 +113,12 @@ def own_isometry(operation: Any) -> list[Factor]:
     return synthesis.of_states(states, qubits)
 
 
-def _definition(operation: Any) -> QuantumCircuit:
+def _definition(operation: Any, keeps_parts: bool) -> QuantumCircuit:
     count, kind = operation.num_qubits, type(operation)
     if isinstance(operation, qk.AnnotatedOperation):
-        opener = modifiers.Opener(lambda gate, wires: parts_of(definition_of(gate), wires), matrix_of)
+        opener = modifiers.Opener(
+            lambda gate, wires: parts_of(definition_of(gate), wires), matrix_of, keeps_parts
+        )
         return circuit_of(modifiers.applied(operation, opener))
     if kind is gates.Initialize and has_vector(operation):
         circuit = QuantumCircuit(count)
@@ -134,10 +140,13 @@ def _definition(operation: Any) -> QuantumCircuit:
         return _diagonal(operation)
     if isinstance(operation, gates.PermutationGate):
         return synth_permutation_basic(operation.pattern)
-    if (definition := _by_qiskit(operation)) is not None:
+    if isinstance(operation, _PAULI_ROTATION) and not any(operation.pauli().x | operation.pauli().z):
+        (angle,) = kinds.angles(operation.name, operation.params)
+        return QuantumCircuit(count, global_phase=-angle / 2)  # Qiskit's definition is the identity.
+    if (definition := _by_qiskit(operation)) is not None and _fits_users_matrix(definition, operation):
         _check_is_no_blind_inverse(operation, definition)
         return definition
-    if hasattr(operation, "__array__"):
+    if hasattr(operation, "__array__") or kinds.has_users_matrix(operation):
         return circuit_of(gates.UnitaryGate(kinds.own_matrix(operation), check_input=False))
     if fix := next(
         (own for start, own in _IN_PLACE_OF_AERS.items() if operation.name.startswith(start)), None
@@ -152,6 +161,21 @@ def _by_qiskit(operation: Any) -> QuantumCircuit | None:
     """An operation remembers its definition even if its parameters are changed later, so a copy is asked."""
     instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
     return getattr(copy_with_same_draw(instruction), "definition", None)
+
+
+def _fits_users_matrix(definition: QuantumCircuit, operation: Any) -> bool:
+    """If a user's gate has both, its matrix counts. Its definition is kept if it can be, as it is shorter."""
+    if not kinds.has_users_matrix(operation) or operation.num_qubits > modifiers.MOST_DENSE_QUBITS:
+        return True
+    probe = synthesis.generic_state(2**operation.num_qubits)
+    error = np.linalg.norm(_probe_after(definition) - kinds.own_matrix(operation) @ probe)
+    return bool(error < kinds.ROUNDED_DIGITS)
+
+
+def _probe_after(circuit: QuantumCircuit) -> Array:
+    """What it makes of a state that is not special. Two circuits that agree on that are the same gate."""
+    factors = (each for part in parts_of(circuit, _backwards(circuit.num_qubits)) for each in _factors(*part))
+    return synthesis.applied(factors, synthesis.generic_state(2**circuit.num_qubits))
 
 
 def _synthesis_of(operation: Any) -> list[Factor] | None:
@@ -230,25 +254,73 @@ def _diagonal(gate: Any) -> QuantumCircuit:
 
 
 def _controlled_anew(gate: Any) -> QuantumCircuit | None:
-    """Qiskit builds a controlled gate from its syntheses of the base's parts. None if there are none."""
-    base, controls = gate.base_gate, range(gate.num_ctrl_qubits)
-    if base is None or not (numerical := list(_given_by_numbers(base, {}))):
+    """Qiskit builds a controlled gate from its syntheses of the base's parts. None if that will do."""
+    if gate.base_gate is None or not (numerical := list(_given_by_numbers(gate.base_gate, {}))):
         return None
-    targets = range(len(controls), gate.num_qubits)
-    if len(targets) != base.num_qubits and not isinstance(gate, gates.MCMTGate):
-        return None  # It has ancillas, which only its definition explains.
-    if getattr(base._definition, "num_parameters", 0):  # Qiskit binds a controlled gate, but not its base.
-        if all(map(_is_synthesised_rightly, numerical)):
+    if _has_ancillas(gate):
+        return None
+    if not _has_unbound_base(gate):
+        if (circuit := as_annotated(gate)) is not None:
+            return circuit
+        # In a file, the synthesis may be that of another processor, and cannot be checked here.
+        choices.check_may_choose(f"a `{gate.name}` whose definition is not that of its base gate")
+    if all(map(_is_synthesised_rightly, numerical)):
+        return None
+    raise Refusal(
+        f"Qiskit has built `{gate.name}` from a wrong synthesis of a matrix or state in it.",
+        "make it with control(annotated=True), or bind its parameters and make any other change before "
+        "adding the control.",
+    )
+
+
+def as_annotated(gate: Any) -> QuantumCircuit | None:
+    """A controlled gate as its base under a modifier. None if the base does not say what the gate does."""
+    base, controls = gate.base_gate, range(gate.num_ctrl_qubits)
+    if _has_unbound_base(gate):
+        if base._definition.num_parameters != len(base.params):
             return None
-        raise Refusal(
-            f"Qiskit has built `{gate.name}` from a wrong synthesis of a matrix or state in it.",
-            "make it with control(annotated=True), or bind its parameters before adding the control.",
-        )
-    circuit = QuantumCircuit(gate.num_qubits)
+        (base := base.copy()).definition = with_values(gate.base_gate._definition, gate.params)
+    if _has_ancillas(gate) or not _is_defined_by(base, gate):
+        return None
+    circuit, targets = QuantumCircuit(gate.num_qubits), range(len(controls), gate.num_qubits)
     controlled = qk.AnnotatedOperation(base, qk.ControlModifier(len(controls), gate.ctrl_state))
     for first in range(0, len(targets), base.num_qubits):
         circuit.append(controlled, [*controls, *targets[first : first + base.num_qubits]], copy=False)
     return circuit
+
+
+def _has_ancillas(gate: Any) -> bool:
+    """Only its definition explains those."""
+    is_wider = gate.num_qubits != gate.num_ctrl_qubits + gate.base_gate.num_qubits
+    return is_wider and not isinstance(gate, gates.MCMTGate)
+
+
+def _has_unbound_base(gate: Any) -> bool:
+    """Qiskit binds a controlled gate, but not its base."""
+    return bool(getattr(gate.base_gate._definition, "num_parameters", 0))
+
+
+def _is_defined_by(base: Any, gate: Any) -> bool:
+    """Is its definition the one that Qiskit makes of its base? `reverse_ops` changes only the definition."""
+    count = gate.num_ctrl_qubits
+    if (definition := gate._definition) is None:  # With closed controls.
+        return True
+    if isinstance(gate, gates.MCMTGate):
+        anew = gates.MCMTGate(base, count, gate.num_target_qubits, ctrl_state=gate.ctrl_state)
+        anew._define()
+    else:
+        anew = base.copy().control(count, annotated=False)
+    if (expected := anew._definition or anew.definition) == definition:
+        return True
+    if gate.num_qubits > MOST_CHECKED_QUBITS:
+        return False
+    # Its controls may have been added one by one, or on another processor.
+    exact = circuit_of(qk.AnnotatedOperation(base, qk.ControlModifier(count)))
+    found, others = (
+        _probe_after(definition),
+        (each for each in (expected, exact) if each.num_qubits == gate.num_qubits),
+    )
+    return any(synthesis.is_close(found, _probe_after(each)) for each in others)
 
 
 def _given_by_numbers(operation: Any, seen: dict[int, object]) -> Iterator[Any]:

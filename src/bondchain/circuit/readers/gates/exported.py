@@ -22,11 +22,11 @@ _EXPORTED_WITH_MANY_CONTROLS = re.compile(r"mc(?:x|x_gray|phase|u1)(?:_[0-9]+)?"
 _PRINTED_DIGITS = 1e-6
 
 
-def qiskits_name(operation: Any) -> str | None:
+def qiskits_name(operation: Any, written: str) -> str | None:
     """The name of the gate that a file's definition stands for. None if it is the user's own."""
-    if _EXPORTED_UNITARY.fullmatch(operation.name) and not operation.params:
+    if _EXPORTED_UNITARY.fullmatch(written) and not operation.params:
         return "unitary"  # Any matrix is one.
-    if not (parts := _EXPORTED_NAME.fullmatch(operation.name)) or operation.num_qubits > MOST_CHECKED_QUBITS:
+    if not (parts := _EXPORTED_NAME.fullmatch(written)) or operation.num_qubits > MOST_CHECKED_QUBITS:
         return None
     if (gate := _gate_called(parts["kind"], parts["state"], operation)) is None:
         return None

@@ -125,6 +125,12 @@ def is_from_file(operation: Any) -> bool:
     return isinstance(operation, _DefinedGate | FileGate)
 
 
+def has_users_matrix(operation: Any) -> bool:
+    """Does a class that is not Qiskit's give it a matrix, in either of the two ways?"""
+    methods = (getattr(type(operation), name, None) for name in ("__array__", "to_matrix"))
+    return any(method and method.__module__.partition(".")[0] != "qiskit" for method in methods)
+
+
 def small_matrix(operation: Any) -> Array | None:
     """The operation's own matrix, if it has one and acts on at most two qubits."""
     # A gate that a file defines also has a matrix, but Qiskit unfolds it anew for each call inside it.

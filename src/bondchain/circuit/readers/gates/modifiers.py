@@ -25,6 +25,13 @@ from bondchain.mps.tensor import Array
 MOST_DENSE_QUBITS = 10  # The matrix of a wider block unfolds into millions of gates.
 _ROTATIONS = {"rx", "ry", "rz", "p", "u1", "rxx", "ryy", "rzz", "rzx", "global_phase"}
 _ROTATIONS |= {"crx", "cry", "crz", "cp", "cu1"}
+# Whether Qiskit's own `control` gives these gates depends on its version.
+_WITH_CONTROLS = {
+    (name, count): gates.get_standard_gate_name_mapping()["c" * count + name].base_class
+    for count, names in enumerate(["x y z h s sdg sx p rx ry rz u u1 u3 swap", "x z"], 1)
+    for name in names.split()
+}
+_WITH_MANY_CONTROLS = {"x": gates.MCXGate, "p": gates.MCPhaseGate}
 
 Part = tuple[Any, Sequence[int]]  # A gate and its qubits.
 
@@ -34,23 +41,21 @@ class Opener(NamedTuple):
 
     parts: Callable[[Any, range], Iterable[tuple[Any, list[int]]]]  # Of its definition, on these qubits.
     matrix: Callable[[Any], Array]
+    keeps_parts: bool = False  # A whole power repeats a block, even where its matrix would take fewer gates.
 
 
 def applied(annotated: qk.AnnotatedOperation, opener: Opener) -> Any:
     """The same gate without modifiers, though its parts may have some."""
-    with while_inverting() if any(map(_inverts, annotated.modifiers)) else nullcontext():
+    with while_inverting() if any(map(_inverts, flattened(annotated)[1])) else nullcontext():
         return _applied(annotated, opener)
 
 
 def _applied(annotated: qk.AnnotatedOperation, opener: Opener) -> Any:
-    gate = annotated.base_op
-    if isinstance(gate, qk.AnnotatedOperation):
-        gate = applied(gate, opener)
+    gate, given = flattened(annotated)
     if gate.num_clbits or isinstance(gate, qk.Reset):
         raise NotUnitary(gate.name)
     kinds.check_bound(gate.name, getattr(gate, "params", []))
-    for given in annotated.modifiers:
-        modifier = given() if given is qk.InverseModifier else given  # A DiagonalGate gives the class.
+    for modifier in given:
         gate = as_standard(gate, modifier) or _modified(gate, modifier, opener)
     return gate
 
@@ -59,16 +64,54 @@ def as_standard(gate: Any, modifier: Any) -> Any:
     """The standard gate that a modifier makes of another, as `ctrl @ x` is `cx`. None if there is none."""
     if not kinds.is_standard(gate):
         return None
-    found = None
+    found: Any = None
     match modifier:
         case qk.InverseModifier():
             found = gate.inverse()
         case qk.ControlModifier(count, state) if count and gate.num_qubits:
-            found = gate.control(count, ctrl_state=state, annotated=True)
+            found = _standard_with_controls(gate, count, state)
         case qk.PowerModifier(power) if kinds.STANDARD_NAMES[gate.base_class] in _ROTATIONS:
             if _is_whole(power) and not getattr(gate, "_open_ctrl", False):
                 found = gate.base_class(gate.params[0] * power)
-    return found if kinds.is_standard(found) or type(found) in (gates.MCXGate, gates.MCPhaseGate) else None
+    if not (kinds.is_standard(found) or type(found) in _WITH_MANY_CONTROLS.values()):
+        return None
+    if gate.label and found.base_class is gate.base_class:  # A noise model knows both by that label.
+        found = found.to_mutable()
+        found.label = gate.label
+    return found
+
+
+def flattened(operation: Any) -> tuple[Any, list[Any]]:
+    """Its innermost base, and all modifiers in the order in which they apply."""
+    given = list[Any]()
+    while isinstance(operation, qk.AnnotatedOperation):
+        operation, given = operation.base_op, [*operation.modifiers, *given]
+    # A DiagonalGate gives the class in place of an instance.
+    return operation, [each() if each is qk.InverseModifier else each for each in given]
+
+
+def without_repeats(annotated: qk.AnnotatedOperation) -> qk.AnnotatedOperation:
+    """A gate with the same kinds of parts, if its powers are whole: each of those is cut to 1 or -1."""
+    base, given = flattened(annotated)
+    for at, each in enumerate(given):
+        if isinstance(each, qk.PowerModifier):
+            given[at] = qk.PowerModifier(max(-1, min(each.power, 1)))
+    return qk.AnnotatedOperation(base, given)
+
+
+def is_root(modifier: Any) -> bool:
+    return isinstance(modifier, qk.PowerModifier) and not _is_whole(modifier.power)
+
+
+def _standard_with_controls(gate: Any, count: int, state: int) -> Any:
+    """The new controls come before any that the gate has."""
+    name = kinds.STANDARD_NAMES[gate.base_class]
+    if isinstance(gate, qk.ControlledGate):
+        name, state, count = name.lstrip("c"), state | gate.ctrl_state << count, count + gate.num_ctrl_qubits
+    angles = [*gate.params, 0] if name == "u" else gate.params  # `cu` also takes a phase.
+    if kind := _WITH_CONTROLS.get((name, count)):
+        return kind(*angles, ctrl_state=state)
+    return kind(*angles, count, ctrl_state=state) if (kind := _WITH_MANY_CONTROLS.get(name)) else None
 
 
 def _modified(gate: Any, modifier: Any, opener: Opener) -> Any:
@@ -133,7 +176,8 @@ def _controlled_phases(phases: Array, controls: list[int]) -> list[Part]:
 def _power(gate: Any, power: float, opener: Opener) -> Any:
     """A fractional power is the principal one, with the gate's eigenphases in (-π, π]."""
     count = gate.num_qubits
-    is_dense = _given_matrix(gate) is not None or (count <= MOST_DENSE_QUBITS and abs(power) > 4**count)
+    is_shorter_as_matrix = count <= MOST_DENSE_QUBITS and abs(power) > 4**count
+    is_dense = _given_matrix(gate) is not None or (is_shorter_as_matrix and not opener.keeps_parts)
     if _is_whole(power) and not is_dense:
         refusals.check_gate_count(repeats := abs(int(power)))
         once = _inverse(gate, opener) if power < 0 else _block(count, opener.parts(gate, range(count)))
@@ -175,7 +219,7 @@ def _gate_of(matrix: Array) -> Any:
 
 
 def _block(qubit_count: int, parts: Iterable[Part]) -> Any:
-    block = qk.Gate("block", qubit_count, [])
+    block = qk.Gate("modified block", qubit_count, [])
     block.definition = body = QuantumCircuit(qubit_count)
     for part, qubits in parts:
         body._append(qk.CircuitInstruction(part, [body.qubits[qubit] for qubit in qubits]))

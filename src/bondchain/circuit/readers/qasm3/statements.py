@@ -31,9 +31,10 @@ class Callee(NamedTuple):
     circuits_parameters: Mapping[int, str] = {}  # See arguments.py.
 
 
-def _standard(name: str) -> Callee:
+def _standard(name: str, written: str | None = None) -> Callee:
+    """A gate that is written by another name than Qiskit's keeps that as its label, for a noise model."""
     gate = get_standard_gate_name_mapping()[name]
-    return Callee(gate.base_class, len(gate.params))
+    return Callee(partial(gate.base_class, label=written), len(gate.params))
 
 
 _STDGATES = {
@@ -44,11 +45,13 @@ _STDGATES = {
     )
     for name in names.split()
 }
-_STDGATES |= {"CX": _STDGATES["cx"], "phase": _STDGATES["p"], "cphase": _STDGATES["cp"]}
+_STDGATES |= {
+    alias: _standard(name, alias) for alias, name in (("CX", "cx"), ("phase", "p"), ("cphase", "cp"))
+}
 # These need no include, as in a plain file (bulk.py). Braket's names count only while there is none.
-_BUILT_IN_GATES = _STDGATES | {"U": _standard("u")}
+_BUILT_IN_GATES = _STDGATES | {"U": _standard("u", "U")}
 _BUILT_IN_GATES |= {name: _standard(name) for name in library.GATES if name not in _BUILT_IN_GATES}
-_BRAKET_GATES = {theirs: _BUILT_IN_GATES[ours] for theirs, ours in library.BRAKET_NAMES.items()}
+_BRAKET_GATES = {theirs: _standard(ours, theirs) for theirs, ours in library.BRAKET_NAMES.items()}
 
 
 def load_qasm3(text: str) -> QuantumCircuit:
@@ -408,13 +411,15 @@ class _CircuitBuilder:
         # Qiskit hands the subject of a switch over in an `int`, which says nothing of its width.
         has_width = symbol and not str(node.lvalue.name).startswith("switch_dummy")
         value = self._read.expression(node.rvalue, symbol.value if symbol and has_width else None)
+        # An index may call a subroutine, so the target is worked out only once.
+        target = None if symbol and symbol.is_variable else self._read.expression(node.lvalue)
         if node.op.name != "=":
-            value = arithmetic.binary(node.op.name[:-1], self._read.value(node.lvalue), value)
+            value = arithmetic.binary(node.op.name[:-1], target or self._read.value(node.lvalue), value)
         if symbol and symbol.is_variable:
             symbol.value = self._kept(cast(value, symbol.value.sort, symbol.value.width))
             symbol.is_unknown = False
             self._assigned.append(symbol)
-        elif (target := self._read.expression(node.lvalue)).is_stored and target.sort is Sort.BIT:
+        elif target and target.is_stored and target.sort is Sort.BIT:
             self._store(target, value)
         else:
             raise unsupported("assigning to this", "assign to a whole variable, or to bits of a register.")
@@ -443,12 +448,12 @@ class _CircuitBuilder:
     @contextmanager
     def _scope(self) -> Iterator[None]:
         self._symbols.maps.insert(0, {})
-        used_count = self.local_bits.used_count
+        outside = self.local_bits.used_count, self._repeats
         try:
             yield
-        finally:  # A `return` may leave several scopes at once.
+        finally:  # A `return` may leave several scopes and loops at once.
             del self._symbols.maps[:1]
-            self.local_bits.used_count = used_count
+            self.local_bits.used_count, self._repeats = outside
 
     def _loop(self, node: ast.ForInLoop) -> None:
         (sort, width), given = self._read.type_of(node.type), node.set_declaration
