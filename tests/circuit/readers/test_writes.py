@@ -70,3 +70,9 @@ def test_the_passes_of_a_loop_are_steps_if_nothing_is_drawn():
         for first, last in [("", "c[0] = measure q[0];"), ("c[3] = 1;", "c[0] = read(q[0]);")]
     )
     assert copied.header.digest == plain.header.digest
+
+
+def test_a_run_that_stops_early_has_the_value_that_is_overwritten_later(tmp_path):
+    start, steps = "x q[2]; c[0] = measure q[2]; x q[2];", "rxx(1) q[0], q[1]; barrier q;" * 9
+    (path := tmp_path / "circuit.qasm").write_text(QASM3 + start + steps + "c[0] = measure q[2]; x q[2];")
+    assert bondchain.run(path, 1, shots=1, stop_below_fidelity=0.9, progress=False).outcomes == {"0001": 1}

@@ -135,10 +135,12 @@ class _EventCollector(CallCollector):
             (np.cumsum(is_left) - 1 + is_barrier[last_rows])[event_rows], is_kept, names
         )
 
-        actions, wanted = [], self._read_bits | last_values.keys() | {write.held_by for write in rewrites}
+        wanted = {names[bit] for bit in (*self._read_bits, *last_values)}
+        wanted |= {write.held_by for write in rewrites}
+        actions = []
         for number in np.flatnonzero(is_kept).tolist():
             action = self._actions[number]
-            bits = tuple(names[bit] for bit in action.bits if bit in wanted)
+            bits = tuple(names[bit] for bit in action.bits if names[bit] in wanted)
             actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
         rows = np.delete(joined.rows, event_rows[~is_kept], axis=0)
         events = EventList(actions, self._matrices, rewrites, self._skipped_resets)

@@ -158,14 +158,23 @@ def test_a_clifford_has_the_matrix_that_qiskit_gives_it(count, modifiers):
 
 
 @pytest.mark.parametrize("letters", ["I", "-II", "IIII", "IZI"])
-@pytest.mark.parametrize("control", [None, "annotated", "plain"])
+@pytest.mark.parametrize("control", [None, "annotated", "plain", "of a block"])
 def test_a_pauli_rotation_about_the_identity_keeps_its_phase(letters, control):
-    gate = gates.PauliProductRotationGate(Pauli(letters), 1.4)
-    ours, exact = (
-        after_hadamards(each.control(1, annotated=control == "annotated") if control else each)
-        for each in (gate, gates.UnitaryGate(gate.to_matrix()))
+    rotation, states = gates.PauliProductRotationGate(Pauli(letters), 1.4), []
+    for gate in rotation, gates.UnitaryGate(rotation.to_matrix()):
+        base = after_hadamards(gate).to_gate() if control == "of a block" else gate
+        whole = base.control(1, annotated=control == "annotated") if control else base
+        states.append(state_of(compiled(after_hadamards(whole))))
+    np.testing.assert_allclose(*states, atol=1e-11)
+
+
+@pytest.mark.parametrize("name", ["rccx", "rotation"])
+def test_a_gate_with_a_matrix_ignores_a_definition_that_was_reversed(name):
+    gate = (
+        gates.RCCXGate().to_mutable() if name == "rccx" else gates.PauliProductRotationGate(Pauli("XYZ"), 1)
     )
-    np.testing.assert_allclose(state_of(compiled(ours)), state_of(compiled(exact)), atol=1e-11)
+    assert gate.definition  # Only then is it reversed.
+    assert_acts_as(gate.reverse_ops(), gate.to_matrix())
 
 
 def after_hadamards(gate):

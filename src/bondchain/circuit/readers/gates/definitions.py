@@ -32,7 +32,7 @@ _GIVEN_BY_NUMBERS = (
     gates.Isometry,
     gates.UCGate,
 )
-_PAULI_ROTATION = getattr(gates, "PauliProductRotationGate", ())  # An older Qiskit has none.
+_PAULI_ROTATION = getattr(gates, "PauliProductRotationGate", None)  # An older Qiskit has none.
 # By how the name of one of Aer's instructions begins: what does the same here. The first that fits counts.
 _IN_PLACE_OF_AERS = {
     "save_expval": "give `observables` to bondchain.run (--observe), or use the Estimator. To read them at "
@@ -140,7 +140,7 @@ def _definition(operation: Any, keeps_parts: bool) -> QuantumCircuit:
         return _diagonal(operation)
     if isinstance(operation, gates.PermutationGate):
         return synth_permutation_basic(operation.pattern)
-    if isinstance(operation, _PAULI_ROTATION) and not any(operation.pauli().x | operation.pauli().z):
+    if _turns_about_identity(operation):
         (angle,) = kinds.angles(operation.name, operation.params)
         return QuantumCircuit(count, global_phase=-angle / 2)  # Qiskit's definition is the identity.
     if (definition := _by_qiskit(operation)) is not None and _fits_users_matrix(definition, operation):
@@ -160,7 +160,17 @@ def _definition(operation: Any, keeps_parts: bool) -> QuantumCircuit:
 def _by_qiskit(operation: Any) -> QuantumCircuit | None:
     """An operation remembers its definition even if its parameters are changed later, so a copy is asked."""
     instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
-    return getattr(copy_with_same_draw(instruction), "definition", None)
+    own = copy_with_same_draw(instruction)
+    # Of these gates the matrix counts, and `reverse_ops` changes only their remembered definitions.
+    if type(own) is _PAULI_ROTATION:
+        own = gates.PauliProductRotationGate(own.pauli(), *own.params)
+    elif kinds.is_standard(own) and hasattr(own, "__array__") and own.mutable:
+        own._definition = None
+    return getattr(own, "definition", None)
+
+
+def _turns_about_identity(operation: Any) -> bool:
+    return type(operation) is _PAULI_ROTATION and not any(operation.pauli().x | operation.pauli().z)
 
 
 def _fits_users_matrix(definition: QuantumCircuit, operation: Any) -> bool:
@@ -328,7 +338,7 @@ def _given_by_numbers(operation: Any, seen: dict[int, object]) -> Iterator[Any]:
     if id(operation) in seen or kinds.is_standard(operation):
         return
     seen[id(operation)] = operation
-    if isinstance(operation, _GIVEN_BY_NUMBERS):
+    if isinstance(operation, _GIVEN_BY_NUMBERS) or _turns_about_identity(operation):
         yield operation
     elif (base := getattr(operation, "base_op", None) or getattr(operation, "base_gate", None)) is not None:
         yield from _given_by_numbers(base, seen)
