@@ -3,6 +3,7 @@ import io
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.quantum_info import Kraus, random_quantum_channel, random_unitary
 
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.equivalence import Likeness, likeness_of
@@ -60,3 +61,17 @@ def test_the_least_change_of_the_circuit_counts():
     measured.measure_all()
     for other in ising(kick=0.4 + 1e-9), ising(last_bond=3), with_last_gate, measured:
         assert likeness_of(compiled(ising()), compiled(other), with_phase=False) is Likeness.DIFFERENT
+
+
+def test_other_kraus_operators_of_one_channel_serve_only_for_the_mixed_state():
+    def program(operators, kick=0.4):
+        circuit = ising(kick)
+        circuit.append(Kraus(list(operators)), [3, 4])
+        return compiled(circuit)
+
+    given, unrelated = (np.array(Kraus(random_quantum_channel(4, rank=3, seed=seed)).data) for seed in (1, 2))
+    old, mixed = program(given), np.tensordot(random_unitary(3, seed=1).data, given, 1)
+    assert likeness_of(old, program(mixed), only_mixtures=True) is Likeness.SAME_READINGS
+    assert likeness_of(old, program(mixed)) is Likeness.DIFFERENT
+    for other in program(unrelated), program(mixed, kick=0.4001):
+        assert likeness_of(old, other, only_mixtures=True) is Likeness.DIFFERENT

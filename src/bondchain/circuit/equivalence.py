@@ -9,6 +9,7 @@ they differ.
 
 from collections.abc import Iterator
 from enum import IntEnum
+from functools import lru_cache
 from itertools import groupby
 from operator import itemgetter
 
@@ -16,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.basis import USERS_AXIS, basis_matrices
+from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
 from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 
@@ -29,11 +31,17 @@ class Likeness(IntEnum):
     SAME_READINGS = 2
 
 
-def likeness_of(old: Program, new: Program, with_phase: bool = True) -> Likeness:
-    """Without `with_phase`, they may differ by a global phase."""
+def likeness_of(old: Program, new: Program, with_phase: bool = True, only_mixtures: bool = False) -> Likeness:
+    """Without `with_phase`, they may differ by a global phase.
+
+    With `only_mixtures`, their channels may have other Kraus operators. Those make other trajectories, but
+    the same mixed states.
+    """
     if _outline(old.header) != _outline(new.header) or not _has_same_wiring(old.header, new.header):
         return Likeness.DIFFERENT
     if old.header.digest == new.header.digest:
+        return Likeness.SAME_READINGS
+    if only_mixtures and old.is_dynamic and _have_same_channels(old, new):
         return Likeness.SAME_READINGS
     has_other_steps = old.is_dynamic or old.header.has_fans or new.header.has_fans
     if has_other_steps or any(
@@ -71,6 +79,46 @@ def _has_same_wiring(old: Header, new: Header) -> bool:
     notes = {"needs_zero_start": False, "has_global_phase": False}  # These change no number.
     wirings = ((replace(each.wiring, **notes), each.earlier_values) for each in (old, new))
     return not old.is_compiled or len(set(wirings)) == 1
+
+
+def _have_same_channels(old: Program, new: Program) -> bool:
+    """Are their steps the same, but for the Kraus operators?"""
+    outlines = {(each.gate_count, each.barrier_layers, each.places) for each in (old.header, new.header)}
+    return len(outlines) == 1 and all(
+        facts == other_facts and np.allclose(numbers, other_numbers, rtol=0, atol=GATE_ROUNDING)
+        for (facts, numbers), (other_facts, other_numbers) in zip(
+            _contents(old), _contents(new), strict=False
+        )
+    )
+
+
+def _contents(program: Program) -> Iterator[tuple[object, Array]]:
+    """All that its pages say, in parts. Each has facts, which fix the shape of its numbers."""
+    for site in range(program.site_count):
+        for _, page in program.pages_of(site):
+            steps = site, page.layers.tobytes(), page.bonds.tobytes(), page.axes is None
+            yield steps, np.empty(0) if page.axes is None else page.axes
+            for step in np.flatnonzero(page.bonds == site).tolist():
+                yield "gate", page.matrices[page.slots[step]]
+                if (table := page.recipes) and table.numbers[step] != NO_RECIPE:
+                    yield _without_operators(table.recipe(step), table.matrices)
+        yield "end of site", np.empty(0)
+
+
+def _without_operators(recipe: Recipe, matrices: list[bytes]) -> tuple[Recipe, Array]:
+    """The recipe with its matrices only counted, and the Choi matrices that stand for those."""
+    actions, groups = [], list[bytes]()
+    for action in recipe.actions:
+        own = [matrices[number] for number in action.matrices]
+        groups += (own := [b"".join(own)] if action.draws_from_state else own)
+        actions.append(replace(action, matrices=(len(own),)))
+    return replace(recipe, actions=tuple(actions)), np.array(list(map(_choi_matrix, groups)))
+
+
+@lru_cache(maxsize=256)
+def _choi_matrix(operators: bytes) -> Array:
+    vectors = np.frombuffer(operators, "<c16").reshape(-1, 16)
+    return np.asarray(vectors.T @ vectors.conj())
 
 
 def _bonds(program: Program, site: int) -> Array:

@@ -132,7 +132,8 @@ def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, take
                 programs = [Program(io.BytesIO(with_program(each).data)) for each in (one, other)]
             except BadInput:
                 return Verdict(False)
-            likeness = likeness_of(programs[0], programs[1])
+            only_mixtures = own.shots > 1 and not own.entropies
+            likeness = likeness_of(programs[0], programs[1], only_mixtures=only_mixtures)
             if likeness is Likeness.DIFFERENT:
                 return Verdict(False)
             if own.wants_series or own.stop_below_fidelity is not None:
