@@ -26,7 +26,7 @@ StatePart = Literal["start", "bra"]  # The fields of `Inputs` that are states.
 
 # Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
 # used to write. Unfinished runs that were compiled before then wait to be submitted again.
-COMPILER_EDITION = 1
+COMPILER_EDITION = 2
 KEPT_MANIFESTS = 2  # For each run: the newest checkpoint, and the one before in case that is lost.
 
 
