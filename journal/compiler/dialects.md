@@ -4,7 +4,7 @@
 
 | Question | Options | Chosen, and why |
 |---|---|---|
-| Where do foreign gates live? | Matrices in the library and gates for the full parser, or definitions as text | Text, added to the file where it calls them. All three readers get them from one place, with modifiers and sweeps. A noise model sees their parts |
+| Where do foreign gates live? | Matrices in the library and gates for the full parser, or definitions as text | Text, added to the file where it calls them. All three readers get them from one place, with modifiers and sweeps. To a noise model [each is one gate](statements-as-written.md) |
 | Who reads pytket's classical statements? | A third parser, or that of OpenQASM 3 | The latter, after rewriting. Only a file that has such statements goes there, since it takes 2 to 4 ms for each statement |
 | Where do a subroutine's bits go? | Borrow one of the file's bits and restore it, or a hidden register | Hidden. A borrowed bit would have to be carried along the chain, and a file may have none |
 | How is a QPY list split? | By its bytes, or by loading and saving each circuit | The latter, in the confined child, after the checks of the whole file. Only versions from 16 on say where a circuit ends |

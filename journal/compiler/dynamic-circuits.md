@@ -56,6 +56,7 @@ The search for a charge sees only the plain gates, and the events are then turne
 
 A channel is a mixture if its operators are multiples of unitaries, or if its process matrix is diagonal in Paulis. The second test is for QPY, which keeps Aer's errors only
 as Kraus operators. An error of a device can have hundreds of operators. Cholesky's method reduces them to 16, keeps exact zeros, and rounds alike on all processors, which eigenvectors do not.
+Both [changed the trajectories](../bugs/circuits/measuring-channel-became-flips.md), so now the first is done only for QPY, and the second only beyond 256 operators.
 
 ## What was checked
 
