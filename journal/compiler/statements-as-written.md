@@ -12,7 +12,8 @@ Dialects were rewritten by patterns over the whole file, a gate's name was guess
 | Where does the search for final measurements keep its facts? | By the program's bit, or by cell and branch | By cell and branch. Subroutines share local bits, so under a condition one call would seem to read the outcome of an earlier one |
 
 **Wrong guesses.** The first version looked up the bits to keep by their old numbers. The readers' tests passed, and so did the generator below. Only comparing 292 programs with those of the earlier compiler showed it:
-sound ones had changed their bytes. After that fix, 19 differ. Those have a final measurement that had been carried out, a model that names a renamed gate or a part of a native one, a channel of over 16 operators, or a condition on a known bit.
+sound ones had changed their bytes. After that fix, 19 differ. Those have a final measurement that had been carried out, native gates under a noise model, which are now fused first, a channel of over 16 operators, or a condition on a known bit.
+So `equivalence.py` now compares dynamic programs step by step. Of the sound ones, it still cannot recognise two long files of Braket's, or the one with the known bit.
 Mending the identity rotation was not enough either, since Qiskit builds a controlled block from the faulty definition.
 
 **Checks.** `tests/fuzz/written.py` draws files in pytket's and Braket's dialects, each statement together with its meaning as a function on state vectors. It compares the bits, the mixed state before sampling, and the phase.

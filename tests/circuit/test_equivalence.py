@@ -73,5 +73,6 @@ def test_other_kraus_operators_of_one_channel_serve_only_for_the_mixed_state():
     old, mixed = program(given), np.tensordot(random_unitary(3, seed=1).data, given, 1)
     assert likeness_of(old, program(mixed), only_mixtures=True) is Likeness.SAME_READINGS
     assert likeness_of(old, program(mixed)) is Likeness.DIFFERENT
+    assert likeness_of(old, program(given, kick=0.4 + 1e-15)) is Likeness.SAME_READINGS
     for other in program(unrelated), program(mixed, kick=0.4001):
         assert likeness_of(old, other, only_mixtures=True) is Likeness.DIFFERENT

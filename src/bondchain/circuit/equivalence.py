@@ -41,7 +41,7 @@ def likeness_of(old: Program, new: Program, with_phase: bool = True, only_mixtur
         return Likeness.DIFFERENT
     if old.header.digest == new.header.digest:
         return Likeness.SAME_READINGS
-    if only_mixtures and old.is_dynamic and _have_same_channels(old, new):
+    if old.is_dynamic and _have_same_steps(old, new, only_mixtures):
         return Likeness.SAME_READINGS
     has_other_steps = old.is_dynamic or old.header.has_fans or new.header.has_fans
     if has_other_steps or any(
@@ -81,18 +81,18 @@ def _has_same_wiring(old: Header, new: Header) -> bool:
     return not old.is_compiled or len(set(wirings)) == 1
 
 
-def _have_same_channels(old: Program, new: Program) -> bool:
-    """Are their steps the same, but for the Kraus operators?"""
+def _have_same_steps(old: Program, new: Program, only_mixtures: bool) -> bool:
+    """Do two dynamic programs agree step by step, but for rounding?"""
     outlines = {(each.gate_count, each.barrier_layers, each.places) for each in (old.header, new.header)}
     return len(outlines) == 1 and all(
         facts == other_facts and np.allclose(numbers, other_numbers, rtol=0, atol=GATE_ROUNDING)
         for (facts, numbers), (other_facts, other_numbers) in zip(
-            _contents(old), _contents(new), strict=False
+            _contents(old, only_mixtures), _contents(new, only_mixtures), strict=False
         )
     )
 
 
-def _contents(program: Program) -> Iterator[tuple[object, Array]]:
+def _contents(program: Program, only_mixtures: bool) -> Iterator[tuple[object, Array]]:
     """All that its pages say, in parts. Each has facts, which fix the shape of its numbers."""
     for site in range(program.site_count):
         for _, page in program.pages_of(site):
@@ -101,16 +101,16 @@ def _contents(program: Program) -> Iterator[tuple[object, Array]]:
             for step in np.flatnonzero(page.bonds == site).tolist():
                 yield "gate", page.matrices[page.slots[step]]
                 if (table := page.recipes) and table.numbers[step] != NO_RECIPE:
-                    yield _without_operators(table.recipe(step), table.matrices)
+                    yield _without_operators(table.recipe(step), table.matrices, only_mixtures)
         yield "end of site", np.empty(0)
 
 
-def _without_operators(recipe: Recipe, matrices: list[bytes]) -> tuple[Recipe, Array]:
+def _without_operators(recipe: Recipe, matrices: list[bytes], only_mixtures: bool) -> tuple[Recipe, Array]:
     """The recipe with its matrices only counted, and the Choi matrices that stand for those."""
     actions, groups = [], list[bytes]()
     for action in recipe.actions:
         own = [matrices[number] for number in action.matrices]
-        groups += (own := [b"".join(own)] if action.draws_from_state else own)
+        groups += (own := [b"".join(own)] if only_mixtures and action.draws_from_state else own)
         actions.append(replace(action, matrices=(len(own),)))
     return replace(recipe, actions=tuple(actions)), np.array(list(map(_choi_matrix, groups)))
 
