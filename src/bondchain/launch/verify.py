@@ -155,6 +155,8 @@ def check_history(
                 epoch, attempt = event["epoch"], event["attempt"]
             case "checkpoint":
                 yield from _check_checkpoint(event, site_count)
+                if is_rung and is_finished:  # It runs again for its state, and begins by adopting this.
+                    standing, is_finished = [0], False
                 computed_s[event["gate_index"]] = event.get("computed_s", 0.0)
                 if event["gate_index"] < (standing[-1] or 0):
                     yield f"the checkpoint at gate {event['gate_index']} is older than the one before it"

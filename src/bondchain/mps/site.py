@@ -130,6 +130,11 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
         return [_read_site(shard, row) for row in rows if wanted is None or row["index"] in wanted]
 
 
+def read_site_indices(file: IO[bytes]) -> tuple[int, ...]:
+    with zipfile.ZipFile(file) as shard:
+        return tuple(_read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)["index"].tolist())
+
+
 def may_hide_warm_gates(file: IO[bytes], even_without_gates: bool) -> bool:
     """Was it saved by a run of a build that had warm gates, but kept no count of those of earlier runs?
 

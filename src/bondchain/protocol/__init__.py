@@ -10,6 +10,7 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     tasks.py          the work that they ask for, as plain data
     ledger/           what the store holds
     migration.py      how a store of an earlier release is brought to that form
+    restoration.py    what shows that a store has been put back
     revocations.py    which tokens and machines are shut out
     drafts.py         changes to the store, before they are committed
     layout.py         which node has which sites

@@ -1,16 +1,17 @@
 """The files of a machine: how they are named, and an index of their names.
 
-    RUN/input/<digest>-<size>.program                    what was submitted; kept on two machines
-    RUN/work/<digest>-<size>.program                     a working copy, on each machine that computes
-    RUN/checkpoint-12-TAG-layer-80/<digest>-<size>.npz   a shard of checkpoint 12, which is at layer 80
-    RUN/begun-12-TAG/<digest>-<size>.begun               a batch of a list, as it was at checkpoint 12
-    RUN/points/<digest>-<size>.3.TAG.point               what attempt 3 read at one layer
-    identity/...                                         the folder's marks: see cluster/disks.py
-    DRAINED                                              the disk may be wiped: see leader/drains.py
+    RUN/input/<digest>-<size>.program                what was submitted; kept on two machines
+    RUN/work/<digest>-<size>.program                 a working copy, on each machine that computes
+    RUN/checkpoint-12-TAG-LINEAGE-layer-80/<digest>-<size>.npz       a shard of checkpoint 12, at layer 80
+    RUN/begun-12-TAG/<digest>-<size>.LABEL.begun     a batch of a list, as it was at checkpoint 12
+    RUN/points/<digest>-<size>.3.TAG.LABEL.point     what attempt 3 read at one layer
+    identity/...                                     the folder's marks: see cluster/disks.py
+    DRAINED                                          the disk may be wiped: see leader/drains.py
 
 RUN is a run's full id. TAG is that of the term which named the checkpoint or began the attempt (names.py).
-A name with the empty tag has no layer either. Each run has its own checkpoints and points, but a job's
-further runs share the inputs and working copies of its first.
+LINEAGE and the `Label` say enough of the work for another store to adopt it (cluster/leftovers.py). Earlier
+releases' names lack them, and one with the empty tag has no layer either. Each run has its own checkpoints
+and points, but a job's further runs share the inputs and working copies of its first.
 
 A name says what the bytes must be, so a file can be checked by itself and never changes.
 cluster/unneeded.py says which files may be erased.
@@ -26,7 +27,7 @@ from typing import NamedTuple
 from msgspec import UNSET, Struct, UnsetType
 
 from bondchain.protocol.names import TAG, job_of, tagged
-from bondchain.schemas.shards import content_of, is_old_name, suffix_of
+from bondchain.schemas.shards import content_of, is_old_name
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
 DAMAGED = ".damaged"  # Added to the name of a file that gave wrong bytes. This copy then counts as lost.
@@ -39,16 +40,23 @@ PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 
 # A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.
 FOLDER = re.compile(r"\w[\w-]{0,199}/[\w-]{1,200}", re.ASCII)
-CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9}(\." + TAG + r")?)?\.[a-z]{1,16}", re.ASCII)
+_LINEAGE = "[0-9a-f]{12}"
+_LABEL = rf"\.({_LINEAGE})((?:_\d{{1,18}}){{2,4}})"
+CONTENT = re.compile(
+    rf"([0-9a-f]{{32}}){{1,2}}-\d{{1,15}}(\.\d{{1,9}}(\.{TAG})?)?({_LABEL})?\.[a-z]{{1,16}}", re.ASCII
+)
 WHOLE_NAME = re.compile(f"{FOLDER.pattern}/{CONTENT.pattern}", re.ASCII)
 # Whatever a machine lists: also files that are being written, and those that are set aside.
 NAME = re.compile(
     rf"{WHOLE_NAME.pattern}(\{UNREADABLE}|\{DAMAGED})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII
 )
 _CHECKPOINT = re.compile(
-    rf"[^/]+/(checkpoint|begun)-(\d{{1,19}})(?:-({TAG})(?:-layer-(\d{{1,19}}))?)?", re.ASCII
+    rf"[^/]+/(checkpoint|begun)-(\d{{1,19}})(?:-({TAG})(?:-({_LINEAGE}))?(?:-layer-(\d{{1,19}}))?)?", re.ASCII
 )
-_POINT = re.compile(rf"[^/]+/points/[^/.]+\.(\d{{1,9}})(?:\.({TAG}))?\.(?:point|batch)", re.ASCII)
+_POINT = re.compile(
+    rf"[^/]+/points/[^/.]+\.(\d{{1,9}})(?:\.({TAG}))?(?:{_LABEL})?\.(?:point|batch)", re.ASCII
+)
+_LABELLED = re.compile(rf"{_LABEL}\.(point|batch|begun)\Z", re.ASCII)
 
 
 class FetchError(OSError):
@@ -117,17 +125,43 @@ def begun_folder(run: str, serial: int, tag: str) -> str:
     return tagged(f"{run}/begun-{serial}", tag)
 
 
-def checkpoint_folder(run: str, serial: int, tag: str, layer: int) -> str:
-    return f"{run}/checkpoint-{serial}-{tag}-layer-{layer}" if tag else f"{run}/checkpoint-{serial}"
+def checkpoint_folder(run: str, serial: int, tag: str, layer: int, lineage: str = "") -> str:
+    folder = f"{run}/checkpoint-{serial}"
+    return f"{folder}-{tagged(tag, lineage)}-layer-{layer}" if tag else folder
 
 
 def points_folder(run: str) -> str:
     return f"{run}/points"
 
 
-def point_suffix(attempt: int, tag: str, kind: str) -> str:
-    """The kind is "point" or "batch"."""
-    return f".{attempt}.{tag}.{kind}" if tag else f".{attempt}.{kind}"
+class Label(NamedTuple):
+    """The end of a name, which says all that the ledger notes of the file. Its numbers are
+
+    of a point                   its layer, and 1 if it is final or else 0
+    of a batch                   its first member, its stop, and the gates that it has left out
+    of a batch that is begun     its first member, its stop, the members that are done, and the gates
+    """
+
+    kind: str  # "point", "batch" or "begun".
+    lineage: str  # Empty for an attempt that an earlier release began. Then the name has only the kind.
+    numbers: tuple[int, ...]
+
+    @property
+    def suffix(self) -> str:
+        label = "_".join([self.lineage, *map(str, self.numbers)])
+        return f".{label}.{self.kind}" if self.lineage else f".{self.kind}"
+
+    @classmethod
+    def parse(cls, name: str) -> "Label | None":
+        if (found := _LABELLED.search(name)) is None:
+            return None
+        label = cls(found[3], found[1], tuple(map(int, found[2].split("_")[1:])))
+        return label if len(label.numbers) == {"point": 2, "batch": 3, "begun": 4}[label.kind] else None
+
+
+def point_suffix(attempt: int, tag: str, label: Label) -> str:
+    """Also that of a batch."""
+    return f".{attempt}.{tag}{label.suffix}" if tag else f".{attempt}{label.suffix}"
 
 
 class CheckpointName(NamedTuple):
@@ -137,21 +171,22 @@ class CheckpointName(NamedTuple):
     serial: int
     tag: str
     layer: int | None
+    lineage: str
 
     @classmethod
     def parse(cls, path: str) -> "CheckpointName | None":
         """None for any other folder, and for a file."""
         if (found := _CHECKPOINT.fullmatch(path)) is None:
             return None
-        kind, serial, tag, layer = found.groups("")
-        return cls(kind, int(serial), tag, int(layer) if layer else None)
+        kind, serial, tag, lineage, layer = found.groups("")
+        return cls(kind, int(serial), tag, int(layer) if layer else None, lineage)
 
 
 def is_of_checkpoint(name: str, run: str, kind: str, serial: int, suffix: str) -> bool:
     """Is this a name that a node could have got by writing a file with this suffix for such a checkpoint?"""
     folder = CheckpointName.parse(folder_of(name))
     is_in_place = folder is not None and (run_of(name), folder.kind, folder.serial) == (run, kind, serial)
-    return is_in_place and suffix_of(name) == suffix and WHOLE_NAME.fullmatch(name) is not None
+    return is_in_place and name.endswith(suffix) and WHOLE_NAME.fullmatch(name) is not None
 
 
 def is_of_attempt(name: str, run: str, attempt: int, kind: str) -> bool:
@@ -170,6 +205,7 @@ class Transfer(Struct, frozen=True):
     is_from_guest: bool = False
     must_read: bool | UnsetType = UNSET  # Even if it is there: see `Replicator.check`.
     permit: str = ""  # To show to the file server: see permits.py.
+    must_tell_sites: bool | UnsetType = UNSET  # Of a shard that no manifest names: see leader/adoption.py.
 
 
 class Listing:

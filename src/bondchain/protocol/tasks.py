@@ -223,7 +223,11 @@ class Loaded(NamedTuple):
     bra: Sequence[BraSite] = ()  # Beside each of them, if the run has one.
 
 
-class WriteShard(Task):
+class WriteWork(Task, kw_only=True):
+    lineage: str = ""  # The attempt's. It goes into the name.
+
+
+class WriteShard(WriteWork):
     """Save sites for the checkpoint with this serial. Gives the file's name."""
 
     serial: int
@@ -233,7 +237,7 @@ class WriteShard(Task):
     layer: int = 0
 
 
-class WritePoint(Task):
+class WritePoint(WriteWork):
     """Gives the file's name."""
 
     point: Point
@@ -241,16 +245,17 @@ class WritePoint(Task):
     tag: str = ""  # The attempt's.
 
 
-class WriteBatch(Task):
+class WriteBatch(WriteWork):
     """Gives the file's name."""
 
     batch: Batch
     results: list[bytes | Paused | None]  # No member is paused any more.
     attempt: int
     tag: str = ""  # The attempt's.
+    gates_left_out: int = 0
 
 
-class WriteBegunBatch(Task):
+class WriteBegunBatch(WriteWork):
     """For the checkpoint with this serial. Gives the file's name."""
 
     batch: Batch
@@ -258,6 +263,11 @@ class WriteBegunBatch(Task):
     gates_done: int
     serial: int
     tag: str = ""  # The checkpoint's.
+
+    @property
+    def member_count(self) -> int:
+        """Of those that have a result."""
+        return sum(isinstance(each, bytes) for each in self.results)
 
 
 class ReadBegunBatch(Task):
@@ -288,7 +298,7 @@ class Scanned(NamedTuple):
 
 
 class FetchFile(Task):
-    """Raises FetchError if the other machine does not deliver."""
+    """Raises FetchError if the other machine does not deliver. Gives a shard's sites, if asked to."""
 
     transfer: Transfer
 

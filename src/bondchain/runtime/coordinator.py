@@ -55,6 +55,7 @@ from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
 from bondchain.protocol.names import draw_tag
+from bondchain.protocol.restoration import last_restoration
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
@@ -67,7 +68,6 @@ from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
 from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
-from bondchain.runtime.store.restored import last_restoration
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
@@ -275,6 +275,12 @@ class CoordinatorProcess:
         for message in self._inbox.receive(timeout_s):
             if isinstance(message, Report):
                 self._feed(self._without_forged_term(message))
+
+    @property
+    def has_cluster_had_jobs(self) -> bool:
+        """As the flag and the machines' folders tell, whatever the store says."""
+        machines = [each for each in list(self.roster.machines.values()) if not each.guest]
+        return any(each.is_foreign or each.highest_job for each in machines) or self._founded.is_set()
 
     # The survey.
 

@@ -2,7 +2,9 @@
 
 import io
 import threading
+import zipfile
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import IO
@@ -16,12 +18,13 @@ from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.loans import Round, run_step
 from bondchain.mps.native import kernel, watching
 from bondchain.mps.program import Program
-from bondchain.mps.site import read_sites, write_sites, zero_site
+from bondchain.mps.site import read_site_indices, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
     DAMAGED,
     UNREADABLE,
+    Label,
     Listing,
     begun_folder,
     checkpoint_folder,
@@ -93,18 +96,21 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial):
-            write = partial(_write_shard, task)
-            return disk.write(checkpoint_folder(task.run, serial, task.tag, task.layer), ".npz", write)
+            folder = checkpoint_folder(task.run, serial, task.tag, task.layer, task.lineage)
+            return disk.write(folder, ".npz", partial(_write_shard, task))
         case tasks.WritePoint(point, attempt):
-            data, suffix = packed(point), point_suffix(attempt, task.tag, "point")
+            label = Label("point", task.lineage, (point.layer, int(point.final)))
+            data, suffix = packed(point), point_suffix(attempt, task.tag, label)
             return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
-            data, suffix = packed((batch, raw)), point_suffix(attempt, task.tag, "batch")
+            label = Label("batch", task.lineage, (*batch, task.gates_left_out))
+            data, suffix = packed((batch, raw)), point_suffix(attempt, task.tag, label)
             return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
-        case tasks.WriteBegunBatch(_, results, _, serial):
+        case tasks.WriteBegunBatch(batch, results, gates_done, serial):
+            suffix = Label("begun", task.lineage, (*batch, task.member_count, gates_done)).suffix
             return disk.write(
-                begun_folder(task.run, serial, task.tag), ".begun", partial(_write_begun, results)
+                begun_folder(task.run, serial, task.tag), suffix, partial(_write_begun, results)
             )
         case tasks.ReadBegunBatch(_, name):
             with disk.open(name) as file:
@@ -126,6 +132,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             return disk.drain_id()
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
+            return _sites_in(transfer.name, disk) if transfer.must_tell_sites else None
         case tasks.WriteMark(folder):
             return disk.mark(folder)
         case tasks.DeleteFolder(folder):
@@ -156,6 +163,13 @@ def _proceed(gate_round: Round, threads: int) -> Round | tasks.Advanced | None:
 
 def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
     write_sites(watched(file, task.watch), task.sites, is_raw=task.is_raw)
+
+
+def _sites_in(shard: str, disk: Disk) -> tuple[int, ...]:
+    """A file that fits its name, and yet is no shard, has none."""
+    with disk.open(shard) as file, suppress(ValueError, KeyError, zipfile.BadZipFile):
+        return read_site_indices(file)
+    return ()
 
 
 def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:

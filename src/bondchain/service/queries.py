@@ -27,12 +27,12 @@ from bondchain.protocol.leader.status import (
 )
 from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, files_of, run_key, timeline_key
 from bondchain.protocol.names import job_of
+from bondchain.protocol.restoration import last_restoration
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.reference.checkpoint import Checkpoint
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
-from bondchain.runtime.store.restored import last_restoration
 from bondchain.runtime.store.store import (
     StoreError,
     ledger_from,

@@ -1,15 +1,18 @@
 """What is dead, what is a leftover and what is a stray, and when each leaves the disks."""
 
+from itertools import product
+
 import pytest
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.leftovers import lineage_of
 from bondchain.protocol.cluster.unneeded import Unneeded, find_unneeded
-from bondchain.protocol.files import CheckpointName, attempt_of, folder_of
+from bondchain.protocol.files import attempt_of, checkpoint_folder
 from bondchain.protocol.leader import tidying
 from bondchain.protocol.leader.commands import Cancel, Retune
 from bondchain.protocol.ledger import Cluster, Ledger
 from tests.simulation.files.test_absent_disks import command
-from tests.simulation.files.test_restored_store import folders, ledger_of, story
+from tests.simulation.files.test_restored_store import folders, story
 from tests.simulation.harness.people import prune
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
@@ -27,7 +30,7 @@ def test_a_point_dies_with_its_attempt_unless_it_was_saved():
         assert find_unneeded(ended, tag, "r1", [name], "m0") == Unneeded(dead=(name,))
         assert find_unneeded(ended, "zzzzzz", "r1", [name], "m0") == Unneeded(leftovers=(name,))
         # A leader whose ledger is out of date must spare what a later attempt writes.
-        later, of_first_release = name.replace(".1.", ".2."), name.replace(f".1.{tag}.", ".")
+        later, of_first_release = name.replace(".1.", ".2."), name.partition(".")[0] + ".point"
         assert find_unneeded(ended, tag, "r1", [later, of_first_release], "m0") == Unneeded()
 
         [writer] = (node for node in cluster.living(NodeProcess) if node.machine is machine)
@@ -58,29 +61,27 @@ def test_a_run_that_the_ledger_lacks_is_a_stray_unless_this_store_can_speak_for_
 
 @pytest.mark.parametrize("how", ["full", "nearly_full"])
 def test_a_full_disk_loses_only_the_leftovers_that_the_run_has_overtaken(how):
-    with story() as told:
-        cluster, ahead = (
-            told.cluster,
-            {folder_of(name) for _, name in told.confirmed if "checkpoint-" in name},
-        )
-        told.restart_with(told.newer)
-        told.restart_with(told.backup)
-        cluster.world.run_for(10)
+    with scene(machine_count=2) as cluster:
+        cluster.submit(depth=200)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         command(cluster, Retune("r1", held=True))
         cluster.world.run_for(10)
-        saved = ledger_of(cluster).saved["r1"]
-        behind = f"r1/checkpoint-1-zzzzzz-layer-{saved.newest_layer}"
-        assert all(CheckpointName.parse(each).layer > saved.newest_layer for each in ahead)
-        for name in "n0", "n1":
-            cluster.processes[name].disk.write(behind, ".npz", lambda file: file.write(b"sites"))
+        layer, lineage = cluster.saved.newest_layer, lineage_of(cluster.run)
+        behind, *others = (
+            checkpoint_folder("r1", 1, "zzzzzz", *each)
+            for each in [(layer - 1, lineage), (layer + 1, lineage), (layer - 1, "0" * 12), (layer - 1, "")]
+        )
+        for name, folder in product(["n0", "n1"], [behind, *others]):
+            cluster.processes[name].disk.write(folder, ".npz", lambda file: file.write(b"sites"))
         cluster.world.run_for(10)
         assert len(cluster.files(behind)) == 2
         setattr(cluster.machines["m1"].volume, how, True)
         cluster.world.run_for(30)
-        assert [machine.name for machine, _ in cluster.files(behind)] == ["m0"] and not told.lost()
+        assert [machine.name for machine, _ in cluster.files(behind)] == ["m0"]
+        assert all(len(cluster.files(each)) == 2 for each in others)
         prune(cluster)
         cluster.world.run_for(10)
-        assert not (ahead | {behind}) & folders(cluster, "r1/")
+        assert not {behind, *others} & folders(cluster, "r1/")
 
 
 def test_what_is_further_on_outlasts_the_day_after_a_backup_has_cancelled_its_job(monkeypatch):

@@ -5,6 +5,7 @@ No store is told that it is a backup, and nothing in reach shows it but the file
 
 from contextlib import contextmanager
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec import msgpack
@@ -97,8 +98,12 @@ class Story:
         put_in_place(cluster, keys)
         switch_on(cluster, [name for name in cluster.machines if name not in away])
 
+    @patch.object(tidying.Tidier, "files_to_adopt", lambda *_: set())
     def let_it_finish_again(self):
-        """The backup's own checkpoints are long gone, and only the operator can give them up."""
+        """By computing, as if the newer store's work could not be adopted.
+
+        The backup's own checkpoints are long gone, and only the operator can give them up.
+        """
         cluster = self.cluster
         cluster.world.run_for(30)
         if ledger_of(cluster).job(self.job).phase != "done":
@@ -167,6 +172,9 @@ def test_a_full_disk_that_is_ahead_can_still_be_freed():
         cluster.world.run_for(10)
         command(cluster, Cancel("r1"))
         command(cluster, Delete("r1"))
+        cluster.world.run_for(30)
+        assert not told.lost()
+        prune(cluster, strays=True)
         cluster.until(lambda: not cluster.files("r1/"))
 
 
@@ -374,7 +382,7 @@ def test_a_torn_checkpoint_looks_the_same_and_so_goes_only_a_day_after_its_job(m
     monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 200.0)
     with story() as told:
         cluster = told.cluster
-        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", keep_state=True)._submit())
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo")._submit())
         cluster.until(lambda: cluster.files("r2/checkpoint-"))
         cluster.crash(cluster.leader(), 1000.0)
         cluster.world.run_for(1)  # What is written is durable by now.

@@ -3,13 +3,13 @@
 import pytest
 
 from bondchain.protocol import names
-from bondchain.protocol.cluster import unneeded
+from bondchain.protocol.cluster import leftovers, unneeded
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.leader.tidying import Tidier
 from tests.simulation.files import test_restored_store as stories
 from tests.simulation.harness.simulation import BACKUPS_FROM, simulate
 from tests.simulation.harness.world import Breach
-from tests.simulation.promises.other_stores import PROMISE
+from tests.simulation.promises.other_stores import ADOPTION, PROMISE
 from tests.simulation.test_planted_bugs import plant
 
 ONCE_FAILED = [9_100_000_000_000_100_082, 9_100_000_000_000_930_076, 9_100_000_000_000_931_156]
@@ -37,10 +37,17 @@ BUGS = {
     ),
     "a full disk loses checkpoints that are further on": (
         PROMISE,
-        unneeded.may_be_further_on,
-        "parts.layer > own_layer",
-        "False",
+        leftovers.is_made_up_for,
+        "folder.layer < saved.newest_layer",
+        "True",
     ),
+    "readings go as checkpoints do": (
+        PROMISE,
+        leftovers.is_made_up_for,
+        "return False",
+        'return run.phase == "done"',
+    ),
+    "no run adopts anything": (ADOPTION, Tidier.files_to_adopt, "return files", "return set()"),
     "leftovers go as soon as their job is over": (PROMISE, Tidier._expired_jobs, "LEFTOVERS_STAY_S", "0"),
     "every disk counts as short of room": (PROMISE, Tidier.sweep, "name in short_of_room", "True"),
 }

@@ -8,10 +8,11 @@ Meanwhile people go on submitting, cancelling and deleting, whichever store serv
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from tests.simulation.harm.faults import Faults
 from tests.simulation.harness.people import Researcher, insist, prune
-from tests.simulation.promises.other_stores import OtherStores
+from tests.simulation.promises.other_stores import ADOPT_WITHIN_S, OtherStores
 
 DAY_S = 15.0  # For which leftovers stay.
 WATCH_DISKS_EVERY_S = 0.1
+LONGEST_TROUBLE_S = 30.0  # After a swap, with machines that stay off or disks that are full.
 
 
 class Owner(Researcher):
@@ -74,11 +75,14 @@ class BackupFaults(Faults):
         for machine in machines:
             cluster.power_off(machine)
         cluster.store.term += 1  # No commit that is still on its way reaches the other store.
-        cluster.observer.see_another_store(self._stores.swap(chosen))
+        cluster.observer.see_another_store(self._stores.swap(chosen, is_restored=cluster.store.term % 2 == 0))
         for machine in machines:
             world.after(world.pick(0.1, 0.1, 0.1, world.between(1, 20)), cluster.power_on, machine)
         if world.chance(0.4):
-            how, lasts_s = world.pick("full", "nearly_full", "nearly_full"), world.between(3, 30)
+            how, lasts_s = (
+                world.pick("full", "nearly_full", "nearly_full"),
+                world.between(3, LONGEST_TROUBLE_S),
+            )
             for machine in machines if world.chance(0.7) else [world.pick(*machines)]:
                 world.tally["disks that were short of room after a swap"] += 1
                 setattr(machine.volume, how, True)
@@ -88,8 +92,15 @@ class BackupFaults(Faults):
         """Whichever store serves in the end, all its jobs are to end."""
         while not all(each.is_content for each in self.owners):
             yield 1.0
+        yield from self._check_adoptions()
         for job in self._cluster.observer.ledger.job_ids():
             yield from insist(self._cluster, Retune(job, held=False))
+
+    def _check_adoptions(self):
+        cluster = self._cluster
+        if any(run.held for run in cluster.observer.ledger.runs.values()) and not cluster.crippled:
+            yield LONGEST_TROUBLE_S + ADOPT_WITHIN_S
+            self._stores.check_adoptions()
 
     def _watch_disks(self):
         while True:

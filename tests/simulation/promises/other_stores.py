@@ -6,14 +6,20 @@ The serving store may erase what another owes only for one of the reasons in `_w
 out from the commits and the faults, and never from a file's name or from what the leader believes.
 """
 
+import math
 from dataclasses import dataclass, field
 
+import msgspec
+
 from bondchain.protocol.files import folder_of, run_of
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Ledger, files_of, note_key
 from bondchain.protocol.names import job_of
+from bondchain.schemas.status import Restoration
 from tests.simulation.harness.world import require
 
 PROMISE = "no store loses what it has confirmed"
+ADOPTION = "a run that waits takes up what another store has confirmed"
+ADOPT_WITHIN_S = 20.0
 SHORT_OF_ROOM_LASTS_S = 60.0  # A node says so for 30 s after a failed write, and its report may be late.
 ORDERS_LAST_S = 20.0  # The network holds a message for up to 12 s, and repeats it up to 5 s later.
 
@@ -31,9 +37,9 @@ class OtherStores:
         self.pruned = set()  # The folders and files that an operator has let go.
         self._submissions = {}  # By id, in any store.
         self._deleted = set()  # The jobs that an owner has asked to delete.
-        self._furthest_layers = {}  # By run: of any checkpoint in the history of the serving store.
+        self._furthest_layers = {}  # By run: of any checkpoint that the serving store has had since the swap.
         self._over_since_s = {}  # By job: since when the serving store has had it done or cancelled.
-        self._finished = set()  # The runs that it has had done.
+        self._finished = set()  # The runs that it has had done, of jobs that keep no state.
         self._short_of_room_s = {}  # By machine: when it last was.
         self._ordered_s = {}  # By path: when a leader of the serving store last ordered it to be erased.
         self._earlier_orders = []  # The same for each store that has served, and the files that it needed.
@@ -75,7 +81,7 @@ class OtherStores:
             saved = ledger.saved[name]
             layers = (each.layer for each in saved.manifests)
             self._furthest_layers[name] = max([self._furthest_layers.get(name, -1), *layers])
-            if run.phase == "done":
+            if run.phase == "done" and not ledger.job(job_of(name)).spec.keep_state:
                 self._finished.add(name)
             if ledger.job(job_of(name)).phase in ("done", "cancelled"):
                 self._over_since_s.setdefault(job_of(name), self._world.now_s)
@@ -83,8 +89,11 @@ class OtherStores:
     def back_up(self):
         self.shelf.append(Shelved(dict(self._cluster.store.keys)))
 
-    def swap(self, chosen):
-        """The serving store goes onto the shelf. Returns the ledger of the one that takes its place."""
+    def swap(self, chosen, is_restored=False):
+        """The serving store goes onto the shelf. Returns the ledger of the one that takes its place.
+
+        If that one `is_restored`, it gets the note that `store restore` leaves. Otherwise it is a plain copy.
+        """
         self.check_shelf()
         self.shelf.remove(chosen)
         self._earlier_orders.append((self._ordered_s, dict(_files_of(self._cluster.observer.ledger))))
@@ -95,8 +104,12 @@ class OtherStores:
         self.shelf.append(Shelved(dict(self._cluster.store.keys), owed))
         self._cluster.store.keys, ledger = dict(chosen.keys), Ledger()
         ledger.apply(chosen.keys)
+        if is_restored:
+            record = Restoration(0.0, 0.0, first_job=ledger.cluster.last_run + 1)
+            ledger.apply(note := {note_key("restored"): msgspec.json.encode(record)})
+            self._cluster.store.keys |= note
         self._over_since_s, self._finished = {}, set()
-        self._furthest_layers = {name: saved.furthest_layer for name, saved in ledger.saved.items()}
+        self._furthest_layers = {}
         self.see_ledger(ledger)
         return ledger
 
@@ -115,6 +128,26 @@ class OtherStores:
             require(self._holders(name) or any(each.has_lost(name) for each in volumes), PROMISE, name)
             self._world.tally["files of a shelved store found in place"] += bool(self._holders(name))
 
+    def check_adoptions(self):
+        """Call it once all machines have been well for `ADOPT_WITHIN_S`."""
+        ledger = self._cluster.observer.ledger
+        for store in self.shelf:
+            (other := Ledger()).apply(store.keys)
+            for name, run in ledger.runs.items():
+                if (
+                    run.phase == "active"
+                    and run.arithmetic
+                    and run.held
+                    and not run.plan
+                    and name in other.runs
+                ):
+                    theirs, ours = other.saved[name], ledger.saved[name]
+                    files = [*files_of(theirs.manifests[:1]), *theirs.point_files]
+                    if other.runs[name].arithmetic == run.arithmetic and all(map(self._holders, files)):
+                        is_as_far = ours.newest_layer >= theirs.newest_layer or not theirs.newest_layer
+                        require(is_as_far and ours.read_through >= theirs.read_through, ADOPTION, name)
+                        self._world.tally["suspended runs that were as far as in a shelved store"] += 1
+
     def _holders(self, name):
         return [machine for machine in self._cluster.machines.values() if machine.volume.holds(name)]
 
@@ -125,13 +158,22 @@ class OtherStores:
             return "its owner has deleted the job"
         if name in self.pruned or folder_of(name) in self.pruned:
             return "an operator has pruned it"
-        is_overtaken = layer is not None and layer <= self._furthest_layers.get(run, -1)
-        if "/input/" in name or not (run in self._finished or is_overtaken):
+        if layer is None or not (run in self._finished or layer < self._furthest_layers.get(run, -1)):
             return ""
         if now_s - self._over_since_s.get(job_of(run), now_s) >= self._day_s:
             return "the job has been over for a day"
         was_short = now_s - self._short_of_room_s.get(machine, -SHORT_OF_ROOM_LASTS_S) < SHORT_OF_ROOM_LASTS_S
-        return "the disk is short of room" if was_short and "/points/" not in name else ""
+        return "the disk is short of room" if was_short else ""
+
+
+def work_of(ledger):
+    """How far each run has got, by each of its measures."""
+    work = {}
+    for name, saved in ledger.saved.items():
+        work |= {(name, "checkpoint"): saved.newest_layer, (name, "readings"): saved.read_through}
+        work |= {(name, each.batch): each.gates_done for each in saved.begun}
+        work |= {(name, each.batch): math.inf for each in saved.batches}
+    return work
 
 
 def _files_of(ledger):

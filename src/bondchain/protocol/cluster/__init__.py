@@ -13,6 +13,7 @@
     reach.py         which saved files cannot be fetched just now
     disks.py         whose a data folder is, and which machines are really one
     unneeded.py      which files are dead, which are leftovers, and which are strays
+    leftovers.py     what work a leftover holds, and how that compares with what its run has saved
     strays.py        the runs on the disks that the store does not know
     evacuation.py    copying all files of one disk elsewhere, the least replaceable first
     racks.py         which machines should hold a file's copies

@@ -52,8 +52,9 @@ def if_replaced(roster: Roster, names: Iterable[str], holders: Collection[str]) 
         return ""
     job = job_of(run_of(checkpoints[0]))
     return (
-        ". If the store is a backup, the run has replaced that checkpoint since: put the newer store back to "
-        f"keep its work, or compute it again with `bondchain resume {job} --recompute`"
+        ". If the store is a backup, the run has replaced that checkpoint since, and goes on once it finds "
+        "its later work on the disks. If it does not, put the newer store back, or compute that work again "
+        f"with `bondchain resume {job} --recompute`"
     )
 
 

@@ -88,6 +88,7 @@ class Machines(dict[str, KnownMachine]):
         self.store_id = ""
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
+        self.sites_in: dict[str, tuple[int, ...]] = {}  # Of the shards that this term has asked about.
         self._asked_since_s = 0.0  # When the term last changed.
         self._has_several_hosts = False
         self._in_doubt: set[str] | None = None  # See `needs_fresh_mark`. None if it is out of date.
@@ -99,7 +100,7 @@ class Machines(dict[str, KnownMachine]):
 
     def begin_term(self) -> None:
         """Every machine is to list its files anew."""
-        self._asked_since_s = self._clock.now_s
+        self._asked_since_s, self.sites_in = self._clock.now_s, {}
         for machine in self.values():
             machine.listed_s = self._clock.now_s
             self.dismiss_keeper(machine)
@@ -271,6 +272,7 @@ class Machines(dict[str, KnownMachine]):
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
         machine.doubted.difference_update(inventory.read)
+        self.sites_in |= {} if machine.guest else inventory.sites_in
         for name in inventory.removed:
             had_it = name in machine.files
             machine.files.discard(name)

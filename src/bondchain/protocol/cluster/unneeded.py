@@ -9,9 +9,10 @@ remains of attempts that died. So being unlisted is never enough for a file to g
     stray      whatever belongs to a run that the ledger does not have
 
 Leftovers and strays stay where they are, and are listed like any file. So a store that needs them simply
-finds them. leader/tidying.py says when they go.
+finds them. leader/adoption.py says which leftovers a run takes for its own, and leader/tidying.py when the
+others go.
 
-No name is given twice (names.py). So what a term has found unneeded stays so in every later state of its
+No name is given twice (names.py). So what a term has found dead stays so in every later state of its
 store, and an order to erase it does no harm however late it is carried out.
 """
 
@@ -28,7 +29,6 @@ from bondchain.protocol.files import (
     folder_of,
     is_sound,
     points_folder,
-    run_of,
 )
 from bondchain.protocol.ledger import Ledger, Run, Saved
 from bondchain.protocol.names import job_number, job_of, tag_of
@@ -101,17 +101,6 @@ def _unneeded_paths(
             attempt = attempt_of(name.removesuffix(UNREADABLE))
             if attempt and attempt != under_way:
                 yield name, attempt[1], attempt[0] <= run.attempt
-
-
-def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
-    """Might it hold work that its run has not saved itself? Only a checkpoint's name has a layer to go by."""
-    run_id = run_of(leftover)
-    run, saved = ledger.runs[run_id], ledger.saved[run_id]
-    if run.phase == "done":
-        return False
-    parts = CheckpointName.parse(leftover)
-    own_layer = saved.furthest_layer if run.phase == "cancelled" else saved.newest_layer
-    return parts is None or parts.layer is None or parts.layer > own_layer
 
 
 def _is_pending(run: Run, folder: CheckpointName) -> bool:

@@ -8,6 +8,7 @@
     departures.py   moving the files of machines that have been given notice
     upkeep.py       saving what is submitted, and repairing what is saved
     tidying.py      what each machine is told to erase, and when
+    adoption.py     saving the leftovers that bring a run further on
     commit_count.py counting the commits, for etcd's guard
     runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes

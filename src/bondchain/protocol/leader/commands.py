@@ -159,11 +159,16 @@ def _subjects_and_rivals(command: Command, ledger: Ledger) -> tuple[list[Subject
 
 
 def carry_out(
-    command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool], tag: str = ""
+    command: Command,
+    ledger: Ledger,
+    wall_s: float,
+    is_answering: Callable[[str], bool],
+    tag: str = "",
+    may_be_further_elsewhere: Callable[[str], bool] = lambda job: False,
 ) -> tuple[Changes, str]:
     """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound.
 
-    A new job gets the `tag`.
+    A new job gets the `tag`. A deleted job leaves its files as strays, if another store may need them.
     """
     match command:
         case Submit(spec) if name := ledger.find(spec.owner, spec.key):
@@ -188,7 +193,8 @@ def carry_out(
             if (job := _find(ledger, name, wall_s).entry).phase in UNFINISHED:
                 raise Refused(f"run {name} has not ended; cancel it first")
             _check_is_not_being_copied(ledger, name)
-            return erase(job, ledger.block_keys(name)) | {gone_key(name): b"deleted"}, name
+            tombstone = {} if may_be_further_elsewhere(name) else {gone_key(name): b"deleted"}
+            return erase(job, ledger.block_keys(name)) | tombstone, name
         case Prune():
             return {Ledger.PRUNED_KEY: msgpack.encode(wall_s)}, ""
         case Declare(machine, state):

@@ -19,6 +19,7 @@
     Term ── commands                      what people ask for
         ├── DiskWatch                     disks that are gone, absent, or another store's
         ├── Tidier                        what each machine may erase
+        ├── Adoptions                     the leftovers that bring a run further on
         ├── Drains, Departures            the files of machines that are drained, or have been given notice
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
         ├── ActiveRuns ── Scheduler       which nodes each run may use
@@ -39,6 +40,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer
+from bondchain.protocol.leader.adoption import Adoptions
 from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import (
     Ask,
@@ -94,6 +96,7 @@ class Term:
         roster.begin_term(self.number)
         roster.tag = elected.tag
         self.tidier = Tidier(roster, self.ledger)
+        self._adoptions = Adoptions(roster, self.tidier, emit)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
@@ -186,6 +189,7 @@ class Term:
         if reader:
             with self._containment.guard(task.run):
                 reader.finish_read(task, done.result)
+                self._adoptions.finish_read(task, done.result)
 
     def _note_changes(self, runs: Iterable[str]) -> None:
         """These runs are new or changed. Tell upkeep and the queue, and track their unfinished jobs."""
@@ -193,6 +197,7 @@ class Term:
         for name in runs:
             self._upkeep.note_change(name, ledger.runs.get(name))
             self._runs.note_change(name, ledger.runs.get(name))
+            self._adoptions.note_change(name, ledger.runs.get(name))
             job = job_of(name)
             if job in ledger.runs and ledger.job(job).phase in UNFINISHED:
                 self.unfinished[job] = None
@@ -247,7 +252,10 @@ class Term:
                     last_run = max(ledger.cluster.last_run, self._disks.highest_listed_job())
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 is_answering, tag = self._roster.machines.is_listed, self._roster.tag
-                own, answer = carry_out(ask.command, ledger, self._clock.wall_s, is_answering, tag)
+                is_further = self.tidier.may_be_further_elsewhere
+                own, answer = carry_out(
+                    ask.command, ledger, self._clock.wall_s, is_answering, tag, is_further
+                )
                 if checked(own):
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
@@ -315,7 +323,8 @@ class Term:
     def _agenda(self) -> dict[str, set[str]]:
         """The jobs to look at now, each with those of its runs that are to be looked at."""
         agenda: dict[str, set[str]] = defaultdict(set)
-        for name in self._upkeep.agenda(self.ledger, [*self._runs.opening, *self.controllers]):
+        under_way = [*self._runs.opening, *self.controllers, *self._adoptions.busy]
+        for name in self._upkeep.agenda(self.ledger, under_way):
             agenda[job_of(name)].add(name)
         jobs = list(dict.fromkeys([*agenda, *self._job_controllers]))
         return {job: agenda[job] for job in _ending_with(self._last_to_fill_a_commit, jobs)}
@@ -350,6 +359,7 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
+            self._adoptions.look_at(draft)
             self._runs.decide(draft, workers)
 
     def _consult_policy(self, job: JobDraft) -> None:
@@ -373,6 +383,7 @@ class Term:
         replicators = [each for run, each in reviewed.items() if run in awaited]
         replicators += [each.replicator for each in self.controllers.values()]
         replicators += [each.replicator for each in self._job_controllers.values()]
+        replicators += self._adoptions.busy.values()
         replicators += [each for run, each in reviewed.items() if run not in awaited]
         transfers = defaultdict(list)
         last_copies, further_copies = self.departures.transfers()

@@ -1,13 +1,14 @@
 """What each machine is told to erase, and when. cluster/unneeded.py says what is dead, leftover or stray.
 
-What is dead goes at once. A leftover goes
+What is dead goes at once. A leftover may be what another store has confirmed. So unless an operator prunes,
+it goes only if it is a checkpoint that this store has made up for, with work that is on the disks and that
+the other store could adopt (cluster/leftovers.py). Even then it stays until
 
-    - when an operator prunes;
-    - when this leader has seen its job done or cancelled for a day;
-    - if it is a checkpoint, when its disk is short of room.
+    - this leader has seen its job done or cancelled for a day;
+    - or its disk is short of room.
 
-But one that may be further on than its run's own newest checkpoint goes only when an operator prunes, as it
-may be all that is left of a newer store's work. Strays go only at `store prune --strays`.
+Strays go only at `store prune --strays`. The files of a deleted job become strays if another store may have
+got further with it, as its owner has not seen that work.
 
 A leader that has been deposed without knowing it would take its successor's files for leftovers. So those
 that are to go are *chosen* first, and *condemned* only once a later commit has shown that we still lead.
@@ -18,13 +19,16 @@ from collections.abc import Collection, Iterator
 
 from msgspec import Struct
 
+from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_on
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
-from bondchain.protocol.cluster.unneeded import OVER, find_unneeded, may_be_further_on
-from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, run_of
+from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
+from bondchain.protocol.files import DAMAGED, UNREADABLE, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
-from bondchain.protocol.ledger import Ledger
-from bondchain.protocol.names import job_of
+from bondchain.protocol.ledger import Ledger, Run, files_of
+from bondchain.protocol.names import job_of, tag_of
+from bondchain.protocol.restoration import SignsOfNewerStore
+from bondchain.schemas.refusals import NotLeader
 
 LEFTOVERS_STAY_S = 24 * 3600.0
 SWEEP_EVERY_S = 2.0
@@ -44,8 +48,10 @@ class Tidier:
         self._kept = defaultdict[str, _Kept](_Kept)  # By machine.
         # By machine: the keeper's epoch when its list was last whole.
         self._checked_epochs: dict[str, object] = {}
+        self._ever_condemned: set[str] = set()  # An order to erase one of these may still be on its way.
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
+        self.signs = SignsOfNewerStore(ledger)
         roster.strays = Strays()
 
     def note_changes(self, runs: Collection[str]) -> None:
@@ -94,8 +100,7 @@ class Tidier:
         if roster.is_term_young and not all(map(machines.is_listed, expected)):
             return False
         return not any(
-            machines.is_listing(name)
-            or (each.is_listed and self._checked_epochs.get(name) != each.keeper_epoch)
+            machines.is_listing(name) or (each.is_listed and not self._has_seen(name))
             for name, each in machines.items()
         )
 
@@ -106,6 +111,38 @@ class Tidier:
     def strays(self, job: str | None = None) -> Paths:
         """Likewise."""
         return {name: _paths_of(job, kept.strays) for name, kept in self._listed()}
+
+    def files_to_adopt(self, run: str) -> set[str]:
+        """The sound files of its leftovers. A guest's word does not count."""
+        files = set[str]()
+        for name, kept in self._kept.items():
+            if run in kept.leftovers and self._is_trusted(name):
+                paths = set(kept.leftovers[run]) - self._ever_condemned
+                listed = filter(is_sound, self._roster.machines[name].files.of_run(run))
+                files.update(each for each in listed if each in paths or folder_of(each) in paths)
+        return files
+
+    def may_be_further_elsewhere(self, job: str) -> bool:
+        """Is there a sign that another store has saved more of the job than this one has computed?
+
+        Raises NotLeader while the machines that could tell are still listing their files.
+        """
+        ledger = self._ledger
+        if tag_of(job) == self._roster.tag or job not in ledger.runs:
+            return False  # This term has taken it in, so no newer store knows it.
+        if any(map(_rests_on_another_store, ledger.runs_in(job))):
+            return True
+        leftovers, strays = self.leftovers(job), self.strays(job)
+        for name in filter(self._is_trusted, leftovers):
+            further_on = (path for path in leftovers[name] if may_be_further_on(ledger, path))
+            if strays[name] or any(map(self.signs.point_to, further_on)):
+                return True
+        expected = (name for name in ledger.cluster.marks if name not in ledger.cluster.machines)
+        if sum(not self._has_seen(name) for name in expected) < self._roster.machines.copy_count:
+            return False  # Whatever was confirmed has a copy in sight.
+        if not self.has_seen_all:
+            raise NotLeader("the machines have yet to say which files they have; ask again")
+        return self.signs.is_from_a_backup(job)
 
     def is_erasing(self, job: str | None = None) -> bool:
         """Has a listed machine yet to erase something that is condemned, or a dead file of this job?"""
@@ -118,6 +155,7 @@ class Tidier:
     def condemn(self, chosen: Paths) -> None:
         """Call it once a commit has gone through that began after these were chosen."""
         for name in filter(self._roster.machines.__contains__, chosen):
+            self._ever_condemned.update(chosen[name])
             for path in chosen[name]:
                 self._kept[name].condemned.setdefault(run_of(path), set()).add(path)
                 self._roster.machines[name].runs_to_tidy[run_of(path)] = None
@@ -152,10 +190,24 @@ class Tidier:
         for run, paths in kept.leftovers.items():
             has_expired = job_of(run) in expired
             if run in self._ledger.runs and (is_short_of_room or has_expired):
-                for path in sorted(set(paths).difference(kept.condemned.get(run, ()))):
-                    is_checkpoint = CheckpointName.parse(path) is not None
-                    if (has_expired or is_checkpoint) and not may_be_further_on(self._ledger, path):
-                        yield path
+                standing = sorted(set(paths).difference(kept.condemned.get(run, ())))
+                due = [path for path in standing if is_made_up_for(self._ledger, path)]
+                if due and self._is_on_the_disks(run):
+                    yield from due
+
+    def _is_on_the_disks(self, run: str) -> bool:
+        """Of the work that it has saved. A backup names files that were erased long ago."""
+        saved, machines = self._ledger.saved[run], self._roster.machines
+        names = [*files_of(saved.manifests[:1]), *saved.point_files]
+        return all(any(machines.has(holder, name) for holder in saved.copies[name]) for name in names)
+
+    def _is_trusted(self, name: str) -> bool:
+        return self._roster.machines.is_listed(name) and not self._roster.machines.is_guest(name)
+
+    def _has_seen(self, name: str) -> bool:
+        """Has the machine listed all its files, and have they been sorted?"""
+        machines = self._roster.machines
+        return machines.is_listed(name) and self._checked_epochs.get(name) == machines[name].keeper_epoch
 
     def _listed(self) -> Iterator[tuple[str, _Kept]]:
         return ((name, kept) for name, kept in self._kept.items() if self._roster.machines.is_listed(name))
@@ -166,6 +218,11 @@ class Tidier:
         saved = self._ledger.saved.get(run_of(listed))
         holders = saved.copies.get(name, ()) if saved and name != listed else ()
         return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
+
+
+def _rests_on_another_store(run: Run) -> bool:
+    """It has adopted that store's work, and has not gone on to compute its own result."""
+    return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
 
 
 def _paths_of(job: str | None, by_run: dict[str, tuple[str, ...]]) -> tuple[str, ...]:

@@ -79,7 +79,7 @@ class Ledger(Struct):
     runs: dict[str, Run] = {}
     saved: dict[str, Saved] = {}
     jobs: dict[str, Job] = {}  # Plain ones are not among them: ask `job`.
-    notes: dict[str, bytes] = {}  # Kept for the service, which alone reads them.
+    notes: dict[str, bytes] = {}  # Tokens, revocations, and the record of a restore.
     ids: dict[str, dict[str, str]] = {}  # Of the jobs, by owner and then by key.
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
     store_id: str = ""  # Empty until the first leader has given it one.

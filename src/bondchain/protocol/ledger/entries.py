@@ -180,6 +180,7 @@ class AttemptPlan(Struct, frozen=True):
     has_memory_control: bool = False  # The control also shows that the node has memory to give.
     shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
     tag: str = ""  # Of the term that began it.
+    lineage: str = ""  # The run's, for the names of its files: see cluster/leftovers.py.
 
 
 class EarlierArithmetic(Struct, frozen=True):
@@ -272,6 +273,7 @@ class Run(LedgerEntry, frozen=True):
     lent_tasks: int = 0  # Parts of gates that lenders computed for the nodes that have left its plans.
     # Since when its losses count, and then when each of its last few attempts was lost: see run/interval.py.
     loss_times: tuple[float, ...] = ()
+    adopted_after: int | None = None  # The attempt after which it last adopted another store's work.
 
     @property
     def is_outdated(self) -> bool:

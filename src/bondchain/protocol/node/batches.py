@@ -346,10 +346,11 @@ class BatchShare(RunShare):
         for batch, held in self._held.items():
             if held.write_at_s <= self._node.clock.now_s:
                 held.write_at_s = math.inf
-                results, attempt = list(held.results.values()), self.attempt
-                self._node.effects.append(
-                    WriteBatch(batch, results, attempt.plan.attempt, attempt.plan.tag, run=attempt.run)
+                results, run, plan = list(held.results.values()), self.attempt.run, self.attempt.plan
+                task = WriteBatch(
+                    batch, results, plan.attempt, plan.tag, held.gates_left_out, run=run, lineage=plan.lineage
                 )
+                self._node.effects.append(task)
 
     def _see_written(self, held: _HeldBatch | None, result: object) -> None:
         if isinstance(result, Exception):
@@ -368,8 +369,12 @@ class BatchShare(RunShare):
             held.written = None
             if held.unfinished_count and held.unsaved_since_s < math.inf:
                 held.unconfirmed_since_s, held.unwritten_since_s = held.unsaved_since_s, math.inf
-                results = list(held.results.values())
-                task = WriteBegunBatch(batch, results, held.gates_done, serial, tag, run=self.attempt.run)
+                results, run, lineage = (
+                    list(held.results.values()),
+                    self.attempt.run,
+                    self.attempt.plan.lineage,
+                )
+                task = WriteBegunBatch(batch, results, held.gates_done, serial, tag, run=run, lineage=lineage)
                 self._writes[task] = held
                 self._node.effects.append(task)
 
@@ -380,8 +385,7 @@ class BatchShare(RunShare):
             return  # A newer checkpoint has been named since.
         self._node.has_news = True
         if isinstance(result, str):
-            member_count = sum(isinstance(each, bytes) for each in task.results)
-            held.written = BegunBatch(task.batch, result, member_count, task.gates_done)
+            held.written = BegunBatch(task.batch, result, task.member_count, task.gates_done)
         else:
             self._has_write_failed = True
 

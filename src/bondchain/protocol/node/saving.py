@@ -159,6 +159,7 @@ class Snapshot:
 
     def __init__(self, attempt: AttemptContext, checkpoint: PendingCheckpoint, is_raw: bool) -> None:
         self._node, self._run, self.checkpoint, self._is_raw = attempt.node, attempt.run, checkpoint, is_raw
+        self._lineage = attempt.plan.lineage
         self.shards: list[Shard] = []  # Those that have been written.
         self.missed = False  # The checkpoint cannot be completed.
         self.given_count, self.write_s = 0, 0.0  # The sites so far, and the longest that a write took.
@@ -216,7 +217,9 @@ class Snapshot:
         self.writing_bytes += self._gathered_bytes
         self._gathered, self._gathered_bytes = [], 0
         named = self.checkpoint
-        write = WriteShard(named.serial, sites, self._is_raw, named.tag, named.layer, run=self._run)
+        write = WriteShard(
+            named.serial, sites, self._is_raw, named.tag, named.layer, run=self._run, lineage=self._lineage
+        )
         self._writing_since_s[write] = self._node.clock.now_s
         self._node.effects.append(write)
 
@@ -234,7 +237,7 @@ class Points:
 
     def __init__(self, attempt: AttemptContext) -> None:
         self._node, self._run, self._attempt_number = attempt.node, attempt.run, attempt.plan.attempt
-        self._tag = attempt.plan.tag
+        self._tag, self._lineage = attempt.plan.tag, attempt.plan.lineage
         self._held: dict[int, _HeldPoint] = {}  # By layer.
         self._written: dict[int, SavedPoint] = {}  # Those of them that are on the disk.
 
@@ -250,7 +253,8 @@ class Points:
 
     def write(self, point: Point) -> None:
         self._held[point.layer] = _HeldPoint(point, math.inf)
-        self._node.effects.append(WritePoint(point, self._attempt_number, self._tag, run=self._run))
+        write = WritePoint(point, self._attempt_number, self._tag, run=self._run, lineage=self._lineage)
+        self._node.effects.append(write)
 
     def forget_through(self, saved_layer: int) -> None:
         for layer in [layer for layer in self._written if layer <= saved_layer]:

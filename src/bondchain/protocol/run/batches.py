@@ -23,6 +23,7 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.leftovers import lineage_of
 from bondchain.protocol.cluster.losses import if_replaced
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import describe_copies
@@ -150,6 +151,7 @@ class BatchController(Controller):
             plan = AttemptPlan(
                 attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt, tag=self._roster.tag
             )
+            plan = replace(plan, lineage=lineage_of(draft.run))
             plan = replace(plan, has_control=run.failure_history.calls_for_control)
             plan = replace(plan, has_memory_control=run.failure_history.calls_for_memory_control)
             plan = replace(plan, shots_apart=run.spec.outline.shots_apart if run.spec.outline else ())

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
+from bondchain.protocol.cluster.leftovers import lineage_of
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
@@ -214,6 +215,7 @@ class RunController(Controller):
         arithmetic = workers[0].arithmetic
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
         note_start(draft, start)
+        draft.update(arithmetic=arithmetic, computed_s=start.computed_s)
 
         attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
         self._note_start(workers)
@@ -236,9 +238,9 @@ class RunController(Controller):
             has_memory_control=run.failure_history.calls_for_memory_control,
             walks_bytes=walks_bytes(workers, self.balancer.is_spread),
             tag=roster.tag,
+            lineage=lineage_of(draft.run),
         )
         draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
-        draft.update(arithmetic=arithmetic, computed_s=start.computed_s)
         if start.layer < self._program.depth:
             draft.update(gates_done_at=None)
         if attempt > 1:

@@ -30,7 +30,7 @@ from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.files import checkpoint_folder, folder_of
+from bondchain.protocol.files import CheckpointName, folder_of
 from bondchain.protocol.ledger import (
     KEPT_MANIFESTS,
     AttemptPlan,
@@ -345,8 +345,8 @@ def _reports_about(pending: PendingCheckpoint, reports: Reports) -> Reports:
     """
 
     def is_about_it(report: RunReport) -> bool:
-        folder = checkpoint_folder(report.run, pending.serial, pending.tag, pending.layer)
-        is_in_place = all(folder_of(shard.file) == folder for shard in report.shards)
+        folders = map(CheckpointName.parse, {folder_of(shard.file) for shard in report.shards})
+        is_in_place = all(each and (each.tag, each.layer) == (pending.tag, pending.layer) for each in folders)
         return report.checkpoint_serial == pending.serial and is_in_place
 
     return {name: report for name, report in reports.items() if is_about_it(report)}

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 
 import msgspec
 
+from bondchain.protocol import restoration
 from bondchain.protocol.ledger import Changes, Ledger, note_key
 from bondchain.runtime.store.backup import Backup
 from bondchain.runtime.store.store import CENSUS_KEY
@@ -17,7 +18,6 @@ from bondchain.schemas.status import Restoration
 
 # A full id is never given twice anyway. This keeps the short ids of forgotten jobs from being given again.
 SKIPPED_NUMBERS = 100_000
-_NOTE = "restored"
 
 
 def restoring_changes(backup: Backup, last_known_job: int, keep_tokens: bool) -> Changes:
@@ -28,7 +28,7 @@ def restoring_changes(backup: Backup, last_known_job: int, keep_tokens: bool) ->
     record = Restoration(time.time(), backup.head.made_at, first_job=last_job + 1)
     return {
         Ledger.CLUSTER_KEY: msgspec.msgpack.encode(cluster | {"last_run": last_job}),
-        note_key(_NOTE): msgspec.json.encode(record),
+        note_key(restoration.NOTE): msgspec.json.encode(record),
         CENSUS_KEY: None,  # The first leader counts the keys again.
         **({} if keep_tokens else revoking_all(keys)),
     }
@@ -42,8 +42,3 @@ def last_job_in(keys: Mapping[str, bytes]) -> int:
 def _cluster_in(keys: Mapping[str, bytes]) -> dict[str, object]:
     raw = keys.get(Ledger.CLUSTER_KEY)
     return msgspec.msgpack.decode(raw, type=dict[str, object]) if raw else {}
-
-
-def last_restoration(ledger: Ledger) -> Restoration | None:
-    raw = ledger.notes.get(_NOTE)
-    return msgspec.json.decode(raw, type=Restoration) if raw else None

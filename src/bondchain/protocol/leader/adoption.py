@@ -1,0 +1,222 @@
+"""A run *adopts* the leftovers that bring it further on: it saves them as if it had just computed them.
+
+Under a backup, those are what the newer store went on to save. Once the restore is undone, they are what the
+backup has saved meanwhile. Either store may have erased the checkpoints that the other names.
+
+Names say which leftovers have the run's lineage, and what each holds (cluster/leftovers.py). Only two things
+must be read: the sites in each shard, by a file keeper that has it, and the run's program, which says whether
+a reading is missing. The rest goes as when files that were given up are taken back (cluster/giving_up.py).
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from zlib import crc32
+
+from msgspec.structs import replace
+
+from bondchain.mps.program import Program
+from bondchain.protocol.cluster.giving_up import give_up, take_back
+from bondchain.protocol.cluster.leftovers import lineage_of, overlap, work_in
+from bondchain.protocol.cluster.racks import Ring
+from bondchain.protocol.cluster.replication import Replicator
+from bondchain.protocol.cluster.review import REPAIRS_PER_RUN
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.effects import Emit
+from bondchain.protocol.files import CheckpointName, Transfer, folder_of
+from bondchain.protocol.leader.reads import BackgroundRead
+from bondchain.protocol.leader.tidying import Tidier
+from bondchain.protocol.ledger import (
+    Batch,
+    Copies,
+    GivenUp,
+    Manifest,
+    Run,
+    Saved,
+    SavedPoint,
+    files_of,
+)
+from bondchain.protocol.restoration import SignsOfNewerStore
+from bondchain.protocol.run.checkpoints import restart_point
+from bondchain.protocol.tasks import OpenProgram, Task
+from bondchain.readout.request import Request, reading_layers
+from bondchain.schemas.shards import Shard
+
+LOOK_EVERY_S, HURRY_EVERY_S = 0.5, 0.05  # The second while files are being read or copied.
+
+
+class Adoptions:
+    def __init__(self, roster: Roster, tidier: Tidier, emit: Emit) -> None:
+        self._roster, self._tidier, self._emit = roster, tidier, emit
+        self._by_run: dict[str, _Adoption] = {}  # Of the active runs that have leftovers.
+        self.busy: dict[str, Replicator] = {}  # Of those of them that wait for a read or a copy.
+
+    def note_change(self, name: str, run: Run | None) -> None:
+        if run is None or run.phase != "active":
+            self._forget(name)
+
+    def look_at(self, draft: Draft) -> None:
+        name, now_s = draft.run.id, self._roster.clock.now_s
+        adoption = self._by_run.get(name)
+        if adoption and now_s - adoption.looked_s < (HURRY_EVERY_S if name in self.busy else LOOK_EVERY_S):
+            return
+        self._forget(name)
+        if files := self._tidier.files_to_adopt(name):
+            adoption = adoption or _Adoption(self._roster, self._emit, self._tidier.signs)
+            self._by_run[name], adoption.looked_s = adoption, now_s
+            if adoption.pursue(draft, files):
+                self.busy[name] = adoption.replicator
+
+    def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
+        if adoption := self._by_run.get(task.run):
+            adoption.finish_read(task, result)
+
+    def _forget(self, name: str) -> None:
+        self._by_run.pop(name, None)
+        self.busy.pop(name, None)
+
+
+class _Adoption:
+    def __init__(self, roster: Roster, emit: Emit, signs: SignsOfNewerStore) -> None:
+        self._roster, self._signs = roster, signs
+        self.replicator, self.looked_s = Replicator(roster), -math.inf
+        self._reading = BackgroundRead(roster.clock, emit)
+        self._readings: Sequence[int] = ()  # These two are empty until the program has been read.
+        self._layer_starts: Sequence[int] = ()
+
+    def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
+        if self._reading.finish(task, result):
+            program, request = result
+            self._readings = reading_layers(request, program.header)
+            self._layer_starts = program.layer_starts.tolist()
+
+    def pursue(self, draft: Draft, files: set[str]) -> bool:
+        """Adopt the best of these files if it is safe. Say whether that waits for a read or a copy."""
+        self.replicator.begin()
+        run, labelled = draft.run, work_in(files, lineage_of(draft.run))
+        if run.spec.outline:
+            found = _fitting_batches(labelled, draft.saved, run.spec.outline.member_count)
+        elif (of_chain := self._of_chain(draft, labelled.points, files)) is not None:
+            found = of_chain
+        else:
+            return True
+        if found.has_work and self._is_wanted(run, found) and (copies := self._secure(found)):
+            self._adopt(draft, found, copies)
+        return bool(self.replicator.transfers)
+
+    def _is_wanted(self, run: Run, found: GivenUp) -> bool:
+        """Adopting ends the attempt. The little that any crash leaves unconfirmed is not worth that."""
+        if not run.plan or any(point.final for point in found.points):
+            return True
+        return any(map(self._signs.point_to, replace(found, points=()).files))
+
+    def _of_chain(self, draft: Draft, points: Sequence[SavedPoint], files: set[str]) -> GivenUp | None:
+        """The points that follow the saved ones, and the furthest checkpoint that they lead up to.
+
+        None until the program has been read.
+        """
+        run, saved = draft.run, draft.saved
+        whole = tuple(self._whole_checkpoints(draft, files))
+        by_layer = {point.layer: point for point in points if point.layer > saved.read_through}
+        if not self._layer_starts:
+            at_most = GivenUp(whole[:1], tuple(by_layer.values()))
+            if not (at_most.has_work and self._is_wanted(run, at_most)):
+                return GivenUp()
+            self._read_program(run)
+            return None
+        if self.replicator.transfers:
+            return None  # Another checkpoint may turn out to be whole.
+
+        following, is_read, first_unread = list[SavedPoint](), saved.is_read, math.inf
+        for layer in (layer for layer in self._readings if layer > saved.read_through):
+            if is_read or layer not in by_layer:
+                first_unread = layer
+                break
+            following.append(by_layer[layer])
+            is_read = by_layer[layer].final
+        usable = (
+            replace(each, gate_index=self._layer_starts[each.layer])
+            for each in whole
+            if each.layer <= min(first_unread, len(self._layer_starts) - 1)
+        )
+        return GivenUp(tuple(usable)[:1], tuple(following))
+
+    def _whole_checkpoints(self, draft: Draft, files: set[str]) -> Iterator[Manifest]:
+        """Those beyond the run's own, the furthest first. They have no gate index yet."""
+        run, own, lineage = draft.run, restart_point(draft.saved), lineage_of(draft.run)
+        by_folder = defaultdict[tuple[int, str], list[str]](list)
+        for name in sorted(files):
+            folder = CheckpointName.parse(folder_of(name))
+            if folder and folder.lineage == lineage and folder.layer and folder.layer > own.layer:
+                by_folder[folder.layer, folder_of(name)].append(name)
+        for (layer, _), names in sorted(by_folder.items(), reverse=True):
+            shards = sorted(
+                (Shard(name, self._sites_in(name)) for name in names), key=lambda each: each.sites
+            )
+            if sorted(site for shard in shards for site in shard.sites) == list(range(run.spec.site_count)):
+                # The serial in the folder's name is the other store's, and may be that of one of ours.
+                serial, with_sites = run.checkpoint_serial + 1, tuple(each for each in shards if each.sites)
+                yield replace(own, serial=serial, layer=layer, shards=with_sites)
+
+    def _sites_in(self, shard: str) -> tuple[int, ...]:
+        """Empty until a file keeper has told."""
+        machines = self._roster.machines
+        if shard not in machines.sites_in and len(self.replicator.transfers) < REPAIRS_PER_RUN:
+            for machine, name in machines.places(shard):
+                if name == shard and not machines.is_guest(machine):
+                    order = Transfer(shard, shard, None, must_read=True, must_tell_sites=True)
+                    self.replicator.transfers[machine, shard] = order
+        return machines.sites_in.get(shard, ())
+
+    def _read_program(self, run: Run) -> None:
+        are_here = [self.replicator.bring(name, self._roster.own_machine) for name in run.program_and_request]
+        if all(are_here) and self._reading.may_begin:
+            self._reading.begin(OpenProgram(run.program_and_request, run.spec.inputs, run=run.id))
+
+    def _secure(self, found: GivenUp) -> Copies | None:
+        """None until each file is on enough machines, and has been read there."""
+        replicator, ring, names, copies = self.replicator, Ring(self._roster), sorted(found.files), {}
+        for name in names:
+            if len(replicator.transfers) < REPAIRS_PER_RUN:
+                holders = replicator.secure(name, crc32(folder_of(name).encode()), ring=ring)
+                if holders and replicator.check({name: holders}):
+                    copies[name] = holders
+        return copies if len(copies) == len(names) else None
+
+    def _adopt(self, draft: Draft, found: GivenUp, copies: Copies) -> None:
+        if found.manifests:
+            draft.update(checkpoint_serial=found.manifests[0].serial)
+            saved = draft.saved
+            if erased := {name for name in files_of(saved.manifests) if self._is_erased(saved, name)}:
+                give_up(draft, erased)  # Or the run would keep one of those checkpoints to fall back on.
+        if any(map(self._signs.point_to, found.files)):
+            draft.update(adopted_after=draft.run.attempt)
+        take_back(draft, found, copies, self._roster)
+
+    def _is_erased(self, saved: Saved, name: str) -> bool:
+        machines = self._roster.machines
+        is_lacking = any(machines.has(holder, name) is False for holder in saved.copies[name])
+        return is_lacking and not machines.places(name)
+
+
+def _fitting_batches(labelled: GivenUp, saved: Saved, member_count: int) -> GivenUp:
+    """Each store cuts its own batches. One fits if it is one of the run's, or has no member of any."""
+    finished, given_up = {each.batch for each in saved.batches}, saved.given_up
+    progress = {each.batch: each.progress for each in saved.begun}
+    ranges = {*finished, *progress, *(each.batch for each in given_up.batches)}
+    ranges |= {each.batch for each in given_up.begun}
+
+    def claim(batch: Batch) -> bool:
+        if batch in finished or not batch.first < batch.stop <= member_count:
+            return False
+        if batch not in ranges and any(overlap(batch, other) for other in ranges):
+            return False
+        ranges.add(batch)
+        finished.add(batch)
+        return True
+
+    batches = tuple(each for each in labelled.batches if claim(each.batch))
+    furthest_first = sorted(labelled.begun, key=lambda each: each.progress, reverse=True)
+    further_on = (each for each in furthest_first if each.progress > progress.get(each.batch, (0, 0)))
+    return GivenUp(batches=batches, begun=tuple(sorted(each for each in further_on if claim(each.batch))))

@@ -1,0 +1,41 @@
+"""What shows that the store has been put back, so that a newer one may have saved more of a job.
+
+Nothing need show it: a plain copy of the store has no note. So no file is ever erased for want of these
+signs, unless its owner deletes the job. They tell where more care is worth its cost, and a store that has
+never been put back shows none.
+"""
+
+import msgspec
+
+from bondchain.protocol.files import CheckpointName, Label, attempt_of, folder_of, run_of
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.names import job_number
+from bondchain.schemas.status import Restoration
+
+NOTE = "restored"
+
+
+def last_restoration(ledger: Ledger) -> Restoration | None:
+    raw = ledger.notes.get(NOTE)
+    return msgspec.json.decode(raw, type=Restoration) if raw else None
+
+
+class SignsOfNewerStore:
+    def __init__(self, ledger: Ledger) -> None:
+        """Give the ledger as the term has found it. From then on, two stores count the same numbers."""
+        self._runs, self._restoration = dict(ledger.runs), last_restoration(ledger)
+
+    def is_from_a_backup(self, job: str) -> bool:
+        return self._restoration is not None and job_number(job) < self._restoration.first_job
+
+    def point_to(self, leftover: str) -> bool:
+        """Is there a sign that a newer store has named this folder or file?"""
+        run = self._runs.get(run_of(leftover))
+        if run is None or self.is_from_a_backup(run.id):
+            return True
+        if folder := CheckpointName.parse(leftover) or CheckpointName.parse(folder_of(leftover)):
+            return folder.serial > run.checkpoint_serial
+        attempt, label = attempt_of(leftover) or (0, ""), Label.parse(leftover)
+        if label and label.kind == "batch" and run.plan and attempt == (run.plan.attempt, run.plan.tag):
+            return not any(label.numbers[:2] in each.batches for each in run.plan.participants.values())
+        return attempt[0] > run.attempt
