@@ -31,6 +31,8 @@ Without the second rule it found a lost file in 8 steps, and in as many if a ful
 That last finding is why **a leftover that is further on than its run's own newest checkpoint goes only at an operator's word.** So a checkpoint's folder has its layer in its name. Serials would not do, as two stores reach one serial at different layers.
 What is left of the model's finding is a checkpoint that the serving store has overtaken, on a disk that is full. Keeping that too would let a full disk stay full for a file that no run would start from.
 
+A run has since learnt to [adopt leftovers](adopting-leftovers.md), and fewer of them go unasked.
+
 ## What each part gains by itself
 Each is a planted bug in `tests/simulation/files/test_swapped_stores.py`, which takes that part alone out. The seeds with swapped stores catch the first five, and a scripted story the last.
 

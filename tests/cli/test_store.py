@@ -8,7 +8,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from bondchain.config.cluster import Config
+from bondchain.errors import BadInput
+from bondchain.launch import backups, one_host
+from bondchain.runtime.store.restored import last_job_in
 from tests.cli.long_run import LongRun
 from tests.cli.test_machines import Site
 from tests.command import bondchain
@@ -70,28 +75,72 @@ def test_one_host_is_backed_up_while_it_runs_and_restored_once_it_is_down(tmp_pa
         bondchain("cluster", "down", *where)
 
 
-def test_a_run_that_has_gone_on_since_the_backup_is_told_how_to_go_on(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_a_run_that_has_gone_on_since_the_backup_keeps_its_work(tmp_path: Path, has_finished: bool) -> None:
     operate, file = LongRun(tmp_path, ("--dir", tmp_path / "cluster")), tmp_path / "store.backup"
     up = "cluster", "up", "--nodes", 2, "--machines", 2, "--threads", 1
+
+    def save_more() -> int:
+        """Returns the gate at which the run is then suspended."""
+        operate("resume", operate.run)
+        eventually(lambda: (status := operate.status())["gates_done"] > (status["saved_gate_index"] or 0))
+        operate("suspend", operate.run)
+        eventually(lambda: (status := operate.status())["checkpoint_count"] and not status["nodes"])
+        return operate.status()["saved_gate_index"]
+
     try:
         operate(*up)
         operate.begin()
-        operate("suspend", operate.run)
-        eventually(lambda: (status := operate.status())["checkpoint_count"] and not status["nodes"])
+        save_more()
         operate("store", "backup", file)
-        operate("resume", operate.run)
-        operate.finish()
-        eventually(lambda: not list(tmp_path.glob("cluster/machines/*/r1-*/checkpoint-*/*")))
+        shards = list(tmp_path.glob("cluster/machines/*/r1-*/checkpoint-*/*"))
+        if has_finished:
+            operate("resume", operate.run)
+            operate.finish()
+            eventually(lambda: not any(map(Path.exists, shards)))
+        while any(map(Path.exists, shards)):
+            saved_gate = save_more()
         operate("cluster", "down")
         operate("store", "restore", file)
         operate(*up)
+        eventually(lambda: has_finished or operate.status()["saved_gate_index"] == saved_gate)
         operate("resume", operate.run)
-        eventually(lambda: f"`bondchain resume {operate.run} --recompute`" in operate.status()["reason"])
-        operate("resume", operate.run, "--recompute")
         operate.finish()
         operate("verify")
     finally:
         operate("cluster", "down")
+
+
+def test_another_host_gets_the_serving_store_and_neither_a_dead_nor_a_blank_one(tmp_path: Path) -> None:
+    where, store = ("--dir", tmp_path / "cluster"), tmp_path / "cluster/coordinator"
+
+    def up_and_as_seen_from_elsewhere() -> Config:
+        must("cluster", "up", *where, "--nodes", 1)
+        config = one_host.load_config(where[1])
+        no_flag = shutil.ignore_patterns("last-job")
+        shutil.copytree(config.keys_dir, tmp_path / "keys", ignore=no_flag, dirs_exist_ok=True)
+        return replace(
+            config,
+            coordinators=(replace(config.coordinators[0], data_dir=tmp_path / "former"),),
+            machines=tuple(replace(each, data_dir=tmp_path / "absent") for each in config.machines),
+            keys_dir=tmp_path / "keys",
+        )
+
+    try:
+        must("cluster", "up", *where, "--nodes", 1)
+        must("submit", bell(tmp_path), "--max-bond", 4, *where)
+        must("cluster", "down", *where)
+        shutil.copytree(store, tmp_path / "former")
+        elsewhere = up_and_as_seen_from_elsewhere()
+        must("submit", bell(tmp_path), "--max-bond", 4, *where)
+        assert last_job_in(backups.back_up(elsewhere, tmp_path / "monday").ledger_keys) == 2
+
+        must("cluster", "down", *where)
+        shutil.rmtree(store)
+        with pytest.raises(BadInput, match="store is blank"):
+            backups.back_up(up_and_as_seen_from_elsewhere(), tmp_path / "tuesday")
+    finally:
+        bondchain("cluster", "down", *where)
 
 
 @pytest.fixture

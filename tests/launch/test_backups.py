@@ -3,6 +3,9 @@
 import itertools
 import os
 import shutil
+import socket
+import sqlite3
+import tarfile
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -11,14 +14,16 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from bondchain.config.cluster import Config, CoordinatorConfig
+from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import backups
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Ledger, note_key
 from bondchain.runtime.store.backup import open_backup
+from bondchain.runtime.store.counter import Counter
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
+from bondchain.runtime.store.founded import flag_path
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.restored import last_job_in
 from bondchain.runtime.store.sqlite import SqliteStore, peek
@@ -45,8 +50,8 @@ def assert_is_restored(found: dict[str, bytes], last_job: int = 100_007) -> None
 
 
 def sqlite_config(folder: Path) -> Config:
-    only = CoordinatorConfig(name="c0", machine="m0", host="127.0.0.1", data_dir=folder / "c0")
-    config = Config(coordinators=(only,), keys_dir=folder / "keys")
+    config = etcd_config(folder)  # For its address and its keys.
+    config = replace(config, store="sqlite", coordinators=config.coordinators[:1])
     return replace(config, defaults=replace(config.defaults, data_dir=folder / "data"))
 
 
@@ -146,6 +151,71 @@ def test_a_running_coordinator_keeps_a_restore_out(config, file, how: str) -> No
         with pytest.raises(BadInput, match=r"running.*Nothing was changed"):
             restore(config, file)
     assert "later" in peek(config.sqlite_path, "") and not stores_aside(config)
+
+
+@pytest.mark.parametrize("how", ["by SQLite's locks", "by its port"])
+def test_so_does_one_of_a_release_that_takes_no_lock_of_ours(config, file, how: str) -> None:
+    if how == "by its port":
+        running = socket.create_server((config.coordinators[0].host, config.coordinators[0].port))
+    else:
+        (running := sqlite3.connect(config.sqlite_path)).execute("SELECT * FROM head").fetchall()
+    with closing(running), pytest.raises(BadInput, match=r"running.*Nothing was changed"):
+        restore(config, file)
+    assert not stores_aside(config)
+
+
+def test_the_file_on_a_host_that_is_not_the_coordinators_is_read_only_at_the_operators_word(
+    config, file, monkeypatch
+) -> None:
+    monkeypatch.setattr("bondchain.launch.this_host._is_own_address", lambda host: False)
+    monkeypatch.setattr(backups, "PATIENCE_S", 0.0)
+    with pytest.raises(Unreachable, match=r"may be out of date.*--name c0"):
+        backups.back_up(config, file)
+    assert backups.back_up(config, file, ["c0"]).key_count == len(KEYS) + 1
+
+
+@pytest.mark.parametrize("sign", ["last-job", "a mark", "a run's folder"])
+def test_a_blank_store_is_neither_backed_up_nor_restored_once_there_were_jobs(tmp_path, sign: str) -> None:
+    commit(config := sqlite_config(tmp_path), {Ledger.VERSION_KEY: b"%d" % migration.VERSION})
+    backups.back_up(config, blank := tmp_path / "blank")
+    restore(sqlite_config(tmp_path / "new"), blank)
+    if sign == "last-job":
+        Counter(flag_path(config)).raise_to(1)
+    else:
+        folder = store_mark_folder("ours") if sign == "a mark" else "r1"
+        (config.machine("m0").data_dir / folder).mkdir(parents=True)
+    with pytest.raises(BadInput, match="store is blank"):
+        backups.back_up(config, tmp_path / "later")
+    with pytest.raises(BadInput, match="backup of a blank store"):
+        restore(config, blank)
+    assert not (tmp_path / "later").exists() and not stores_aside(config)
+
+
+def test_a_backup_from_before_the_first_job_is_still_this_clusters(tmp_path) -> None:
+    commit(config := sqlite_config(tmp_path), {Ledger.STORE_KEY: b"ours", TOKEN: b"{}"})
+    backups.back_up(config, file := tmp_path / "backup")
+    commit(config, KEYS)
+    assert restore(config, file).first_job == 100_008
+
+
+def test_a_second_restore_skips_the_numbers_of_the_first_though_its_store_is_lost(config, file) -> None:
+    first_job = restore(config, file).first_job
+    Counter(flag_path(config)).raise_to(first_job - 1)  # As the coordinator does when it starts.
+    shutil.rmtree(config.sqlite_path.parent)
+    assert restore(config, file).first_job == first_job + 100_000
+
+
+def test_a_backup_of_release_0_1_is_replaced_only_by_one_of_the_same_store(config, tmp_path) -> None:
+    with tarfile.open(Path(__file__).parents[1] / "release/data/0.1-sqlite.tar.xz") as archive:
+        archive.extractall(tmp_path / "unpacked", filter="data")
+    old = sqlite_config(tmp_path / "old")
+    next((tmp_path / "unpacked").rglob("store.sqlite")).parent.rename(old.sqlite_path.parent)
+    keys = backups.back_up(old, file := tmp_path / "old.backup").ledger_keys
+    assert Ledger.STORE_KEY not in keys
+    with pytest.raises(BadInput, match="backup of another store"):
+        backups.back_up(config, file)
+    commit(old, migration.changes_for(keys, lambda prefix: {}))
+    assert Ledger.STORE_KEY in backups.back_up(old, file).ledger_keys
 
 
 def test_a_damaged_store_is_replaced_but_not_backed_up(config, file) -> None:

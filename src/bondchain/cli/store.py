@@ -23,6 +23,11 @@ from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus
 app = Typer(help="Look after the store of a cluster.", no_args_is_help=True)
 app.command("prune")(prune)
 
+CoordinatorsHere = Annotated[
+    list[str] | None,
+    Option(help="A coordinator on this host. May be repeated. Default: those with one of its addresses."),
+]
+
 
 @app.command("status")
 def store_status(folder: Folder = None, config_file: ConfigFile = None, as_json: AsJson = False) -> None:
@@ -68,9 +73,10 @@ def backup(
     file: Annotated[Path, Argument(help="Where to write it. An earlier backup there is replaced.")],
     folder: Folder = None,
     config_file: ConfigFile = None,
+    name: CoordinatorsHere = None,
 ) -> None:
     """Copy the store into a file. The cluster can go on running. The runs' own files are not part of it."""
-    made = backups.back_up(_config_of(folder, config_file), file)
+    made = backups.back_up(_config_of(folder, config_file), file, name or ())
     print(f"Backed up {made.key_count:,} keys, as of revision {made.head.revision:,}, in {file}")
 
 
@@ -79,10 +85,7 @@ def restore(
     file: Annotated[Path, Argument(help="As `store backup` has written it.")],
     folder: Folder = None,
     config_file: ConfigFile = None,
-    name: Annotated[
-        list[str] | None,
-        Option(help="A coordinator on this host. May be repeated. Default: those with one of its addresses."),
-    ] = None,
+    name: CoordinatorsHere = None,
     # This spares the researchers new tokens. It is off because the backup may hold a token that was revoked
     # since, which only the machines would then remember. Turn it on for a backup that you have just made, as
     # when you change the coordinators. Journal: journal/surviving/backups.md.

@@ -4,7 +4,6 @@ A backup needs no stop. A restore founds a new store in the first coordinator's 
 aside in each coordinator's. On fixed machines it is run on each of their hosts.
 """
 
-import socket
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
@@ -16,6 +15,14 @@ from bondchain.client import Client
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host
+from bondchain.launch.this_host import (
+    coordinators_here,
+    has_had_jobs,
+    is_listening,
+    last_job_here,
+    own_folder,
+    store_marks,
+)
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Changes, Ledger
@@ -23,6 +30,7 @@ from bondchain.runtime.store import folder as folders
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.backup import (
     SALT_FILE,
+    STORE_IS_BLANK,
     Backup,
     in_pages,
     new_backup_file,
@@ -36,8 +44,10 @@ from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import survey
 from bondchain.runtime.store.restored import last_job_in, restoring_changes
 from bondchain.runtime.store.store import Store, StoreError
-from bondchain.runtime.store.writers import has_writer
+from bondchain.runtime.store.writers import is_open
 from bondchain.system import files
+
+PATIENCE_S = 10.0  # With a coordinator that does not answer.
 
 
 class RestoreOutcome(NamedTuple):
@@ -46,62 +56,107 @@ class RestoreOutcome(NamedTuple):
     first_job: int | None  # The number of its first job, if the new store was founded on this host.
 
 
-def back_up(config: Config, path: Path) -> Backup:
-    """The file is read back and checked before it gets its name. Only the result's fields can be used."""
+def back_up(config: Config, path: Path, names: Sequence[str] = ()) -> Backup:
+    """The file is read back and checked before it gets its name. Only the result's fields can be used.
+
+    `names` are coordinators that are on this host, whatever their addresses say.
+    """
     with new_backup_file(path) as file:
         try:
-            _copy_keys(config, file)
+            if config.store == "etcd":
+                _copy_etcd(config, file)
+            else:
+                _copy_sqlite(config, file, names)
         except StoreError as error:
             hint = "\n  To fix: see that most coordinators run, and that `store status` shows them serving."
             raise Unreachable(f"cannot back up the store: {error}{hint * (config.store == 'etcd')}") from None
         backup = Backup(file, "the copy that was just made")
         if not backup.key_count:
             raise BadInput("the store is empty, so there is nothing to back up.", "is its disk mounted?")
+        if not last_job_in(backup.ledger_keys):
+            _check_cluster_is_new(config)
         _check_may_replace(path, backup)
         return backup
 
 
+def _check_cluster_is_new(config: Config) -> None:
+    """Or else a store that has had no job only stands in for one whose disk is lost or late."""
+    if has_had_jobs(config):
+        raise BadInput(STORE_IS_BLANK)
+    try:
+        if any(map(is_listening, config.coordinators)):  # A coordinator knows more, and refuses likewise.
+            with closing(_client(config)) as client:
+                client.store_backup()
+    except (BadInput, Unreachable) as error:
+        if STORE_IS_BLANK in str(error):
+            raise
+
+
 def _check_may_replace(path: Path, backup: Backup) -> None:
-    """If the coordinator's disk is lost and a blank store serves, the earlier backup is all that is left."""
-    earlier_id = None
+    """If the coordinator's disk is lost and another store serves, the earlier backup is all that is left."""
+    earlier_keys = {}
     with suppress(BadInput), open_backup(path) as earlier:
-        earlier_id = earlier.ledger_keys.get(Ledger.STORE_KEY)
-    if earlier_id and earlier_id != backup.ledger_keys.get(Ledger.STORE_KEY):
+        earlier_keys = earlier.ledger_keys
+    if earlier_id := earlier_keys.get(Ledger.STORE_KEY):
+        is_of_another_store = earlier_id != backup.ledger_keys.get(Ledger.STORE_KEY)
+    else:
+        jobs = _submissions_in(earlier_keys)
+        is_of_another_store = bool(jobs) and jobs.isdisjoint(_submissions_in(backup.ledger_keys))
+    if is_of_another_store:
         raise BadInput(f"{path} is the backup of another store, and is left as it is.", "name a new file.")
 
 
-def _copy_keys(config: Config, file: IO[bytes]) -> None:
+def _submissions_in(keys: dict[str, bytes]) -> set[tuple[str, float]]:
+    """A store that has no id is known by these."""
+    (ledger := Ledger()).apply(migration.upgraded(keys, lambda prefix: {}))
+    return {(run.id, run.submitted_at) for run in ledger.runs.values()}
+
+
+def _copy_etcd(config: Config, file: IO[bytes]) -> None:
+    with closing(EtcdStore(config, config.coordinators)) as store, store.snapshot() as snapshot:
+        write_backup(file, snapshot, config.coordinators[0].data_dir)
+
+
+def _copy_sqlite(config: Config, file: IO[bytes], names: Sequence[str]) -> None:
     folder = config.coordinators[0].data_dir
-    if config.store == "etcd":
-        with closing(EtcdStore(config, config.coordinators)) as store, store.snapshot() as snapshot:
-            write_backup(file, snapshot, folder)
-        return
     folders.check_is_whole(folder)
-    why_not_here = f"there is no store at {config.sqlite_path}"
     try:
-        if config.sqlite_path.exists():
+        if not (why_not_here := _why_not_the_file(config, names)):
             sqlite.peek_snapshot(config.sqlite_path, lambda snapshot: write_backup(file, snapshot, folder))
             return
     except sqlite.StoreInUse as in_use:
         why_not_here = str(in_use)
     try:
-        with closing(Client.as_operator(config, patience_s=10.0)) as client:
+        with closing(_client(config)) as client:
             file.truncate(file.seek(0))
             file.write(client.store_backup())
     except Unreachable as error:
         raise StoreError(f"{why_not_here}. Its coordinator was asked instead, but {error}") from None
 
 
+def _why_not_the_file(config: Config, names: Sequence[str]) -> str:
+    """Empty if the file at the store's path is the store. A coordinator that has moved leaves a dead one."""
+    path, coordinator = config.sqlite_path, config.coordinators[0]
+    if not path.exists():
+        return f"there is no store at {path}"
+    if own_folder(config) or is_open(path):
+        return ""
+    if not coordinators_here(config, names):
+        return (
+            f"{path} may be out of date, as {coordinator.name} has no address of this host "
+            f"(if it is stopped and this is its host, add --name {coordinator.name})"
+        )
+    return f"{path} is not the store that {coordinator.name} has open" if is_listening(coordinator) else ""
+
+
+def _client(config: Config) -> Client:
+    return Client.as_operator(config, PATIENCE_S)
+
+
 def kept_stopped(config: Config) -> AbstractContextManager[object]:
     """If the cluster has a folder of its own, hold that folder's lock, however the cluster was named."""
-    folder = _own_folder(config)
+    folder = own_folder(config)
     return one_host.lock_for_repair(folder) if folder else nullcontext()
-
-
-def _own_folder(config: Config) -> Path | None:
-    data_dir = config.coordinators[0].data_dir
-    is_own = data_dir.name == "coordinator" and one_host.config_path(data_dir.parent).exists()
-    return data_dir.parent if is_own else None
 
 
 def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: bool) -> RestoreOutcome:
@@ -111,18 +166,23 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
     until it has been repeated.
     """
     migration.version_of(backup.ledger_keys)  # It refuses the store of a later release.
-    here, founder = _coordinators_here(config, names), config.coordinators[0]
+    here, founder = coordinators_here(config, names), config.coordinators[0]
+    if not here:
+        raise BadInput(
+            "no coordinator has an address of this host. Nothing was changed.",
+            "run this on each coordinator's host. If this is one, say which with --name.",
+        )
     with ExitStack() as stack, _as_messages():
         stack.enter_context(kept_stopped(config))
         for each in here:
             stack.enter_context(folders.lock_for_repair(each.data_dir))
         _check_is_stopped(config, here)
         replaced = _keys_of_replaced_store(config)
-        _check_is_of_this_cluster(config, backup, replaced)
+        origins = filter(None, (OriginNote(each.data_dir / "etcd").read() for each in here))
+        last_job = max(last_job_in(replaced), last_job_here(config), *(each.last_job for each in origins))
+        _check_is_of_this_cluster(config, backup, replaced, last_job)
         draft, first_job = None, None
         if founder in here:
-            origins = [OriginNote(each.data_dir / "etcd").read() for each in here]
-            last_job = max([last_job_in(replaced), *(origin.last_job for origin in origins if origin)])
             changes = restoring_changes(backup, last_job, keep_tokens)
             first_job = last_job_in({key: value for key, value in changes.items() if value}) + 1
             stack.callback(folders.drop_draft, founder.data_dir)
@@ -145,38 +205,21 @@ def _as_messages() -> Iterator[None]:
         ) from None
 
 
-def _coordinators_here(config: Config, names: Sequence[str]) -> list[CoordinatorConfig]:
-    if names:
-        return [config.coordinator(name) for name in dict.fromkeys(names)]
-    if _own_folder(config):  # Under Slurm its address is another host's.
-        return list(config.coordinators)
-    if here := [each for each in config.coordinators if _is_own_address(each.host)]:
-        return here
-    raise BadInput(
-        "no coordinator has an address of this host. Nothing was changed.",
-        "run this on each coordinator's host. If this is one, say which with --name.",
-    )
-
-
-def _is_own_address(host: str) -> bool:
-    with suppress(OSError, UnicodeError):
-        for family, kind, _, _, address in socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM):
-            with suppress(OSError), socket.socket(family, kind) as trial:
-                trial.bind(address)
-                return True
-    return False
-
-
 def _check_is_stopped(config: Config, here: Sequence[CoordinatorConfig]) -> None:
     """A coordinator on another host may be up, as long as its member waits."""
-    running = [each.name for each in here if has_writer(each.data_dir / config.sqlite_path.name)]
+    has_own_ports = not own_folder(config)  # Another program may take those of a cluster in a folder.
+    running = [
+        each.name
+        for each in here
+        if is_open(each.data_dir / config.sqlite_path.name) or (has_own_ports and is_listening(each))
+    ]
     if config.store == "etcd":
         own = {each.name for each in here}
         reports = survey(config, config.coordinators)
         running += [each.name for each in reports if each.name in own or each.phase is not EtcdPhase.STOPPED]
     if running:
         raise BadInput(
-            f"the store is running on {', '.join(running)}. Nothing was changed.",
+            f"the store is running on {', '.join(dict.fromkeys(running))}. Nothing was changed.",
             "stop the nodes and then all coordinators first.",
         )
 
@@ -189,19 +232,26 @@ def _keys_of_replaced_store(config: Config) -> dict[str, bytes]:
     return {}
 
 
-def _check_is_of_this_cluster(config: Config, backup: Backup, replaced: dict[str, bytes]) -> None:
+def _check_is_of_this_cluster(
+    config: Config, backup: Backup, replaced: dict[str, bytes], last_job: int
+) -> None:
     """As far as this host can tell. A store that has never had a job may be a blank one, and says nothing."""
-    machines = [*config.machines, *(config.machine(each.machine) for each in config.coordinators)]
-    pattern = store_mark_folder("*")
-    known = {path.name for machine in machines for path in machine.data_dir.glob(pattern)}
+    known = store_marks(config)
     if not known and last_job_in(replaced) and Ledger.STORE_KEY in replaced:
-        known = {Path(store_mark_folder(replaced[Ledger.STORE_KEY].decode())).name}
+        known = {store_mark_folder(replaced[Ledger.STORE_KEY].decode())}
     store_id = backup.ledger_keys.get(Ledger.STORE_KEY, b"").decode()
-    if store_id and known and Path(store_mark_folder(store_id)).name not in known:
+    if store_mark_folder(store_id) in known:
+        return
+    if store_id and known:
         raise BadInput(
             "this is the backup of another cluster: the runs on this host belong to a different store. "
             "Nothing was changed.",
             "name a backup of this cluster, or restore this one where its own data folders are.",
+        )
+    if (last_job or has_had_jobs(config)) and not last_job_in(backup.ledger_keys):
+        raise BadInput(
+            "this is the backup of a blank store, and the cluster has had jobs. Nothing was changed.",
+            "name a backup that has them.",
         )
 
 

@@ -7,9 +7,12 @@ from typing import Annotated
 from msgspec import Meta
 from starlette.responses import Response
 
+from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.coordinator import CoordinatorProcess
-from bondchain.runtime.store.backup import write_backup
+from bondchain.runtime.store.backup import STORE_IS_BLANK, write_backup
+from bondchain.runtime.store.restored import last_job_in
 from bondchain.schemas.answers import Caller
+from bondchain.schemas.refusals import Refused
 from bondchain.service.http.large_answers import AnswerInFile
 from bondchain.service.http.routing import Api
 from bondchain.service.queries import BYTES
@@ -26,6 +29,8 @@ def add_store(api: Api, process: CoordinatorProcess) -> None:
     @api.endpoint("GET", "/store/backup", operator_only=True, large=True, media_type=BYTES)
     def store_backup(caller: Caller) -> Response:
         """A backup of the store, as `bondchain store restore` takes it."""
+        if not last_job_in(process.store.read(Ledger.CLUSTER_KEY)) and process.has_cluster_had_jobs:
+            raise Refused(STORE_IS_BLANK)
         with ExitStack() as stack:
             file = stack.enter_context(tempfile.TemporaryFile())
             with process.store.snapshot() as snapshot:

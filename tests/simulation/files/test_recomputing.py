@@ -1,8 +1,9 @@
-"""`resume --recompute`: the way on for a run that a backup knows as under way, and that has gone on since."""
+"""`resume --recompute`: the way on for a run whose checkpoint is missing, and that finds nothing to adopt."""
 
 import pytest
 
 from bondchain.protocol.cluster.reach import work_out_of_reach
+from bondchain.protocol.leader import adoption
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.leader.status import job_status
 from bondchain.readout.request import Request
@@ -37,6 +38,7 @@ def saved_of(cluster):
 def test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses_nothing(job, monkeypatch):
     ladder = LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 400), Request())
     monkeypatch.setitem(JOBS, "a long ladder", lambda: ladder)
+    monkeypatch.setattr(adoption, "lineage_of", lambda run: "that of no file")
     with story(job, machine_count=4) as told:
         cluster = told.cluster
         told.restart_with(told.backup)

@@ -382,7 +382,8 @@ def test_a_torn_checkpoint_looks_the_same_and_so_goes_only_a_day_after_its_job(m
     monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 200.0)
     with story() as told:
         cluster = told.cluster
-        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo")._submit())
+        tuning = Tuning(checkpoint_every_s=1.0)
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", tuning)._submit())
         cluster.until(lambda: cluster.files("r2/checkpoint-"))
         cluster.crash(cluster.leader(), 1000.0)
         cluster.world.run_for(1)  # What is written is durable by now.

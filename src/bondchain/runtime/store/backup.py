@@ -26,6 +26,10 @@ from bondchain.system import files
 
 FORMAT = 1
 SALT_FILE = "seed-salt"  # Beside a SQLite store: see `HostCluster.identity_of`.
+STORE_IS_BLANK = (
+    "the store is blank, though this cluster has had jobs. No backup was made.\n"
+    "  To fix: stop the cluster, and mount the store's disk or restore the last backup."
+)
 _OPENING = b"bondchain store backup "
 _LENGTH_BYTES, _CHECKSUM_BYTES = 8, 32
 _PAGE_KEYS, _PAGE_BYTES = 2000, 2**21  # A page is restored in one commit, which etcd must take quickly.

@@ -2,7 +2,8 @@
 
 While the store and all data folders are away, only this shows that the cluster is not new. So its file is
 neither with the store nor in a data folder. It lies beside the keys, without which no coordinator starts, or
-in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes.
+in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes. It is the store's last job as of about the
+time when the coordinator last started, so a restore can tell by it what an earlier restore has skipped.
 """
 
 import logging
@@ -23,14 +24,18 @@ HUNG_AFTER_S = 10.0
 T = TypeVar("T")
 
 
+def flag_path(config: Config) -> Path:
+    # Clusters in folders of their own come and go, and the variable would make them all share one file.
+    is_in_one_folder = config.coordinators[0].data_dir == config.keys_dir.parent / "coordinator"
+    notes = None if is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
+    return Path(notes or config.keys_dir) / FILE_NAME
+
+
 class FoundedFlag:
     """A cluster that cannot keep the file still works, so an error or a hung disk is only logged."""
 
     def __init__(self, config: Config) -> None:
-        # Clusters in folders of their own come and go, and the variable would make them all share one file.
-        is_in_one_folder = config.coordinators[0].data_dir == config.keys_dir.parent / "coordinator"
-        notes = None if is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
-        self.path = Path(notes or config.keys_dir) / FILE_NAME
+        self.path = flag_path(config)
         self._counter, self._is_written, self._has_warned = Counter(self.path), False, False
         self._thread = ThreadPoolExecutor(1, "note")
         self._thread.submit(int)  # It starts now, as there may be no room for a thread later.

@@ -31,13 +31,22 @@ def announce_writer(store_path: Path) -> BinaryIO:
 
 
 def has_writer(store_path: Path) -> bool:
-    return _is_locked(store_path, 0, _TO_THE_END)
+    return _is_locked(_beside(store_path, "wal"), 0, _TO_THE_END)
+
+
+def is_open(store_path: Path) -> bool:
+    """Releases before 0.3 do not announce themselves, so this also looks for SQLite's own locks.
+
+    Never ask in a process that has the store open: to close one of these files drops that process's locks.
+    """
+    locked_by_sqlite = store_path, _beside(store_path, "shm")
+    return has_writer(store_path) or any(_is_locked(path, 0, _TO_THE_END) for path in locked_by_sqlite)
 
 
 def has_writer_elsewhere(store_path: Path) -> bool:
     """Is there one whose index we do not share?"""
-    place = _own_place(store_path)
-    return _is_locked(store_path, 0, place) or _is_locked(store_path, place + 1, _TO_THE_END)
+    place, log = _own_place(store_path), _beside(store_path, "wal")
+    return _is_locked(log, 0, place) or _is_locked(log, place + 1, _TO_THE_END)
 
 
 def _own_place(store_path: Path) -> int:
@@ -48,10 +57,10 @@ def _own_place(store_path: Path) -> int:
     return 1 + int.from_bytes(identity.digest()[:7])
 
 
-def _is_locked(store_path: Path, start: int, length: int) -> bool:
+def _is_locked(path: Path, start: int, length: int) -> bool:
     """This only asks, so two who ask at once do not take each other for writers."""
-    with suppress(FileNotFoundError), _beside(store_path, "wal").open("rb") as log:
-        return _ask(log, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, start, length) != fcntl.F_UNLCK
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        return _ask(file, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, start, length) != fcntl.F_UNLCK
     return False
 
 
