@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.frontend.job import compile_job
@@ -10,9 +11,9 @@ from bondchain.frontend.options import make_job
 from bondchain.mps.gate import Truncation
 from bondchain.mps.tiles import TilePace
 from bondchain.readout.request import Request, one_shot
-from bondchain.reference.members import MemberRunner
+from bondchain.reference.members import Bookmark, MemberRunner, with_only_ended_shots
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import ListedCircuit, Paused
+from bondchain.results.members import ListedCircuit, Member, Paused
 from bondchain.results.mixture import average
 from tests.circuits import brickwork
 from tests.frontend.test_lists import bits
@@ -46,6 +47,21 @@ def test_turns_change_no_bit(member, chance, monkeypatch):
         outcome = random.choice(runners).take_turn(member, outcome.data, lambda: random.random() < chance)
         turn_count += 1
     assert bits(outcome) == bits(expected) and turn_count > 1
+
+
+@pytest.mark.parametrize("shot", [3, 20, 40])
+def test_another_arithmetic_keeps_the_shots_that_have_ended_and_begins_the_others_again(shot, monkeypatch):
+    monkeypatch.setattr("bondchain.reference.members.shots_per_block", lambda *_: 16)
+    data = random_chain(1, 5, 6).to_bytes((1, 14))
+    group = ListedCircuit("", replace(SERIES, shots=77), None, data, is_of_shots=True)
+    runner = MemberRunner(Truncation(4))
+    paused = runner.take_turn(group, b"", lambda: runner.shot >= shot)
+    assert with_only_ended_shots(paused, Member("a whole circuit", 0, 0), "old") is None
+    kept = with_only_ended_shots(paused, Member("", 0, 0, gate_count=77, shot_count=77), "old")
+    assert kept.gates_done >= shot and not msgpack.decode(kept.data, type=Bookmark).shard
+    result, expected = runner.take_turn(group, kept.data, lambda: False), runner.run(group)
+    assert set(result.arithmetic.split("+")) == {"old", expected.arithmetic}
+    assert bits(replace(result, arithmetic=expected.arithmetic)) == bits(expected)
 
 
 @pytest.mark.parametrize("apart", [(0,), (3,), (8, 63), (64, 65, 140), (149,)])

@@ -133,12 +133,7 @@ class Draft(_EntryDraft[Run]):
 
     def drop_checkpoints(self, kept: tuple[Manifest, ...] = ()) -> None:
         """Those that were given up go too, since nobody would want them back."""
-        self.save(manifests=kept, given_up=replace(self.saved.given_up, manifests=()))
-
-    def forget_given_up_work(self) -> None:
-        """For when the run's bits change, so that what it computed before could no longer be taken back."""
-        given_up = self.saved.given_up
-        self.save(given_up=GivenUp(inputs=given_up.inputs, was_held=given_up.was_held))
+        self.save(manifests=kept, given_up=replace(self.saved.given_up, manifests=(), forks=()))
 
     def end(self, phase: Phase, reason: str = "") -> None:
         """A failed run keeps its checkpoints, so that submitting it again resumes it."""
@@ -167,9 +162,15 @@ def _not_made_up_for(before: Saved, saved: Saved) -> GivenUp:
     reached_layer = saved.newest_layer if saved.newest_layer > before.newest_layer else -1
     finished = {each.batch for each in saved.batches}
     progress = {each.batch: each.progress for each in saved.begun}
+
+    def further_on(manifests: tuple[Manifest, ...]) -> tuple[Manifest, ...]:
+        return tuple(each for each in manifests if each.layer > reached_layer)
+
+    forks = (replace(each, manifests=further_on(each.manifests)) for each in given_up.forks)
     return replace(
         given_up,
-        manifests=tuple(each for each in given_up.manifests if each.layer > reached_layer),
+        manifests=further_on(given_up.manifests),
+        forks=tuple(each for each in forks if each.manifests or (each.is_read and not saved.is_read)),
         points=tuple(each for each in given_up.points if each.layer > saved.read_through),
         batches=tuple(each for each in given_up.batches if each.batch not in finished),
         begun=tuple(

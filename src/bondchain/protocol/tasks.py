@@ -21,7 +21,7 @@ from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import BraSite, Step
-from bondchain.results.members import MemberList, Paused
+from bondchain.results.members import Member, MemberList, Paused
 from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
 
@@ -261,10 +261,12 @@ class WriteBegunBatch(Task):
 
 
 class ReadBegunBatch(Task):
-    """Gives the `results` that were written."""
+    """Gives the `results` that were written, less what an earlier arithmetic has left unfinished."""
 
     batch: Batch
     file: str
+    earlier_arithmetic: str = ""
+    members: tuple[Member, ...] = ()  # Of the batch. They are needed only with an earlier arithmetic.
 
 
 # Looking after a machine's files.

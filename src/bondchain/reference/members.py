@@ -33,7 +33,7 @@ from bondchain.reference.shot_blocks import Branches, ShotBlock
 from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.reference.start import read_bra, read_start
 from bondchain.results.assembly import assemble
-from bondchain.results.members import ListedCircuit, Paused
+from bondchain.results.members import ListedCircuit, Member, Paused
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result
@@ -74,6 +74,21 @@ class Bookmark(Struct):
     points: list[Point] = []
     shard: bytes = b""  # Its sites.
     is_past_shared_part: bool = False
+
+
+def with_only_ended_shots(paused: Paused, member: Member, arithmetic: str) -> Paused | None:
+    """What another arithmetic can go on from, once this one has paused the member. None if it must begin."""
+    if not member.shot_count:
+        return None
+    before = msgpack.decode(paused.data, type=Bookmark)
+    ended = [replace(each, arithmetic=each.arithmetic or arithmetic) for each in before.block.ended]
+    shot_count = _count_shots(before.branches) + sum(len(each.shots) for each in ended)
+    data = bytes(packed(Bookmark(before.branches, ShotBlock(ended=ended))))
+    return replace(paused, data=data, gates_done=shot_count * (member.gate_count // member.shot_count))
+
+
+def _count_shots(branches: Branches) -> int:
+    return sum(each.trajectory_count if isinstance(each, Result) else 1 for each in branches)
 
 
 class MemberRunner:
@@ -173,7 +188,7 @@ class _Turn:
 
     @property
     def shot_count(self) -> int:
-        return sum(each.trajectory_count if isinstance(each, Result) else 1 for each in self.branches)
+        return _count_shots(self.branches)
 
     def run_gates(self, program: Program, truncation: Truncation, layer: int) -> None:
         """All below this layer, unless it raises _TimeIsUp."""

@@ -23,11 +23,16 @@ Branches = list[Result | int]
 class EndedCompany(Struct):
     shots: list[int]
     points: list[Point]  # The last has a sample for each shot. There are none if the one shot is set apart.
+    arithmetic: str = ""  # That which computed it, if the run has moved to another since.
 
     def within(self, shots: Container[int]) -> "EndedCompany":
         kept = [at for at, shot in enumerate(self.shots) if shot in shots]
         last = [replace(point, samples=[point.samples[at] for at in kept]) for point in self.points[-1:]]
-        return EndedCompany([self.shots[at] for at in kept], self.points[:-1] + last)
+        return replace(self, shots=[self.shots[at] for at in kept], points=self.points[:-1] + last)
+
+    def result(self, assemble: Callable[[int, list[Point]], Result]) -> Result:
+        result = assemble(self.shots[0], self.points)
+        return replace(result, arithmetic=self.arithmetic) if self.arithmetic else result
 
 
 class ShotBlock(Struct):
@@ -70,9 +75,7 @@ class ShotBlock(Struct):
         companies = [own for each in self.ended if (own := each.within(shots)).shots]
         if all(each.points for each in companies):
             companies.sort(key=lambda each: each.shots[0])
-            return [
-                average_companies((each.shots, assemble(each.shots[0], each.points)) for each in companies)
-            ]
+            return [average_companies((each.shots, each.result(assemble)) for each in companies)]
         if len(shots) == 1:
             return [shots[0]]
         half = 1 << (len(shots) - 1).bit_length() - 1

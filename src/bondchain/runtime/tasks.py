@@ -38,7 +38,7 @@ from bondchain.readout import step_queue
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
-from bondchain.reference.members import BRA_FOLLOWS, MemberRunner, TurnOrder
+from bondchain.reference.members import BRA_FOLLOWS, MemberRunner, TurnOrder, with_only_ended_shots
 from bondchain.reference.start import read_bra, read_start
 from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, MemberList, Paused
@@ -106,9 +106,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             return disk.write(
                 begun_folder(task.run, serial, task.tag), ".begun", partial(_write_begun, results)
             )
-        case tasks.ReadBegunBatch(_, name):
-            with disk.open(name) as file:
-                return msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
+        case tasks.ReadBegunBatch():
+            return _read_begun(task, disk)
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
@@ -169,6 +168,15 @@ def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:
             file.write(after)
         else:
             file.write(packed(each))
+
+
+def _read_begun(task: tasks.ReadBegunBatch, disk: Disk) -> list[bytes | Paused | None]:
+    with disk.open(task.file) as file:
+        results = msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
+    for at, each in enumerate(results):
+        if task.earlier_arithmetic and isinstance(each, Paused):
+            results[at] = with_only_ended_shots(each, task.members[at], task.earlier_arithmetic)
+    return results
 
 
 def _run_control(task: tasks.RunControl) -> None:

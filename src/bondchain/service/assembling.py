@@ -19,7 +19,7 @@ from starlette.responses import Response
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.files import FetchError, Transfer, run_of, size_of
 from bondchain.protocol.leader.status import first_start
-from bondchain.protocol.ledger import Batch, EarlierArithmetic, Job, Ledger, Run, Saved
+from bondchain.protocol.ledger import Batch, Job, Ledger, Run, Saved
 from bondchain.readout import request as readout
 from bondchain.readout.point import Point
 from bondchain.reference.shot_blocks import Branches
@@ -69,26 +69,28 @@ def check_has_result(ledger: Ledger, name: str, so_far: bool) -> None:
         raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
 
 
-def _changes_of(run: Run, listed: MemberList | None = None) -> list[ArithmeticChange]:
-    """A run in batches needs its list."""
-
-    def gate_index_of(earlier: EarlierArithmetic) -> int:
-        members = (
-            (member for first, stop in earlier.batches for member in listed.members[first:stop])
-            if listed
-            else ()
-        )
-        return earlier.gate_index + sum(member.gate_count for member in members if not member.is_large)
-
+def _changes_of(run: Run) -> list[ArithmeticChange]:
     names = [
         *(each.fingerprint for each in run.earlier),
         within(run.policy.scope_of_work, run.arithmetic or ""),
     ]
-    return [ArithmeticChange(gate_index_of(each), *names[at : at + 2]) for at, each in enumerate(run.earlier)]
+    return [ArithmeticChange(each.gate_index, *names[at : at + 2]) for at, each in enumerate(run.earlier)]
 
 
-def _with_changes(result: Result, run: Run, listed: MemberList | None = None) -> Result:
-    changes = _changes_of(run, listed)
+def _changes_of_batches(run: Run, listed: MemberList, named: Mapping[int, str]) -> Iterator[ArithmeticChange]:
+    """`named` has the arithmetic of each small member, as only that tells those of a begun batch apart."""
+    changes = _changes_of(run)
+    names = {number: {within(Scope.GATES, each) for each in own.split("+")} for number, own in named.items()}
+    for at, (change, earlier) in enumerate(zip(changes, run.earlier, strict=True)):
+        later = {within(Scope.GATES, each.after) for each in changes[at:]}
+        finished = {number for number, own in names.items() if own.isdisjoint(later)}
+        finished.update(*(range(*batch) for batch in earlier.batches))
+        if finished or any(within(Scope.GATES, change.before) in own for own in names.values()):
+            members = (listed.members[number] for number in finished)
+            yield replace(change, gate_index=sum(each.gate_count for each in members if not each.is_large))
+
+
+def _with_changes(result: Result, changes: Sequence[ArithmeticChange]) -> Result:
     names = joined([result.arithmetic, *(change.before for change in changes)])
     return replace(result, arithmetic=names, arithmetic_changes=(*changes, *result.arithmetic_changes))
 
@@ -202,7 +204,7 @@ class Assembly:
             replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
             counts,
         )
-        shrunk: Result = shrink(self._with_compilers_arithmetic(_with_changes(result, run)))
+        shrunk: Result = shrink(self._with_compilers_arithmetic(_with_changes(result, _changes_of(run))))
         return shrunk
 
     def _with_compilers_arithmetic(self, result: Result) -> Result:
@@ -215,22 +217,24 @@ class Assembly:
     def _result_of_list(self, open_file: Open, shrink: Shrink, shelve: Shrink) -> Result:
         """Shots are averaged as they are read, so to the policy each circuit is one member."""
         job = self._job
-        listed = _decode(open_file, self._request_name, MemberList)
+        listed, named = _decode(open_file, self._request_name, MemberList), dict[int, str]()
         with open_file(self._program_name) if self.programs else io.BytesIO() as programs:
-            circuits = by_circuit(self._finished_members(open_file, shrink, listed, programs))
+            circuits = by_circuit(self._finished_members(open_file, shrink, listed, programs, named))
             results = dict(enumerate(circuits if listed.is_one_circuit else map(shelve, circuits)))
         if not results:
             raise Refused(f"the first member of run {job.id} has no result yet")
         whole = job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), results)
         of_large = (change for run in self._needed_runs()[1:] for change in _changes_of(run))
-        return _with_changes(replace(whole, arithmetic_changes=tuple(of_large)), self._runs[0], listed)
+        of_small = list(_changes_of_batches(self._runs[0], listed, named))
+        return _with_changes(replace(whole, arithmetic_changes=tuple(of_large)), of_small)
 
     def _finished_members(
-        self, open_file: Open, shrink: Shrink, listed: MemberList, programs: IO[bytes]
+        self, open_file: Open, shrink: Shrink, listed: MemberList, programs: IO[bytes], named: dict[int, str]
     ) -> Iterator[Result]:
         """In order, up to the first that has not finished.
 
         The small members' results are in the files of their batches. A large one's is that of its run.
+        If the job has had several arithmetics, those of each small member are noted in `named`.
         """
         runs = {(run.spec.inputs.member, run.spec.inputs.shot): run for run in self._needed_runs()[1:]}
 
@@ -251,6 +255,8 @@ class Assembly:
                 parts = decoded if isinstance(decoded, list) else [decoded]
             if any(not isinstance(each, Result) and (number, each) not in runs for each in parts):
                 return
+            if self._runs[0].earlier and (own := [each for each in parts if isinstance(each, Result)]):
+                named[number] = joined(each.arithmetic for each in own)
             results = (
                 self._with_compilers_arithmetic(each)
                 if isinstance(each, Result)

@@ -2,7 +2,8 @@
 
 Giving up forgets nothing. What is retired moves to `Saved.given_up`, and its files stay on the disks. It is
 *taken back* once all its files are on two machines again and have been read there, unless the run has got as
-far again by then. So a wrong verdict (losses.py) costs only time.
+far again by then. So a wrong verdict (losses.py) costs only time. Work that has other bits than the run now
+computes is a fork (run/arithmetic.py), which is taken back in place of all that the run has saved.
 
 The history tells of a checkpoint or a batch that is taken back with the same event as when it was first
 saved. A reader that knows nothing of taking back therefore still knows what is saved.
@@ -17,7 +18,16 @@ from bondchain.protocol.cluster.losses import name_sites
 from bondchain.protocol.cluster.replication import describe_checkpoint, describe_copies
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.ledger import KEPT_MANIFESTS, BegunBatch, Copies, GivenUp, Manifest, Saved, files_of
+from bondchain.protocol.ledger import (
+    KEPT_MANIFESTS,
+    BegunBatch,
+    Copies,
+    Fork,
+    GivenUp,
+    Manifest,
+    Saved,
+    files_of,
+)
 
 CIRCUIT_IS_LOST = "every copy of the submitted circuit is gone; submit it again to resume"
 # Only a run that loses checkpoints again and again, each time before it has caught up, has more than this.
@@ -85,6 +95,11 @@ def give_up(draft: Draft, lost: set[str]) -> None:
 def worth_taking_back(saved: Saved, is_in_reach: Callable[[str], bool]) -> GivenUp:
     """The part of what was given up that could be had now, and that would bring the run further on."""
     given_up = saved.given_up
+    for fork in given_up.forks:
+        own = worth_taking_back(Saved(given_up=GivenUp(fork.manifests, fork.points)), is_in_reach)
+        found = replace(fork, manifests=own.manifests, points=own.points)
+        if found.manifests or (found.is_read and not found.needs_state):
+            return GivenUp(forks=(found,))
     points = tuple(takewhile(lambda point: is_in_reach(point.file), given_up.points))
     still_lost = given_up.points[len(points) :]
     usable = (
@@ -108,6 +123,8 @@ def worth_taking_back(saved: Saved, is_in_reach: Callable[[str], bool]) -> Given
 
 def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> None:
     """Save again what `worth_taking_back` has found. Its files have been read on the machines in `copies`."""
+    if found.forks:
+        found = _turn_to(draft, found.forks[0])
     saved, finished = draft.saved, {each.batch for each in found.batches}
     draft.save(
         copies,
@@ -135,6 +152,21 @@ def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> N
         draft.update(plan=None)  # The attempt is making again what is back now.
     if draft.run.phase in ("active", "failed") and _is_as_when_it_was_done(draft):
         _finish_again(draft)
+
+
+def _turn_to(draft: Draft, found: Fork) -> GivenUp:
+    """Make it as if the run had just given up the fork that this is a part of, and say what to take back."""
+    given_up = draft.saved.given_up
+    fork = next(each for each in given_up.forks if each.files >= found.files)
+    for manifest in draft.saved.manifests:
+        draft.record("retired", gate_index=manifest.gate_index, reason="work that is further on is back")
+    others = tuple(each for each in given_up.forks if each is not fork)
+    given_up = replace(given_up, manifests=fork.manifests, points=fork.points, forks=others)
+    if found.is_read and not found.needs_state:
+        given_up = replace(given_up, done_at=given_up.done_at or draft.wall_s)
+    draft.save(manifests=(), points=(), given_up=given_up)
+    draft.update(arithmetic=fork.arithmetic, earlier=fork.earlier)
+    return GivenUp(found.manifests, found.points)
 
 
 def follow_inputs(job: Draft | JobDraft) -> None:

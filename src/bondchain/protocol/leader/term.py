@@ -349,7 +349,8 @@ class Term:
         if self._handover.better_candidate:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
-        if draft.run.phase == "active":
+        # One that has taken back a fork has its earlier arithmetic, until its job moves it again.
+        if draft.run.phase == "active" and draft.run.arithmetic == run.arithmetic:
             self._runs.decide(draft, workers)
 
     def _consult_policy(self, job: JobDraft) -> None:

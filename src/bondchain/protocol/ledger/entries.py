@@ -125,6 +125,7 @@ class BegunBatch(Struct, frozen=True, order=True, array_like=True):
     file: str  # For each member in the range: its result, or how far it has got, or nil.
     member_count: int  # Of those that have a result.
     gates_done: int
+    earlier_arithmetic: str = ""  # That which wrote it, if the run has moved to another since.
 
     @property
     def progress(self) -> tuple[int, int]:
@@ -312,6 +313,24 @@ class SavedBatch(Struct, frozen=True, order=True, array_like=True):
     gates_left_out: int = 0  # By members that stopped early.
 
 
+class Fork(Struct, frozen=True):
+    """Work that a run is computing again with other bits. The two never mix: see run/arithmetic.py."""
+
+    arithmetic: str | None  # This and the next are as the run had them.
+    earlier: tuple[EarlierArithmetic, ...]
+    manifests: tuple[Manifest, ...]  # Newest first.
+    points: tuple[SavedPoint, ...]  # From the first on, so the run may still have some of them.
+    needs_state: bool  # The run would not be done with these points alone.
+
+    @property
+    def is_read(self) -> bool:
+        return bool(self.points) and self.points[-1].final
+
+    @property
+    def files(self) -> set[str]:
+        return {*files_of(self.manifests), *(each.file for each in self.points)}
+
+
 class GivenUp(Struct, frozen=True, omit_defaults=True):
     """What a run had saved, and goes on without because some of it was judged lost.
 
@@ -324,6 +343,7 @@ class GivenUp(Struct, frozen=True, omit_defaults=True):
     batches: tuple[SavedBatch, ...] = ()
     begun: tuple[BegunBatch, ...] = ()
     inputs: tuple[str, ...] = ()
+    forks: tuple[Fork, ...] = ()  # Oldest first. The fields above have the bits of what is saved.
     # How the run stood before the loss.
     done_at: float | None = None
     was_held: bool = False
@@ -331,11 +351,12 @@ class GivenUp(Struct, frozen=True, omit_defaults=True):
     @property
     def has_work(self) -> bool:
         """Whether it has anything that the run has computed."""
-        return bool(self.manifests or self.points or self.batches or self.begun)
+        return bool(self.manifests or self.points or self.batches or self.begun or self.forks)
 
     @property
     def files(self) -> set[str]:
         others = [each.file for each in self.points] + [each.file for each in self.batches]
+        others += [name for fork in self.forks for name in fork.files]
         return {*self.inputs, *files_of(self.manifests), *others, *(each.file for each in self.begun)}
 
 

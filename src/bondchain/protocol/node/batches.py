@@ -49,6 +49,7 @@ class _HeldBatch(Struct, eq=False):
     gates_done: int = 0
     gates_left_out: int = 0  # Those of `gates_done` that members skipped by stopping early.
     awaited_file: str = ""  # It goes on from this checkpoint, which has yet to be read.
+    earlier_arithmetic: str = ""  # If one has written that file.
     read_at_s: float = 0.0
     waits_for_room: bool = False  # It is read again once no other member is in memory.
     write_at_s: float = math.inf  # Like a point, it is written again now and then until it is saved.
@@ -218,10 +219,12 @@ class BatchShare(RunShare):
             return
         before, own = self._held, self._participant
         self._held, saved_files = {}, {each.batch: each.file for each in own.begun}
+        writers = {each.batch: each.earlier_arithmetic for each in own.begun}
         for batch in own.batches:
             held, saved_file = before.get(batch), saved_files.get(batch, "")
             if held is None or held.awaited_file not in ("", saved_file):  # It is new, or its file is lost.
                 held = _HeldBatch(deque(), dict.fromkeys(range(*batch)), 1, awaited_file=saved_file)
+                held.earlier_arithmetic = writers.get(batch, "")
                 if not saved_file:
                     self._take_up(held)
             elif held.written and held.written.file == saved_file:
@@ -328,6 +331,9 @@ class BatchShare(RunShare):
                 place = ProgramPlace(run, "load", 0, 0, batch.first, batch.stop - 1)
                 task = ReadBegunBatch(batch, held.awaited_file, run=run, place=place)
                 task.memory_bytes = 2 * size_of(held.awaited_file)
+                if self._list and held.earlier_arithmetic:
+                    task.earlier_arithmetic = held.earlier_arithmetic
+                    task.members = self._list.listed.members[batch.first : batch.stop]
                 self._node.effects.append(task)
 
     def _see_read(self, task: ReadBegunBatch, result: object) -> None:

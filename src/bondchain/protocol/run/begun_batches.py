@@ -47,7 +47,8 @@ class BatchCheckpoints:
 
     def _save_if_safe(self, draft: Draft, name: str, own: Participant, report: RunReport) -> bool:
         roster = self._roster
-        new = {each.batch: each for each in report.begun if each.batch in own.batches}
+        reported = (replace(each, earlier_arithmetic="") for each in report.begun)  # No node has a say in it.
+        new = {each.batch: each for each in reported if each.batch in own.batches}
         if not new:
             return True  # They have all been finished meanwhile.
         originals = {each.file: FileCopy(roster.machine_of(name), each.file) for each in new.values()}
