@@ -153,10 +153,11 @@ def test_a_leader_may_die_at_every_commit_of_the_migration(store, monkeypatch, i
 
 def test_no_portion_is_large():
     changes = {run_key(f"r{number}"): b"x" * (200_000 if number < 50 else 1) for number in range(5000)}
-    portions = list(migration.portions(changes | {Ledger.VERSION_KEY: b"1"}, old_version=0))
+    today = b"%d" % migration.VERSION
+    portions = list(migration.portions(changes | {Ledger.VERSION_KEY: today}, old_version=0))
     assert max(sum(len(value or b"") for value in each.values()) for each in portions) < 2**21
     assert max(map(len, portions)) < 1010
-    assert [each[Ledger.VERSION_KEY] for each in portions] == [b"0"] * (len(portions) - 1) + [b"1"]
+    assert [each[Ledger.VERSION_KEY] for each in portions] == [b"0"] * (len(portions) - 1) + [today]
     assert {key: value for each in portions for key, value in each.items()}.items() >= changes.items()
 
 

@@ -166,15 +166,33 @@ class Client:
             if status.ladder:
                 self._wanted_ladders.setdefault(status.id, status.ladder)
             return None
-        if self._wanted_ladders.get(status.id, status.ladder) != status.ladder and status.reason:
+        if self._falls_short(status):
             self._wanted_ladders.pop(status.id, None)
-            raise RunFailed(f"run {status.id} has only its earlier result, as {status.reason}")
+            why = status.reason or "the extension that you waited for has failed or was cancelled"
+            raise RunFailed(f"run {status.id} has only its earlier result, as {why}")
         try:
             result = self.result(status.id)
         except NotEnded:
             return None
         self._wanted_ladders.pop(status.id, None)
         return result
+
+    def _falls_short(self, done: Status) -> bool:
+        """Has the run ended with less than we have asked or waited for? Accepted estimates are no less."""
+        wanted, ladder = self._wanted_ladders.get(done.id), done.ladder
+        if wanted is None:
+            return False
+        if ladder is None or not ladder.covers(wanted):
+            return True
+        if (wanted.trust, ladder.trust) != ("bars", "estimate"):
+            return False
+        # Only the history tells whether its last climb by the bars was ended by accepting the estimates.
+        trust, was_dropped = "bars", False
+        for event in map(msgspec.json.decode, self.history(done.id).splitlines()):
+            if event["event"] in ("extended", "extension_cancelled", "extension_failed"):
+                was_dropped = event["event"] != "extended" if trust == "bars" else was_dropped
+                trust = event.get("trust", "")
+        return was_dropped
 
     def wait(
         self,

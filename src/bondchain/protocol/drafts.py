@@ -3,6 +3,10 @@
 The leader never changes an entry. It drafts a new one, together with the events of the history that tell of
 the change, and `changes` turns all that into keys for one commit. A plain job is drafted as its run, by a
 `Draft`. A job with several members has a `JobDraft`, which holds a `Draft` for each.
+
+Only a newer result, or deleting the job, takes a finished result away. So a job that has been done is never
+`cancelled`. If it is cancelled or fails, it goes back to that result, if need be without its kept state. If
+a reading or the circuit is missing, it is `failed` and keeps the rest, until that turns up or is made again.
 """
 
 from collections.abc import Iterable, Mapping
@@ -29,6 +33,7 @@ from bondchain.protocol.ledger import (
     saved_key,
     timeline_key,
 )
+from bondchain.results.policies import Decision
 from bondchain.system.shortage import as_json, packed
 
 HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
@@ -37,6 +42,9 @@ HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint'
 # The entries of a job's runs are rewritten about so many bytes at a time, as the store limits a commit.
 PORTION_BYTES, ENDED_AT_ONCE_BYTES = 2**21, 2**24
 SITE_BYTES, FILE_BYTES = 5, 250  # What an entry takes to name a site, and a file with its holders.
+
+EXTENSION_FAILED = "its extension failed"
+REPAIR_WAS_CANCELLED = "it was cancelled before it had made up for a lost file; submit it again to resume"
 
 AnyEntry = TypeVar("AnyEntry", bound=LedgerEntry)
 
@@ -131,18 +139,85 @@ class Draft(_EntryDraft[Run]):
         saved = replace(saved, furthest_layer=max(saved.furthest_layer, saved.newest_layer))
         self.saved = replace(saved, given_up=_not_made_up_for(self.saved, saved))
 
-    def drop_checkpoints(self, kept: tuple[Manifest, ...] = ()) -> None:
-        """Those that were given up go too, since nobody would want them back."""
-        self.save(manifests=kept, given_up=replace(self.saved.given_up, manifests=(), forks=()))
+    @property
+    def has_checkpoints(self) -> bool:
+        given_up = self.saved.given_up
+        return bool(self.saved.manifests or given_up.manifests or any(f.manifests for f in given_up.forks))
+
+    def drop_checkpoints(self) -> None:
+        """Of a member. Those that were given up go too, since nobody would want them back."""
+        if self.has_checkpoints and self.run.phase == "cancelled":
+            self.record("cancelled")  # Until now it was only parked.
+        forks = tuple(replace(each, manifests=(), needs_state=False) for each in self.saved.given_up.forks)
+        self.save(manifests=(), given_up=replace(self.saved.given_up, manifests=(), forks=forks))
+
+    def has_inputs(self, names: Iterable[str]) -> bool:
+        """A job's first run keeps the inputs for all."""
+        return self.saved.copies.keys() >= set(names)
+
+    @property
+    def was_done(self) -> bool:
+        return self.saved.given_up.done_at is not None
+
+    @property
+    def has_all_readings(self) -> bool:
+        """Ask only of a run that has once had them all."""
+        return not self.saved.given_up.batches if self.run.spec.inputs.is_in_batches else self.saved.is_read
+
+    @property
+    def has_whole_result(self) -> bool:
+        """It was done, and could be so again at once, though perhaps without its state."""
+        has_circuit = not self.is_whole_job or self.has_inputs(self.run.program_and_request)
+        return self.was_done and self.has_all_readings and has_circuit
+
+    @property
+    def lacks_state(self) -> bool:
+        """Ask only once it has all its readings."""
+        run, saved = self.run, self.saved
+        return run.spec.keep_state and not run.gates_left_out and saved.newest_layer < saved.read_through
+
+    def note_finished_form(self) -> None:
+        """Call it before the run stops being done."""
+        if self.run.phase == "done":
+            self.save(given_up=replace(self.saved.given_up, done_at=self.run.ended_at))
+
+    def finish_again(self) -> None:
+        """This needs no nodes, so it also works for a run whose arithmetic no machine has any more."""
+        done_at = self.saved.given_up.done_at or self.wall_s
+        self.end("done")
+        self.update(ended_at=done_at, gates_done_at=min(self.run.gates_done_at or done_at, done_at))
 
     def end(self, phase: Phase, reason: str = "") -> None:
         """A failed run keeps its checkpoints, so that submitting it again resumes it."""
+        if self.is_whole_job and phase != "done":
+            self.note_finished_form()
+            if self.has_whole_result:
+                self.record("without_state", reason=reason or REPAIR_WAS_CANCELLED)
+                self.finish_again()
+                return
+            if self.was_done:
+                phase, reason = "failed", reason or REPAIR_WAS_CANCELLED
         super().end(phase, reason)
         self.update(plan=None)
-        if phase != "failed":
-            keeps_state = phase == "done" and self.run.spec.keep_state
-            self.drop_checkpoints(kept=self.saved.manifests[:1] if keeps_state else ())
-            self.save(begun=(), given_up=replace(self.saved.given_up, begun=(), done_at=None))
+        saved, given_up = self.saved, self.saved.given_up
+        if phase == "failed":
+            if self.was_done and given_up.forks:  # Its result is worth having back even without the state.
+                forks = tuple(replace(each, needs_state=False) for each in given_up.forks)
+                self.save(given_up=replace(given_up, forks=forks))
+            return
+        keeps_state = phase == "done" and self.run.spec.keep_state
+        is_missed = keeps_state and self.lacks_state
+        missed = tuple(each for each in given_up.manifests if is_missed and each.layer == saved.read_through)
+        self.save(
+            manifests=saved.manifests[:1] if keeps_state and not is_missed else (),
+            begun=(),
+            given_up=replace(given_up, manifests=missed, forks=(), begun=(), done_at=None),
+        )
+
+    def park(self) -> None:
+        """Stop a member that its job does not need just now. It keeps all its work until the job ends."""
+        self.record("member_parked" if self.has_checkpoints else "cancelled")
+        self.update(phase="cancelled", reason="", held=False, plan=None, ended_at=self.wall_s)
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
@@ -229,62 +304,108 @@ class JobDraft(_EntryDraft[Job]):
         self.members[member] = _MemberDraft(run, Saved(), self, member)
 
     @property
-    def is_being_extended(self) -> bool:
-        form = self.entry.finished_form
-        return form is not None and form.spec.ladder != self.entry.spec.ladder
+    def was_done(self) -> bool:
+        return self.entry.finished_form is not None
+
+    @property
+    def has_whole_result(self) -> bool:
+        """It could be done at once, as it was before, though perhaps without its state."""
+        if not self.runs[0].has_inputs(self.entry.program_and_request):
+            return False
+        if (form := self.entry.finished_form) is None:
+            return self.are_done(self.entry.decision)
+        has_same_members = form.spec.outline == self.entry.spec.outline  # No shot has been set apart since.
+        return has_same_members and all(self.members[each].has_all_readings for each in form.decision.members)
+
+    def are_done(self, decision: Decision) -> bool:
+        done = {member for member, each in self.members.items() if each.run.phase == "done"}
+        return decision.is_final and done.issuperset(decision.members)
+
+    @property
+    def lacks_state(self) -> bool:
+        """That of its last result. Ask only if it has had one."""
+        return self.members[(self.entry.finished_form or self.entry).decision.main].lacks_state
+
+    @property
+    def has_unjudged_rung(self) -> bool:
+        """The rung under way has read its last point, and the policy has yet to hear of that."""
+        climb = self.entry.decision.climb
+        under_way = self.members.get(climb.next_cap) if climb and climb.next_cap else None
+        return under_way is not None and under_way.saved.is_read
 
     def note_finished_form(self) -> None:
-        """A ladder that has only lost a file needs its form too, as it may be extended meanwhile."""
-        job = self.entry
-        if job.phase == "done" and job.spec.ladder:
+        """Call it before the job stops being done."""
+        if (job := self.entry).phase == "done":
             self.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at, job.reason))
 
     def reopen(self, phase: Phase = "active") -> None:
         self.note_finished_form()
         super().reopen(phase)
 
+    def finish_again(self) -> None:
+        """For a job that `has_whole_result`, and is not being extended. This needs no nodes and no policy."""
+        form = self.entry.finished_form or self.entry
+        self.update(decision=form.decision)
+        for member in form.decision.members:
+            if self.members[member].run.phase != "done":
+                self.members[member].finish_again()
+        self.end("done")
+        self.update(ended_at=form.ended_at or self.wall_s)
+
     def end(self, phase: Phase, reason: str = "") -> None:
-        """Of a job that was done and is being extended, only the extension fails or is cancelled."""
-        form, is_extended = self.entry.finished_form, self.is_being_extended
-        if form and is_extended and phase != "done":
-            self._go_back(form, phase, reason)
-            return
+        """Of a job that was done, only what it has been doing since fails or is cancelled."""
         self.note_finished_form()
-        self.end_runs(phase, reason)
-        super().end(phase, reason)
-        if phase != "failed":
-            self.update(finished_form=None)
-        if form and not is_extended and phase == "done":
-            self.update(reason=form.reason)
+        form = self.entry.finished_form
+        if phase == "done":
+            self._finish(form.reason if form and not self.entry.is_being_extended else "")
+        elif form and self.entry.is_being_extended:
+            self._go_back(form, phase, reason)
+        elif form and self.has_whole_result:
+            if self.lacks_state:
+                self.record("without_state", reason=reason or REPAIR_WAS_CANCELLED)
+            self.finish_again()
+        else:
+            if form:
+                phase, reason = "failed", reason or REPAIR_WAS_CANCELLED
+            self.end_runs(phase, reason)
+            super().end(phase, reason)
+
+    def _finish(self, reason: str) -> None:
+        self.end_runs("done")
+        super().end("done")
+        self.update(reason=reason, finished_form=None, is_being_extended=False, wants_new_arithmetic=False)
+        arithmetics = [self.members[member].run.arithmetic for member in self.entry.decision.members]
+        self.entry = self.entry.bound_as_its_result(arithmetics)
 
     def _go_back(self, form: FinishedForm, phase: Phase, reason: str) -> None:
         """After a failure the further runs keep their checkpoints, so that extending again resumes them."""
         self.record(f"extension_{phase}", **({"reason": reason} if reason else {}))
-        self.update(spec=form.spec, decision=form.decision, held=False)
+        why = f"{EXTENSION_FAILED}: {reason}" if phase == "failed" else "its extension was cancelled"
+        self.update(spec=form.spec, decision=form.decision, finished_form=replace(form, reason=why))
+        self.update(held=False, is_being_extended=False, has_new_policy=False, wants_new_arithmetic=False)
+        self.update(bars_have_decided=form.spec.trusts_bars)
+        arithmetics = [self.members[member].run.arithmetic for member in form.decision.members]
+        self.entry = self.entry.bound_as_its_result(arithmetics)
         for member, draft in self.members.items():
             draft.update(held=False)
             if member == form.decision.main:
                 continue
-            if phase == "cancelled" or member in form.decision.members:
+            is_needed = member in form.decision.members
+            if phase == "cancelled" or is_needed:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
-                if member not in form.decision.members or draft.saved.is_read:  # Or else it goes on.
+                if not is_needed or draft.saved.is_read:  # Or else it goes on.
                     draft.drop_checkpoints()
             if draft.run.phase in ("done", "cancelled"):
                 continue
-            if member not in form.decision.members:
-                draft.record(phase)
-                draft.update(phase="cancelled", reason="", plan=None, ended_at=self.wall_s)
+            if not is_needed:
+                draft.park()
             elif draft.saved.is_read:  # It ran again only for its state.
-                draft.end("done")
-        why = f"its extension failed: {reason}" if phase == "failed" else "its extension was cancelled"
+                draft.finish_again()
         if self.entry.phase == "staging":  # It had failed before, and its circuit may still be lost.
-            self.update(finished_form=replace(form, reason=why))
             self.end("failed", f"{why}; submit it again to resume")
-        elif all(self.members[member].run.phase == "done" for member in form.decision.members):
-            self.record("done")
-            self.update(phase="done", reason=why, ended_at=form.ended_at, finished_form=None)
+        elif self.are_done(form.decision):
+            self.finish_again()
         else:  # It has lost a file meanwhile, and computes that again.
-            self.update(finished_form=replace(form, reason=why))
             self.reopen()
 
     def end_runs(self, phase: Phase, reason: str = "") -> None:
@@ -295,22 +416,25 @@ class JobDraft(_EntryDraft[Job]):
         size_bytes = 0
         for member, draft in self.members.items():
             if draft.run.phase not in ("done", "cancelled", phase):
-                if size_bytes > ENDED_AT_ONCE_BYTES and phase != "done":
+                if phase == "done":
+                    draft.park()
+                elif size_bytes > ENDED_AT_ONCE_BYTES:
                     return
-                draft.end(phase, reason)
-                size_bytes += len(packed((draft.run, draft.saved)))
+                else:
+                    draft.end(phase, reason)
+                    size_bytes += len(packed((draft.run, draft.saved)))
             gives_final_state = phase == "done" and member == self.entry.decision.main
             is_wanted = phase == "failed" or gives_final_state
             is_wanted |= phase == "done" and self._is_left_by_a_failed_extension(member)
-            if (draft.saved.manifests or draft.saved.given_up.manifests) and not is_wanted:
+            if draft.has_checkpoints and not is_wanted:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
                 draft.drop_checkpoints()
 
     def _is_left_by_a_failed_extension(self, member: int) -> bool:
         """Its checkpoints stay for the next try, also if the job has had to make up for a loss since."""
-        form = self.entry.finished_form
-        has_gone_back = form is not None and bool(form.reason) and not self.is_being_extended
-        return has_gone_back and member not in self.entry.decision.members
+        job = self.entry
+        has_failed = (job.finished_form or job).reason.startswith(EXTENSION_FAILED)
+        return has_failed and not job.is_being_extended and member not in job.decision.members
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)

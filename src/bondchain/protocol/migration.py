@@ -24,6 +24,7 @@ from bondchain.protocol.ledger import (
     FinishedForm,
     Job,
     Ledger,
+    Run,
     history_prefix,
     job_key,
     run_key,
@@ -32,7 +33,7 @@ from bondchain.protocol.ledger import (
 from bondchain.readout.point import Point
 from bondchain.results.ladder import Ladder
 
-VERSION = 1  # Releases 0.1 and 0.2 stored none, which counts as 0.
+VERSION = 2  # Releases 0.1 and 0.2 stored none, which counts as 0.
 PORTION_BYTES, PORTION_KEYS = 2**20, 1000  # Of one commit. Both are far below etcd's limits.
 MOST_START_FILES = 1000  # Of a job that is not confirmed yet. The leader looks at each in every tick.
 _OLD_DELETIONS_PREFIX = "ledger/deleted/"  # Bits that nothing reads any more.
@@ -69,15 +70,17 @@ def upgraded(keys: Keys, read: Read) -> Changes:
 
 def changes_for(keys: Keys, read: Read) -> Changes:
     """What `upgraded` changes. It is empty only if the store has today's version."""
-    if version_of(keys) == VERSION:
+    if (version := version_of(keys)) == VERSION:
         return {}
     changes: Changes = {}
-    for key, raw in keys.items():
-        if raw is not None and (upgrade := _step_for(key)):
-            upgrade(fields := msgpack.decode(raw))
-            changes[key] = msgpack.encode(fields)
-    changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys)
-    changes |= {key: None for key in keys if key.startswith(_OLD_DELETIONS_PREFIX)}
+    if version < 1:
+        for key, raw in keys.items():
+            if raw is not None and (upgrade := _step_for(key)):
+                upgrade(fields := msgpack.decode(raw))
+                changes[key] = msgpack.encode(fields)
+        changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys)
+        changes |= {key: None for key in keys if key.startswith(_OLD_DELETIONS_PREFIX)}
+    changes |= _flagged_ladders({**keys, **changes})
     changes[Ledger.VERSION_KEY] = b"%d" % VERSION
     return {key: value for key, value in changes.items() if value != keys.get(key)}
 
@@ -176,6 +179,32 @@ def _rename(fields: Fields, **new_names: str) -> None:
     for old, new in new_names.items():
         if old in fields:
             fields[new] = fields.pop(old)
+
+
+# Up to version 1, how a ladder stood was guessed from its settings, and an extension forgot its decision.
+
+
+def _flagged_ladders(keys: Keys) -> Changes:
+    changes: Changes = {}
+    for key, raw in keys.items():
+        if raw is None or not key.startswith(job_key("")):
+            continue
+        job = before = msgpack.decode(raw, type=Job)
+        if (ladder := job.spec.ladder) is None:
+            continue
+        form = job.finished_form
+        if form and form.spec.ladder != ladder:
+            job = replace(job, is_being_extended=True)
+        if any(each and each.decision.is_final and each.spec.trusts_bars for each in (form, job)):
+            job = replace(job, bars_have_decided=True)
+        if job.phase == "active" and job.runs.keys() != set(job.decision.members):
+            job = replace(job, has_new_policy=True)
+        runs = [keys.get(run_key(job.runs.get(member, ""))) for member in job.decision.members]
+        if job.phase == "done" and all(runs):  # A cancelled extension left its arithmetic behind.
+            job = job.bound_as_its_result([msgpack.decode(run, type=Run).arithmetic for run in runs if run])
+        if job != before:
+            changes[key] = msgpack.encode(job)
+    return changes
 
 
 # A ladder that was done, and has since been extended or has lost a file, had no note of its finished form.

@@ -48,6 +48,12 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
     def first_cap(self) -> int:
         return self.caps[0] if self.tolerance is None else min(FIRST_CAP, self.max_bond // 2)
 
+    def covers(self, other: "Ladder") -> bool:
+        """Does it ask for at least as much? What either trusts is left aside."""
+        if self.tolerance is None or other.tolerance is None:
+            return self.tolerance == other.tolerance and set(other.caps) <= set(self.caps)
+        return self.tolerance <= other.tolerance and self.max_bond >= other.max_bond
+
     def check(self, truncation: Truncation, request: Request) -> None:
         if list(self.caps) != sorted(set(self.caps)) or self.max_bond != truncation.max_bond:
             raise BadInput("a ladder's caps must ascend to the run's bond cap.", "sort them.")

@@ -13,7 +13,7 @@ must never overturn a decision, because a leader may ask late, and a new leader 
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import takewhile
 
 from msgspec import Struct
@@ -25,7 +25,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
-from bondchain.results.error_bars import ladder_with_error_bars, with_error_bars
+from bondchain.results.error_bars import ladder_with_error_bars, smaller_cap, with_error_bars
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
 from bondchain.results.mixture import average, by_circuit
@@ -66,9 +66,17 @@ class Policy(ABC):
     @abstractmethod
     def next(self, points: PointsByMember) -> Decision: ...
 
+    def take_over(self, decision: Decision, ladder: Ladder | None, points: PointsByMember) -> Decision:
+        """What stands of a decision for another ladder, until `next` is asked. The points lack values."""
+        return self.next(points)
+
+    def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
+        """The members whose results `combine` takes, given those that have read their last point."""
+        return list(decision.members)
+
     @abstractmethod
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
-        """The job's result, or the best so far. `results` are those of the decision's members, so far."""
+        """The job's result, or the best so far. `results` are those of the `shown` members, so far."""
 
 
 def policy_for(ladder: Ladder | None, truncation: Truncation) -> Policy:
@@ -140,19 +148,34 @@ class Tolerance(_LadderPolicy):
         self._search = CapSearch(self._ladder, header, self._truncation, request)
 
     def next(self, points: PointsByMember) -> Decision:
-        climb = self._search.climb(points) if points else Climb(next_cap=self._ladder.first_cap)
-        under_way = [climb.next_cap] if climb.next_cap else []
-        return Decision((*under_way, *reversed(climb.whole_caps)), not under_way, climb)
+        return _decision_for(self._search.climb(points) if points else Climb(next_cap=self._ladder.first_cap))
+
+    def take_over(self, decision: Decision, ladder: Ladder | None, points: PointsByMember) -> Decision:
+        """The rungs stand, but not the verdict. That of the estimates does if only the trust has changed."""
+        climb, trust = decision.climb or Climb(), self._ladder.trust
+        met_at = climb.estimate_met_at if ladder and replace(ladder, trust=trust) == self._ladder else None
+        if met_at and trust == "estimate":
+            rungs = tuple(rung for rung in climb.rungs if rung.max_bond <= met_at)
+            return _decision_for(Climb(rungs, tolerance_met=True, estimate_met_at=met_at))
+        return Decision(decision.members, False, Climb(climb.rungs, climb.next_cap, estimate_met_at=met_at))
+
+    def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
+        """After an extension or a loss, the climb may not have come to the largest cap that is finished."""
+        judged = set(finished).intersection((decision.climb or Climb()).whole_caps)
+        larger = [] if decision.is_final else [cap for cap in finished if cap > max(judged, default=0)]
+        return list(dict.fromkeys([*decision.members, *larger]))
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
-        """The best so far is the last whole rung, since that has bars."""
+        """The best so far is the largest whole rung, since that has bars."""
         climb = decision.climb or Climb()
-        whole = [rung for rung in climb.rungs if not rung.given_up]
         # A rung whose points were lost is being run again, and has no digest until it has finished.
-        if not whole or not all(results[rung.max_bond].state_digest for rung in whole):
-            return self._join(Climb(), [replace(results[decision.main], probes=[])])
+        whole = sorted(cap for cap, result in results.items() if result.state_digest)
+        if not whole:
+            return self._join(Climb(), [replace(results[max(results)], probes=[])])
+        if whole != climb.whole_caps:
+            climb = _with_whole_rungs(climb, {cap: results[cap].probes[-1].layer for cap in whole})
         rungs = []
-        for rung in whole:
+        for rung in (each for each in climb.rungs if not each.given_up):
             result = results[rung.max_bond]
             if rung.compared_with:
                 result = with_error_bars(results[rung.compared_with], result)
@@ -167,6 +190,21 @@ class Tolerance(_LadderPolicy):
             climb.rungs[-1], largest_bar=largest_bar(result), largest_estimate=largest_estimate(result)
         )
         return Climb((*climb.rungs[:-1], last), tolerance_met=False)
+
+
+def _decision_for(climb: Climb) -> Decision:
+    under_way = [climb.next_cap] if climb.next_cap else []
+    return Decision((*under_way, *reversed(climb.whole_caps)), not under_way, climb)
+
+
+def _with_whole_rungs(climb: Climb, last_layers: Mapping[int, int]) -> Climb:
+    """With no verdict, and with just these caps as its whole rungs."""
+    rungs = {rung.max_bond: rung for rung in climb.rungs if rung.given_up}
+    judged = {rung.max_bond: rung for rung in climb.rungs if not rung.given_up}
+    for cap, layer in last_layers.items():
+        still_holds = cap in judged and judged[cap].compared_with in (None, *last_layers)
+        rungs[cap] = judged[cap] if still_holds else Rung(cap, layer, False, smaller_cap(last_layers, cap))
+    return Climb(tuple(rungs[cap] for cap in sorted(rungs)))
 
 
 class CircuitList(Policy):

@@ -158,8 +158,7 @@ class Assembly:
         result_of = partial(self._result_of_run, open_file, shrink, header, request)
         if isinstance(job, Run):
             return result_of(job)
-        begun = [member for member in job.decision.members if member in job.runs]
-        results = {member: result_of(self._ledger.runs[job.runs[member]]) for member in begun}
+        results = {member: result_of(run) for member, run in self._shown_rungs(job).items()}
         if not results:
             return result_of(self._runs[0])
         whole = job.policy.combine(job.decision, results)
@@ -169,8 +168,12 @@ class Assembly:
         job, (first, *others) = self._job, self._runs
         if isinstance(job, Run) or job.spec.outline:
             return [first, *(run for run in others if run.phase == "done")]
-        begun = [self._ledger.runs[job.runs[member]] for member in job.decision.members if member in job.runs]
-        return begun or [first]
+        return list(self._shown_rungs(job).values()) or [first]
+
+    def _shown_rungs(self, job: Job) -> dict[int, Run]:
+        finished = [member for member, run in job.runs.items() if self._ledger.saved[run].is_read]
+        begun = (member for member in job.policy.shown(job.decision, finished) if member in job.runs)
+        return {member: self._ledger.runs[job.runs[member]] for member in begun}
 
     def _totals(self) -> tuple[Timing, Counts]:
         job, runs, compile_s = self._job, self._runs, self._job.spec.compile_s

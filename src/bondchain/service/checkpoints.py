@@ -1,12 +1,12 @@
 """Which checkpoint stands for a job that has not finished."""
 
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Job, Ledger
 from bondchain.reference.checkpoint import Checkpoint
 from bondchain.schemas.refusals import Refused
 
 
 def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
-    """Of a ladder, that of the largest cap that has one. Raises Refused."""
+    """Of a ladder, that of the largest cap. Raises Refused."""
     job = ledger.job(name)
     if job.spec.outline:
         raise Refused(
@@ -17,6 +17,8 @@ def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
     if not runs:
         raise Refused(f"run {name} has no checkpoint{' yet' if job.ended_at is None else ' any more'}")
     run = max(runs, key=lambda each: each.max_bond)
+    if isinstance(job, Job) and run.max_bond < job.decision.main:  # It is a finished rung's final state.
+        raise Refused(f"run {name} has no checkpoint of its bond cap {job.decision.main} yet")
     manifest, (program, request) = ledger.saved[run.id].manifests[0], job.program_and_request
     shards = tuple(shard.file for shard in manifest.shards)
     return Checkpoint(

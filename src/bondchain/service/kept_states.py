@@ -52,6 +52,11 @@ def kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
         raise Refused(f"run {name} was not asked to keep its final state")
     if job.phase != "done":
         raise Refused(f"run {name} has no final state: {NOT_DONE[job.phase]}")
+    if not (saved.manifests or ledger.main_run(name).gates_left_out):
+        raise Refused(
+            f"run {name} has its result, but every copy of its final state is gone.\n"
+            "  To fix: put its files back, or submit the run again to compute the state again."
+        )
     if not saved.manifests or saved.manifests[0].layer != saved.read_through:
         raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
     return saved.manifests[0].shards

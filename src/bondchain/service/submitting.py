@@ -20,6 +20,7 @@ from starlette.requests import Request
 from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import warm_up
 from bondchain.errors import BadInput, CompilerLost
+from bondchain.protocol.drafts import draft_job
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
@@ -101,6 +102,7 @@ class Repeats:
                     expected = _seal(sent, spec) if spec else job.spec.upload_seal
                     is_the_same = _seal(sent, job.spec) == expected
                     is_sound = job.phase in ("active", "done") and not ledger.runs[job.id].is_outdated
+                    is_sound &= not (job.phase == "done" and draft_job(ledger, job.id, 0.0).lacks_state)
                     is_set_aside = any(run.failure_history.is_set_aside for run in ledger.runs_in(job.id))
                     return job.id if is_the_same and is_sound and not is_set_aside else None
         return None

@@ -217,7 +217,7 @@ def test_a_repeated_cancellation_spares_a_ladder_that_has_gone_back_and_makes_up
     with pytest.raises(Refused, match="suspend it first"):
         say(Cancel("r1"))
     say(Retune("r1", held=True))
-    assert say(Cancel("r1")) == "cancelled"
+    assert say(Cancel("r1")) == "failed" and ledger.saved["r1"].manifests
 
 
 class CircuitLossStory(Story):

@@ -54,6 +54,7 @@ class Observer:
         self._ids = {}  # Of the runs, by the key that they were submitted under.
         self._plans, self._layouts = {}, {}  # All that were ever committed.
         self._written_off = set()  # Machines that an operator has declared gone, rightly or not.
+        self._forgone_states = set()  # The manifests of kept states that need not be computed again.
         self._sequence_numbers = {}  # The last that each process has given to its orders, or has echoed.
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
 
@@ -214,7 +215,11 @@ class Observer:
         runs = {member: self.ledger.runs[name] for member, name in job.runs.items()}
         results = self.workloads[job.spec.key].results
         expected, climb = results[job.spec.ladder], job.decision.climb
-        is_on_course = set(climb.rungs) <= set(expected.rungs)
+        # Until an extension's policy has been asked, the job may show the rungs that it had, and no others.
+        allowed = before.decision.climb.rungs if job.has_new_policy else expected.rungs
+        if job.has_new_policy and before.finished_form:  # It may have gone back in the same commit.
+            allowed += before.finished_form.decision.climb.rungs
+        is_on_course = set(climb.rungs) <= set(allowed)
         require(is_on_course, "right answer", f"{climb.rungs} are not among the reference's {expected.rungs}")
         needless = runs.keys() - {rung.max_bond for result in results.values() for rung in result.rungs}
         require(not needless, "right answer", f"the reference does not run the caps {needless}")
@@ -257,7 +262,12 @@ class Observer:
             require(main.phase == "done", "right answer", f"{main.id} is {main.phase}")
             workload = self._workload_of(main)
             if job.spec.keep_state and workload.points[-1].gate_index == workload.gate_count:
-                kept = [manifest.gate_index for manifest in self.ledger.saved[main.id].manifests]
+                saved = self.ledger.saved[main.id]
+                # A state that is given up is computed again, unless that is impossible or its owner says no.
+                if self.ledger.saved[job.id].given_up.inputs or (before and before.held):
+                    self._forgone_states.update(saved.given_up.manifests)
+                forgone = self._forgone_states.intersection(saved.given_up.manifests)
+                kept = [manifest.gate_index for manifest in saved.manifests or list(forgone)[:1]]
                 require(kept == [workload.gate_count], "right answer", f"the kept state is at {kept}")
 
     def _check_saved(self, run, before, saved, events):

@@ -9,7 +9,7 @@ The history tells of a checkpoint or a batch that is taken back with the same ev
 saved. A reader that knows nothing of taking back therefore still knows what is saved.
 """
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -81,7 +81,7 @@ def give_up(draft: Draft, lost: set[str]) -> None:
     )
     if run.phase == "done" and retired.has_work:
         given_up = replace(given_up, done_at=run.ended_at)
-        draft.reopen()
+        draft.reopen()  # If it lacks the inputs for that, `follow_inputs` ends it again in the same commit.
     draft.saved = replace(saved, copies={name: own for name, own in saved.copies.items() if name not in lost})
     draft.save(
         manifests=tuple(each for each in saved.manifests if not fault(each)),
@@ -150,8 +150,8 @@ def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> N
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1)
     if found.has_work:
         draft.update(plan=None)  # The attempt is making again what is back now.
-    if draft.run.phase in ("active", "failed") and _is_as_when_it_was_done(draft):
-        _finish_again(draft)
+    if draft.run.phase != "staging" and draft.has_whole_result and not draft.lacks_state:
+        draft.finish_again()
 
 
 def _turn_to(draft: Draft, found: Fork) -> GivenUp:
@@ -170,57 +170,32 @@ def _turn_to(draft: Draft, found: Fork) -> GivenUp:
 
 
 def follow_inputs(job: Draft | JobDraft) -> None:
-    """Fail a job that lacks inputs which it needs, and give it its phase back once they are taken back."""
-    entry, first = job.entry, job.runs[0]
-    if entry.phase in ("active", "done"):
-        if not _has(first, entry.input_names if entry.phase == "active" else entry.program_and_request):
-            job.end("failed", CIRCUIT_IS_LOST)
-            given_up = replace(first.saved.given_up, was_held=entry.held)
-            if job is first and entry.phase == "done":
-                given_up = replace(given_up, done_at=entry.ended_at)
-            first.save(given_up=given_up)
-            if job.entry.phase != "failed":  # Only its extension has, and the finished job may lack them too.
-                follow_inputs(job)
-    elif entry.phase == "failed" and entry.reason == CIRCUIT_IS_LOST:
-        is_finished = isinstance(job, JobDraft) and are_members_done(job)
-        if is_finished and _has(first, entry.program_and_request):
-            job.reopen()
-            job.end("done")
-        elif _has(first, entry.input_names):
+    """End a job that lacks inputs which it needs, and give it its phase back once enough is taken back.
+
+    One that needs them only to compute its kept state again is done without that.
+    """
+    first = job.runs[0]
+    # The first time round, only its extension may end. The finished job may then lack them too.
+    while (entry := job.entry).phase in ("active", "done") and not first.has_inputs(
+        entry.input_names if entry.phase == "active" else entry.program_and_request
+    ):
+        job.end("failed", CIRCUIT_IS_LOST)
+        first.save(given_up=replace(first.saved.given_up, was_held=entry.held, awaits_inputs=True))
+    can_compute = first.has_inputs(entry.input_names)
+    if entry.phase == "failed":
+        may_go_on = can_compute and entry.reason == CIRCUIT_IS_LOST
+        if job.has_whole_result and not (may_go_on and job.lacks_state):
+            job.finish_again()
+        elif may_go_on:
             for each in dict.fromkeys([job, *job.runs]):
                 if each.entry.phase == "failed":
                     each.reopen()
                     each.update(held=first.saved.given_up.was_held)
-
-
-def _has(first: Draft, inputs: Collection[str]) -> bool:
-    """A job's first run keeps the inputs for all."""
-    return first.saved.copies.keys() >= set(inputs)
-
-
-def are_members_done(job: JobDraft) -> bool:
-    decision = job.entry.decision
-    done = {member for member, each in job.members.items() if each.run.phase == "done"}
-    return decision.is_final and done.issuperset(decision.members)
-
-
-def _is_as_when_it_was_done(draft: Draft) -> bool:
-    run, saved = draft.run, draft.saved
-    if saved.given_up.done_at is None or (draft.is_whole_job and not _has(draft, run.program_and_request)):
-        return False
-    if run.spec.inputs.is_in_batches:
-        return not saved.given_up.batches
-    owes_state = run.spec.keep_state and not run.gates_left_out and saved.newest_layer < saved.read_through
-    return saved.is_read and not owes_state
-
-
-def _finish_again(draft: Draft) -> None:
-    """This needs no nodes, so it also works for a run whose arithmetic no machine has any more."""
-    done_at = draft.saved.given_up.done_at
-    draft.end("done")
-    draft.update(
-        ended_at=done_at, gates_done_at=min(filter(None, (draft.run.gates_done_at, done_at)), default=None)
-    )
+    if can_compute and first.saved.given_up.awaits_inputs:
+        first.save(given_up=replace(first.saved.given_up, awaits_inputs=False))
+        if job.entry.phase == "done" and job.lacks_state:
+            job.note_finished_form()
+            job.reopen()
 
 
 def _furthest_of_each_batch(begun: Iterable[BegunBatch]) -> tuple[BegunBatch, ...]:

@@ -38,7 +38,8 @@ def rebind_if_stranded(job: Draft | JobDraft, roster: Roster) -> None:
     if moved_to := job.entry.moved_to:
         # A run that has ended keeps the arithmetic that computed it, until the job needs it again.
         for each in job.runs:
-            may_move = not each.run.plan and (each.run.phase == "active" or not has_work(each.saved))
+            is_needed = each.run.phase == "active" and not is_stranded
+            may_move = not each.run.plan and (is_needed or not has_work(each.saved))
             if may_move and each.run.arithmetic != moved_to:
                 move_to(each, moved_to)
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from bondchain.protocol import revocations
 from bondchain.protocol.cluster.giving_up import give_up
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
-from bondchain.protocol.leader.jobs import member_spec
+from bondchain.protocol.leader.jobs import member_spec, outline_of_points
 from bondchain.protocol.ledger import (
     COMPILER_EDITION,
     UNFINISHED,
@@ -317,23 +317,23 @@ def _cancel(draft: Draft | JobDraft) -> None:
     has_gone_back = job.phase == "done" and bool(job.reason)  # From an extension: this may be a repeat.
     if job.phase == "done" and not has_gone_back:
         raise Refused(f"run {job.id} is already done")
-    form = draft.entry.finished_form if isinstance(draft, JobDraft) and not draft.is_being_extended else None
-    if form and form.reason:  # So may this.
+    if draft.was_done and not _is_being_extended(draft):  # So may this, and its owner may not know of a loss.
         if job.phase == "active" and not job.held:
             raise Refused(
-                f"run {job.id} is back at its finished result, as {form.reason}, and is making a lost file "
-                "of that again.\n  To fix: to give up that result too, suspend it first."
+                f"run {job.id} is already done, and is making a lost file again.\n"
+                "  To fix: to stop that, suspend it first. Only `bondchain delete` gives up its result."
             )
-        if job.phase == "staging":  # Only that submission is withdrawn.
-            draft.end("failed", f"{form.reason}; submit it again to resume")
-            return
         if job.phase == "failed":
             raise Refused(
-                f"run {job.id} has ended, and keeps what it had finished before {form.reason}.\n"
+                f"run {job.id} has ended, and keeps what it had finished before it lost a file.\n"
                 "  To fix: submit it again to get that result back, or delete it to give that up too."
             )
     if job.phase not in ("done", "cancelled"):
         draft.end("cancelled")
+
+
+def _is_being_extended(draft: Draft | JobDraft) -> bool:
+    return isinstance(draft, JobDraft) and draft.entry.is_being_extended
 
 
 def _retune(draft: Draft | JobDraft, command: Retune) -> None:
@@ -374,14 +374,15 @@ def _accept_estimate(draft: Draft | JobDraft) -> None:
 
 def _check_has_no_better_result(draft: Draft | JobDraft) -> None:
     """A result that the bars have decided is never replaced by that of a smaller cap."""
-    job = draft.entry
-    form = job.finished_form if isinstance(job, Job) else None
-    finished = job.spec.ladder if job.phase == "done" else form and form.spec.ladder
-    if finished and finished.trust == "bars":
+    if not isinstance(draft, JobDraft):
+        return
+    if (job := draft.entry).bars_have_decided:
         raise Refused(
             f"run {job.id} has finished a climb by its bars, and the estimates may end at a lower cap.\n"
             f"  To fix: `bondchain result {job.id} --partial` gives the best that it has, with the estimates."
         )
+    if job.phase == "active" and job.spec.trusts_bars and draft.has_unjudged_rung:
+        raise NotLeader(f"run {job.id} has a rung whose bars are yet to be worked out; ask again")
 
 
 def _take_up_again(draft: Draft | JobDraft) -> None:
@@ -408,14 +409,15 @@ def _new_job(name: str, spec: Spec, wall_s: float) -> Draft | JobDraft:
 
 
 def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
-    """The job with this owner and key is retuned or extended, and revived if it had failed."""
+    """The job with this owner and key is retuned or extended, and revived if it failed or lacks its state."""
     _check_is_same_job(draft, spec)
     job = draft.entry
     if job.phase == "cancelled":
         return draft
     if spec.ladder and spec.ladder != job.spec.ladder:
         draft = _extend(draft, replace(job.spec, inputs=spec.inputs, ladder=spec.ladder))
-    if job.phase == "failed":
+    if job.phase == "failed" or (job.phase == "done" and draft.lacks_state):
+        draft.note_finished_form()
         draft.reopen("staging")
         draft.runs[0].reopen("staging")  # Its inputs may have been lost, so they are saved again.
     if draft.entry.phase != "done":
@@ -430,10 +432,12 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
 def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
     """Give the job another policy. The runs that it has had serve that one too, as far as it needs them."""
     assert isinstance(draft, JobDraft) and spec.ladder is not None
-    draft.note_finished_form()
-    if draft.entry.phase == "done":
+    if (job := draft.entry).phase == "done":
         draft.reopen()
-    draft.update(spec=spec, decision=spec.policy.next({}))
+    has_begun = draft.runs[0].run.arithmetic is not None
+    before = job.decision if has_begun else spec.policy.next({})
+    decision = spec.policy.take_over(before, job.spec.ladder, outline_of_points(draft))
+    draft.update(spec=spec, decision=decision, is_being_extended=draft.was_done, has_new_policy=has_begun)
     draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance, trust=spec.ladder.trust)
     return draft
 
@@ -470,7 +474,7 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     how_to_extend = ""
     if is_same_circuit and (ladder := job.spec.ladder) and ladder.tolerance is None:
         how_to_extend = f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
-    if is_same_circuit and isinstance(draft, JobDraft) and draft.is_being_extended:
+    if is_same_circuit and _is_being_extended(draft):
         how_to_extend += (
             f" It is being extended: `bondchain cancel {job.id}` brings back its finished result. "
             "In a folder, say `bondchain cluster up` first."
@@ -507,6 +511,4 @@ def _may_differ_by_compiler_alone(old: Spec, new: Spec) -> bool:
 def _asks_for_no_less(old: Spec, new: Spec) -> bool:
     """The same job may be asked for more: for further caps, or for a smaller tolerance or a larger limit."""
     before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (old, new))
-    if before.tolerance is None or now.tolerance is None:
-        return before.tolerance == now.tolerance and set(before.caps) <= set(now.caps)
-    return now.tolerance <= before.tolerance and now.max_bond >= before.max_bond
+    return now.covers(before)

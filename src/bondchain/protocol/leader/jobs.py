@@ -4,7 +4,8 @@ Each member is an ordinary run, with its own attempts, checkpoints and points. W
 about any of them, it brings their job up to date in the same commit:
 
 1. The job follows its runs. It fails if one of them does, and is reopened if one has lost what it had saved.
-2. The runs follow the policy (results/policies.py). Those that it names are started, and the others stopped.
+2. The runs follow the policy (results/policies.py). Those that it names are started, and the others
+   *parked*: they stop, but keep their work until the job ends, as a loss can make the policy omit them.
 3. Once the policy has had its last word and those runs are done, the job is done.
 
 The policy sees only points that are saved, so a new leader comes to the same decisions. A plain job needs
@@ -16,7 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.giving_up import are_members_done, follow_inputs
+from bondchain.protocol.cluster.giving_up import follow_inputs
 from bondchain.protocol.cluster.replication import PROMPT_COPY_S, Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
@@ -84,14 +85,15 @@ class JobController:
         if draft.entry.phase != "active" or draft.runs[0].run.arithmetic is None:
             return
         if draft.entry.policy.reads_values and not self._has_its_own_policy(draft):
-            if are_members_done(draft):  # It was done before, and has taken back what it had given up.
-                _carry_out(draft, draft.entry.decision)
+            form = None if draft.entry.is_being_extended else draft.entry.finished_form
+            if draft.are_done(last_word := (form or draft.entry).decision):  # As after taking a file back.
+                _carry_out(draft, last_word)
             return
-        saved = {member: each.saved.points for member, each in draft.members.items()}
         if draft.entry.policy.reads_values:
+            saved = {member: each.saved.points for member, each in draft.members.items()}
             decision = self._decision_from_files(draft, saved)
         else:
-            decision = draft.entry.policy.next({member: _outline(own) for member, own in saved.items()})
+            decision = draft.entry.policy.next(outline_of_points(draft))
         if decision:
             _carry_out(draft, decision)
 
@@ -140,9 +142,12 @@ class JobController:
         return NO_ROOM if lacking and is_stuck and has_disk_failed else ""
 
 
-def _outline(points: tuple[SavedPoint, ...]) -> list[Point]:
-    """The last point without its values, which is enough for a policy that reads none."""
-    return [Point(point.layer, point.final) for point in points[-1:]]
+def outline_of_points(draft: JobDraft) -> dict[int, list[Point]]:
+    """Each member's last point without its values, which is enough for a policy that reads none."""
+    return {
+        member: [Point(point.layer, point.final) for point in each.saved.points[-1:]]
+        for member, each in draft.members.items()
+    }
 
 
 def with_shots_apart(draft: Draft | JobDraft) -> Draft | JobDraft:
@@ -179,7 +184,10 @@ def follow_runs(draft: JobDraft) -> None:
         draft.end("failed", failed[0].run.reason)
     else:
         if job.phase == "done" and any(each.run.phase == "active" for each in draft.runs):
-            draft.reopen()
+            if draft.are_done(job.decision):
+                draft.end_runs("done")  # The result does not need the run that has lost a file.
+            else:
+                draft.reopen()
         for each in draft.runs:  # One that was done has missed the end of a suspension.
             if each.run.phase == "active" and each.run.held != job.held:
                 each.update(held=job.held)
@@ -190,15 +198,19 @@ def _carry_out(draft: JobDraft, decision: Decision) -> None:
     if decision != draft.entry.decision:
         _tell_of_ended_rungs(draft, decision)
         draft.update(decision=decision)
+        if decision.is_final and draft.entry.spec.trusts_bars:
+            draft.update(bars_have_decided=True)
+    if draft.entry.has_new_policy:
+        draft.update(has_new_policy=False)
     for member, each in draft.members.items():
         # A member that was done and has lost files is asked for again, once those before it have caught up.
         is_catching_up = each.saved.given_up.done_at is not None and not decision.is_final
         if each.run.phase == "active" and member not in decision.members and not is_catching_up:
-            each.end("cancelled")  # It keeps its points, which show the policy why it was given up.
+            each.park()
     for member in decision.members:
         if _start_if_needed(draft, member) and draft.is_full:
             return  # The others begin with a later commit.
-    if decision.is_final and all(draft.members[member].run.phase == "done" for member in decision.members):
+    if draft.are_done(decision):
         draft.end("done")
 
 
@@ -210,11 +222,12 @@ def _start_if_needed(draft: JobDraft, member: int) -> bool:
     job = draft.entry
     if member in draft.members:
         own = draft.members[member]
-        lacks_state = job.spec.keep_state and member == job.decision.main and not own.run.spec.keep_state
-        if lacks_state:
+        needs_state = job.spec.keep_state and member == job.decision.main
+        if needs_state and not own.run.spec.keep_state:
             own.update(spec=replace(own.run.spec, keep_state=True))
-        if own.run.phase == "active" or (own.run.phase == "done" and not lacks_state):
+        if own.run.phase == "active" or (own.run.phase == "done" and not (needs_state and own.lacks_state)):
             return False
+        own.note_finished_form()
     else:
         first = draft.runs[0].run
         run = Run(f"{job.id}_{member}", member_spec(job, member), job.submitted_at)

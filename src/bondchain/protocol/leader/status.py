@@ -89,7 +89,7 @@ def job_status(
     if main.needs and not unfinished:  # A climb chooses its next cap only under its own arithmetic.
         stall = why_no_node_can_run(replace(runs[0], arithmetic=arithmetic), roster)
         state, reason = "paused", stall.reason if stall else reason
-    if main.needs and job.finished_form and job.finished_form.spec.ladder != job.spec.ladder:
+    if main.needs and job.is_being_extended:
         reason += f". `bondchain cancel {name}` ends only its extension, and brings back its finished result"
     ladder = job.spec.ladder
     may_go_higher = bool(ladder and ladder.tolerance) and main.max_bond < job.max_bond

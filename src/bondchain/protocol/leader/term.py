@@ -354,10 +354,11 @@ class Term:
             self._runs.decide(draft, workers)
 
     def _consult_policy(self, job: JobDraft) -> None:
-        """While a job's runs only wait for nodes, they read no points, and so its policy is left alone."""
+        """Runs that wait for nodes read no points, so their policy is then asked only if it has news."""
         active = [draft.run.id for draft in job.runs if draft.run.phase == "active"]
         only_waits = bool(active) and not any(name in self.controllers for name in active)
-        if job.entry.phase == "active" and not only_waits:
+        has_news = job.entry.has_new_policy or job.has_unjudged_rung
+        if job.entry.phase == "active" and (has_news or not only_waits):
             self._job_controller(job.entry.id).decide(job)
         else:
             self._job_controllers.pop(job.entry.id, None)

@@ -3,11 +3,12 @@
 To rename a field or change its meaning, add a step to migration.py.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
@@ -102,6 +103,10 @@ class Spec(Struct, frozen=True):
         """The inputs that come from those jobs and not from the upload, each with its job."""
         parts = self.kept_from.items()
         return {shard.file: job for part, job in parts for shard in getattr(self.inputs, part) if shard.sites}
+
+    @property
+    def trusts_bars(self) -> bool:
+        return self.ladder is not None and self.ladder.trust == "bars"
 
     @property
     def policy(self) -> Policy:
@@ -298,7 +303,15 @@ class Job(LedgerEntry, frozen=True, kw_only=True):
 
     runs: dict[int, str]  # For each member that has ever been asked for, the id of its run.
     decision: Decision  # The last of its policy.
-    finished_form: FinishedForm | None = None  # Of a ladder that was done, and is extended or lost a file.
+    finished_form: FinishedForm | None = None  # If it was done, and has been extended or has lost a file.
+    is_being_extended: bool = False  # It has been given another policy since then.
+    has_new_policy: bool = False  # That has yet to be asked, so `decision` is taken over from the last one.
+    bars_have_decided: bool = False  # On a result, so that the estimates may no longer choose a smaller cap.
+
+    def bound_as_its_result(self, arithmetics: Sequence[str | None]) -> "Job":
+        """Undo a move in which its result has no share. These are the arithmetics of the result's runs."""
+        is_shared = self.moved_to is None or self.moved_to in arithmetics
+        return self if is_shared else replace(self, moved_to=arithmetics[0])
 
 
 class SavedPoint(Struct, frozen=True):
@@ -347,6 +360,7 @@ class GivenUp(Struct, frozen=True, omit_defaults=True):
     # How the run stood before the loss.
     done_at: float | None = None
     was_held: bool = False
+    awaits_inputs: bool = False  # Its job has ended for want of them, perhaps as done without its kept state.
 
     @property
     def has_work(self) -> bool:

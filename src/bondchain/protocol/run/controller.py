@@ -212,7 +212,7 @@ class Controller(ABC):
             had_throughout = tuple(name for name in self._always_had if name in self._has_now)
             reached = self._layers_reached(draft.saved)
             self.failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
-            if draft.run.phase == "failed":
+            if draft.run.phase != "active":
                 self._step(RunEvent.CANNOT_GO_ON)
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
