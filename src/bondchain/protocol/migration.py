@@ -197,7 +197,7 @@ def _flagged_ladders(keys: Keys) -> Changes:
             job = replace(job, is_being_extended=True)
         if any(each and each.decision.is_final and each.spec.trusts_bars for each in (form, job)):
             job = replace(job, bars_have_decided=True)
-        if job.phase == "active" and job.runs.keys() != set(job.decision.members):
+        if job.phase not in ("done", "cancelled") and job.runs.keys() != set(job.decision.members):
             job = replace(job, has_new_policy=True)
         runs = [keys.get(run_key(job.runs.get(member, ""))) for member in job.decision.members]
         if job.phase == "done" and all(runs):  # A cancelled extension left its arithmetic behind.

@@ -24,7 +24,7 @@ def check_given_up(job, run, before, saved, events):
     for name in set(run.input_names).intersection([*before.copies, *was.inputs]):
         require(name in saved.copies or name in now.inputs, PROMISE, f"{name} is forgotten")
     if {run.phase, job.phase}.isdisjoint(("done", "cancelled")) and not _has_left_an_extension(events):
-        furthest, old_furthest = _furthest_layer(saved), _furthest_layer(before)
+        furthest, old_furthest = furthest_layer(saved), furthest_layer(before)
         require(furthest >= old_furthest, PROMISE, f"the checkpoint at layer {old_furthest} is forgotten")
         for each in before.begun + was.begun:
             own = [other.progress for other in saved.begun + now.begun if other.batch == each.batch]
@@ -59,8 +59,9 @@ def left_lying(saved, is_in_reach):
             yield manifest.shards[0].file
 
 
-def _furthest_layer(saved):
-    return max((each.layer for each in saved.manifests + saved.given_up.manifests), default=-1)
+def furthest_layer(saved):
+    of_forks = [each for fork in saved.given_up.forks for each in fork.manifests]
+    return max((each.layer for each in (*saved.manifests, *saved.given_up.manifests, *of_forks)), default=-1)
 
 
 def _has_left_an_extension(events):

@@ -223,9 +223,10 @@ def _start_if_needed(draft: JobDraft, member: int) -> bool:
     if member in draft.members:
         own = draft.members[member]
         needs_state = job.spec.keep_state and member == job.decision.main
+        lacks_state = needs_state and (not own.run.spec.keep_state or own.saved.given_up.manifests)
         if needs_state and not own.run.spec.keep_state:
             own.update(spec=replace(own.run.spec, keep_state=True))
-        if own.run.phase == "active" or (own.run.phase == "done" and not (needs_state and own.lacks_state)):
+        if own.run.phase == "active" or (own.run.phase == "done" and not lacks_state):
             return False
         own.note_finished_form()
     else:
