@@ -3,11 +3,12 @@
 To rename a field or change its meaning, add a step to migration.py.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
@@ -104,6 +105,10 @@ class Spec(Struct, frozen=True):
         return {shard.file: job for part, job in parts for shard in getattr(self.inputs, part) if shard.sites}
 
     @property
+    def trusts_bars(self) -> bool:
+        return self.ladder is not None and self.ladder.trust == "bars"
+
+    @property
     def policy(self) -> Policy:
         truncation = self.inputs.truncation
         if self.outline:
@@ -125,6 +130,7 @@ class BegunBatch(Struct, frozen=True, order=True, array_like=True):
     file: str  # For each member in the range: its result, or how far it has got, or nil.
     member_count: int  # Of those that have a result.
     gates_done: int
+    earlier_arithmetic: str = ""  # That which wrote it, if the run has moved to another since.
 
     @property
     def progress(self) -> tuple[int, int]:
@@ -299,7 +305,15 @@ class Job(LedgerEntry, frozen=True, kw_only=True):
 
     runs: dict[int, str]  # For each member that has ever been asked for, the id of its run.
     decision: Decision  # The last of its policy.
-    finished_form: FinishedForm | None = None  # Of a ladder that was done, and is extended or lost a file.
+    finished_form: FinishedForm | None = None  # If it was done, and has been extended or has lost a file.
+    is_being_extended: bool = False  # It has been given another policy since then.
+    has_new_policy: bool = False  # That has yet to be asked, so `decision` is taken over from the last one.
+    bars_have_decided: bool = False  # On a result, so that the estimates may no longer choose a smaller cap.
+
+    def bound_as_its_result(self, arithmetics: Sequence[str | None]) -> "Job":
+        """Undo a move in which its result has no share. These are the arithmetics of the result's runs."""
+        is_shared = self.moved_to is None or self.moved_to in arithmetics
+        return self if is_shared else replace(self, moved_to=arithmetics[0])
 
 
 class SavedPoint(Struct, frozen=True):
@@ -314,6 +328,24 @@ class SavedBatch(Struct, frozen=True, order=True, array_like=True):
     gates_left_out: int = 0  # By members that stopped early.
 
 
+class Fork(Struct, frozen=True):
+    """Work that a run is computing again with other bits. The two never mix: see run/arithmetic.py."""
+
+    arithmetic: str | None  # This and the next are as the run had them.
+    earlier: tuple[EarlierArithmetic, ...]
+    manifests: tuple[Manifest, ...]  # Newest first.
+    points: tuple[SavedPoint, ...]  # From the first on, so the run may still have some of them.
+    needs_state: bool  # The run would not be done with these points alone.
+
+    @property
+    def is_read(self) -> bool:
+        return bool(self.points) and self.points[-1].final
+
+    @property
+    def files(self) -> set[str]:
+        return {*files_of(self.manifests), *(each.file for each in self.points)}
+
+
 class GivenUp(Struct, frozen=True, omit_defaults=True):
     """What a run had saved, and goes on without because some of it was judged lost.
 
@@ -326,18 +358,21 @@ class GivenUp(Struct, frozen=True, omit_defaults=True):
     batches: tuple[SavedBatch, ...] = ()
     begun: tuple[BegunBatch, ...] = ()
     inputs: tuple[str, ...] = ()
+    forks: tuple[Fork, ...] = ()  # Oldest first. The fields above have the bits of what is saved.
     # How the run stood before the loss.
     done_at: float | None = None
     was_held: bool = False
+    awaits_inputs: bool = False  # Its job has ended for want of them, perhaps as done without its kept state.
 
     @property
     def has_work(self) -> bool:
         """Whether it has anything that the run has computed."""
-        return bool(self.manifests or self.points or self.batches or self.begun)
+        return bool(self.manifests or self.points or self.batches or self.begun or self.forks)
 
     @property
     def files(self) -> set[str]:
         others = [each.file for each in self.points] + [each.file for each in self.batches]
+        others += [name for fork in self.forks for name in fork.files]
         return {*self.inputs, *files_of(self.manifests), *others, *(each.file for each in self.begun)}
 
 
