@@ -40,7 +40,7 @@ def work_in(files: Iterable[str], lineage: str) -> GivenUp:
     return GivenUp(
         points=tuple(SavedPoint(layer, name, bool(final)) for name, (layer, final) in of_kind("point")),
         batches=tuple(SavedBatch(Batch(*own[:2]), name, *own[2:]) for name, own in of_kind("batch")),
-        begun=tuple(BegunBatch(Batch(*own[:2]), name, *own[2:]) for name, own in of_kind("begun")),
+        begun=tuple(BegunBatch(Batch(*own[:2]), name, own[2], own[3]) for name, own in of_kind("begun")),
     )
 
 
