@@ -14,9 +14,9 @@ It is spent as soon as the job has nodes of its own kind. A standing permission 
 | The newest checkpoint, and older ones | Kept. If the run falls back to an older one, the recorded gate index moves with it | |
 | Points beyond the checkpoint | Read again | Truncated evolution is chaotic, so the series would jump from one trajectory to another, and the reference could not check it |
 | Finished rungs, members and shots | Kept, under their own fingerprint | |
-| Batches that were only begun | Begun again | A paused member would be computed by two arithmetics, and its bookmark has no place to say so |
+| Batches that were only begun | [Their finished members and shots are kept](../bugs/upgrades/new-arithmetic-dropped-finished-members.md), and the others begun again | A paused member would be computed by two arithmetics, and its bookmark has no place to say so |
 
-We first meant to write the history of arithmetics into every manifest. The gate index is enough, once whatever the run had given up is forgotten at the change.
+We first meant to write the history of arithmetics into every manifest. The gate index is enough, once whatever the run had given up is kept apart. We first [forgot that work](../bugs/upgrades/new-arithmetic-forgot-given-up-work.md), which was a loss.
 A tolerance's policy is not consulted while the job is stranded. Today's rule might choose other caps, and so cancel a rung that has hours in its checkpoint.
 
 ## Finding the job again

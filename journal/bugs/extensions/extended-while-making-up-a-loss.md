@@ -15,7 +15,7 @@ A job that has gone back and is still computing refuses a further cancellation, 
 
 **Tests.** Those of `LossStory` in `tests/simulation/files/test_extensions.py`.
 
-**Cost.** The form has a further field, `reason`. To give up a job in that state takes `suspend` and then `cancel`.
+**Cost.** The form has a further field, `reason`. To give up a job in that state took `suspend` and then `cancel`. [Today](../../saving/finished-results.md) it also takes `delete`.
 
 **The fix was incomplete,** as an attack on it found. A finished ladder that lost every copy of its *circuit* went from `done` straight to `failed`, and the form was noted only on reopening.
 Submitted again with a further cap, and that cancelled, it lost its intact readings and its kept state. The form is now noted on failing too.

@@ -199,20 +199,20 @@ class Draft(_EntryDraft[Run]):
                 phase, reason = "failed", reason or REPAIR_WAS_CANCELLED
         super().end(phase, reason)
         self.update(plan=None)
-        saved, given_up = self.saved, self.saved.given_up
-        if phase == "failed":
-            if self.was_done and given_up.forks:  # Its result is worth having back even without the state.
-                forks = tuple(replace(each, needs_state=False) for each in given_up.forks)
-                self.save(given_up=replace(given_up, forks=forks))
-            return
-        keeps_state = phase == "done" and self.run.spec.keep_state
-        is_missed = keeps_state and self.lacks_state
-        missed = tuple(each for each in given_up.manifests if is_missed and each.layer == saved.read_through)
-        self.save(
-            manifests=saved.manifests[:1] if keeps_state and not is_missed else (),
-            begun=(),
-            given_up=replace(given_up, manifests=missed, forks=(), begun=(), done_at=None),
-        )
+        given_up = self.saved.given_up
+        if phase != "failed":
+            self.save(begun=(), given_up=replace(given_up, forks=(), begun=(), done_at=None))
+            self.drop_all_but_kept_state()
+        elif self.was_done and given_up.forks:  # Its result is worth having back even without the state.
+            forks = tuple(replace(each, needs_state=False) for each in given_up.forks)
+            self.save(given_up=replace(given_up, forks=forks))
+
+    def drop_all_but_kept_state(self) -> None:
+        """For a run that has ended. One that lacks its state keeps its way there, for the next try."""
+        keeps_state = self.run.phase == "done" and self.run.spec.keep_state
+        if not (keeps_state and self.lacks_state):
+            kept = self.saved.manifests[:1] if keeps_state else ()
+            self.save(manifests=kept, given_up=replace(self.saved.given_up, manifests=()))
 
     def park(self) -> None:
         """Stop a member that its job does not need just now. It keeps all its work until the job ends."""

@@ -52,7 +52,7 @@ def kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
         raise Refused(f"run {name} was not asked to keep its final state")
     if job.phase != "done":
         raise Refused(f"run {name} has no final state: {NOT_DONE[job.phase]}")
-    if not (saved.manifests or ledger.main_run(name).gates_left_out):
+    if saved.given_up.manifests:
         raise Refused(
             f"run {name} has its result, but every copy of its final state is gone.\n"
             "  To fix: put its files back, or submit the run again to compute the state again."

@@ -3,17 +3,20 @@
 from functools import cache
 
 import pytest
+from msgspec import msgpack
 
 from bondchain.mps.site import zero_site
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune, carry_out
-from bondchain.protocol.ledger import files_of
+from bondchain.protocol.ledger import Ledger, files_of, job_key
 from bondchain.readout.request import Request
 from bondchain.results import policies
 from bondchain.results.ladder import Ladder
+from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.service.checkpoints import newest_checkpoint
 from bondchain.service.kept_states import kept_shards
 from tests.simulation.harness.owner import owner_of, with_several_arithmetics
+from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
 
 BY_ESTIMATE, BY_BARS = Ladder((64,), 1e-3, "estimate"), Ladder((64,), 1e-3)
@@ -221,3 +224,50 @@ def test_a_run_with_two_arithmetics_takes_back_its_checkpoints_after_it_has_begu
         cluster.until(lambda: newest in cluster.saved.manifests)
         owner.wait_until("done")
         assert cluster.run.earlier == earlier != ()
+
+
+def as_version_1_left_it(owner, **fields):
+    keys = dict(sorted(owner.cluster.store.keys.items())) | {Ledger.VERSION_KEY: b"1"}
+    job = msgpack.decode(keys[job_key("r1")]) | fields
+    del job["is_being_extended"], job["has_new_policy"], job["bars_have_decided"]
+    keys[job_key("r1")] = msgpack.encode(job)
+    return read_ledger(lambda prefix: {key: value for key, value in keys.items() if key.startswith(prefix)})
+
+
+def test_an_extension_in_a_store_of_version_1_is_asked_about_anew_and_can_be_cancelled():
+    with owner_of(climb()) as owner:
+        state = finish(owner, LOW_LIMIT)
+        owner.stop_workers()
+        owner.submit(HIGH_LIMIT)
+        ledger = as_version_1_left_it(owner, decision=owner.job.policy.next({}))
+    assert ledger.job("r1").has_new_policy and ledger.job("r1").bars_have_decided
+    ledger.apply(carry_out(CANCEL, ledger, 0.0, lambda _: True)[0])
+    assert (ledger.job("r1").spec.ladder, kept_shards(ledger, "r1")) == (LOW_LIMIT, state)
+
+
+def test_the_arithmetic_that_a_cancelled_extension_left_in_such_a_store_is_dropped():
+    with owner_of(given_caps()) as owner:
+        finish(owner, TWO_CAPS)
+        ledger = as_version_1_left_it(owner, moved_to="newer")
+    assert ledger.job("r1").moved_to == ledger.runs["r1"].arithmetic != "newer"
+
+
+def test_a_list_computes_no_member_again_that_had_finished_in_a_begun_batch(monkeypatch):
+    members = [Workload(6, brickwork(6, 12), Request(), seed=seed) for seed in range(40)]
+    monkeypatch.setattr("bondchain.protocol.run.batches.MOST_BATCHES", 3)
+    with owner_of(ListWorkload(members)) as owner:
+        cluster, take_turn, begun_anew = owner.cluster, SeededRunner.take_turn, set()
+        owner.submit()
+        cluster.until(lambda: any(each.member_count for each in cluster.saved.begun))
+        owner.restart("newer")
+        saved_count = sum(each.member_count for each in cluster.saved.begun)
+        assert saved_count and not cluster.saved.batches
+
+        def note_turn(runner, circuit, bookmark, is_time_up):
+            begun_anew.update([] if bookmark else [circuit.data])
+            return take_turn(runner, circuit, bookmark, is_time_up)
+
+        monkeypatch.setattr(SeededRunner, "take_turn", note_turn)
+        owner.say(MOVE)
+        owner.wait_until("done")
+        assert len(begun_anew) == len(members) - saved_count

@@ -12,6 +12,7 @@ import msgspec
 
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import REPAIR_WAS_CANCELLED
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
 from bondchain.protocol.failures import classify
 from bondchain.protocol.leader.status import job_status
@@ -253,7 +254,12 @@ class Observer:
             is_lost = any(name not in copies or self._is_gone(name, copies) for name in job.input_names)
             poison = self.poisons.get(job.spec.key)
             is_harmful = poison and poison.reason and job.reason.startswith(poison.reason)
-            require(is_lost or is_harmful, "only speed may degrade", f"{job.id} failed: {job.reason}")
+            is_asked_for = before and before.held and job.reason == REPAIR_WAS_CANCELLED
+            require(
+                is_lost or is_harmful or is_asked_for,
+                "only speed may degrade",
+                f"{job.id} failed: {job.reason}",
+            )
         if job.phase == "active" and was == "staging":
             unsaved = set(job.input_names) - self.ledger.saved[job.id].copies.keys()
             require(not unsaved, "two copies", f"{job.id} was confirmed without {unsaved}")
@@ -266,8 +272,8 @@ class Observer:
                 # A state that is given up is computed again, unless that is impossible or its owner says no.
                 if self.ledger.saved[job.id].given_up.inputs or (before and before.held):
                     self._forgone_states.update(saved.given_up.manifests)
-                forgone = self._forgone_states.intersection(saved.given_up.manifests)
-                kept = [manifest.gate_index for manifest in saved.manifests or list(forgone)[:1]]
+                forgone = [each for each in saved.given_up.manifests[:1] if each in self._forgone_states]
+                kept = [manifest.gate_index for manifest in forgone or saved.manifests]
                 require(kept == [workload.gate_count], "right answer", f"the kept state is at {kept}")
 
     def _check_saved(self, run, before, saved, events):

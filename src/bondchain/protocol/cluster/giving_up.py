@@ -150,7 +150,9 @@ def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> N
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1)
     if found.has_work:
         draft.update(plan=None)  # The attempt is making again what is back now.
-    if draft.run.phase != "staging" and draft.has_whole_result and not draft.lacks_state:
+    if draft.run.phase == "done":
+        draft.drop_all_but_kept_state()
+    elif draft.run.phase != "staging" and draft.has_whole_result and not draft.lacks_state:
         draft.finish_again()
 
 

@@ -222,6 +222,8 @@ def _start_if_needed(draft: JobDraft, member: int) -> bool:
     job = draft.entry
     if member in draft.members:
         own = draft.members[member]
+        if own.run.phase == "done" and draft.has_unjudged_rung:
+            return False  # The decision is older than a rung's end, and cannot say whose state is needed.
         needs_state = job.spec.keep_state and member == job.decision.main
         lacks_state = needs_state and (not own.run.spec.keep_state or own.saved.given_up.manifests)
         if needs_state and not own.run.spec.keep_state:

@@ -65,6 +65,7 @@ _REVIVALS = {RunEvent.RESUBMITTED: RunState.STAGING, RunEvent.NEEDED_AGAIN: RunS
 TRANSITIONS = {
     RunState.STAGING: {
         RunEvent.CONFIRMED: RunState.WAITING,
+        RunEvent.RESULT_BACK: RunState.DONE,
         RunEvent.CANNOT_GO_ON: RunState.FAILED,
         RunEvent.CANCELLED: RunState.CANCELLED,
     },
@@ -87,7 +88,7 @@ TRANSITIONS = {
         RunEvent.RESULT_BACK: RunState.DONE,
         **_REVIVALS,
     },
-    RunState.CANCELLED: _REVIVALS,
+    RunState.CANCELLED: {RunEvent.RESULT_BACK: RunState.DONE, **_REVIVALS},
 }
 
 
