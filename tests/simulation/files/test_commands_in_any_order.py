@@ -26,6 +26,14 @@ def steps_of(owner, ladders, random, has_upgrades):
     def submit():
         owner.submit(random.choice(ladders))
 
+    def extend():
+        at = ladders.index(ladder) if (ladder := owner.job.spec.ladder) in ladders else 1
+        owner.submit(ladders[min(at + 1, len(ladders) - 1)])
+
+    def cancel_after(command):
+        owner.say(command)
+        owner.say(CANCEL)
+
     def lose():
         if names := sorted(name for saved in owner.ledger.saved.values() for name in saved.copies):
             group_of = random.choice([str, folder_of, folder_of, run_of])
@@ -45,9 +53,11 @@ def steps_of(owner, ladders, random, has_upgrades):
         if random.random() < 0.1:
             owner.say(Delete("r1"))
 
-    commands = [partial(owner.say, each) for each in (ACCEPT, CANCEL, CANCEL, SUSPEND, RESUME, MOVE)]
-    others = [submit, submit, submit, lose, lose, owner.put_back, stop_workers, owner.restart, delete]
-    return commands + others + [upgrade] * 2 * has_upgrades
+    steps = [partial(owner.say, each) for each in (ACCEPT, CANCEL, SUSPEND, RESUME, MOVE)]
+    steps += [partial(cancel_after, each) for each in (ACCEPT, SUSPEND)]
+    steps += [submit, lose, owner.put_back, stop_workers, owner.restart, delete]
+    # Each seed has only some kinds of step, so that those meet each other often.
+    return [extend, lose, *random.sample(steps, random.randint(3, 8))] + [upgrade] * has_upgrades
 
 
 def see_through(owner):
