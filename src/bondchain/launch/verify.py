@@ -180,7 +180,7 @@ def check_history(
             case "done" | "member_done":
                 standing = [0, standing[-1]] if keep_state else [0]
                 is_finished = True
-            case "member_cancelled":
+            case "member_cancelled" | "without_state":
                 standing = [0]
 
 

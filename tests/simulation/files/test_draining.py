@@ -14,7 +14,7 @@ from bondchain.schemas.shards import content_of
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_recomputing import recompute
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
-from tests.simulation.files.test_restored_store import Story, ledger_of, story
+from tests.simulation.files.test_restored_store import Story, ledger_of, story, without_adoption
 from tests.simulation.harm.leavers import WipingOperator
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import WIPED_BACKUPS_FROM, simulate
@@ -73,6 +73,7 @@ def test_what_a_run_has_saved_since_the_backup_is_moved_too(moment):
         drain_and_wipe_two(told)
 
 
+@without_adoption()
 def test_a_holder_of_the_backups_missing_checkpoint_says_so_and_is_drained_once_that_is_given_up():
     with story(machine_count=3) as told:
         cluster = told.cluster

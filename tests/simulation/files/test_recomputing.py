@@ -3,14 +3,13 @@
 import pytest
 
 from bondchain.protocol.cluster.reach import work_out_of_reach
-from bondchain.protocol.leader import adoption
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.leader.status import job_status
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
-from tests.simulation.files.test_restored_store import JOBS, ledger_of, story, until_done
+from tests.simulation.files.test_restored_store import JOBS, ledger_of, story, until_done, without_adoption
 from tests.simulation.files.test_taking_back import SERIES, all_saved, submit, suspend
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
@@ -38,8 +37,7 @@ def saved_of(cluster):
 def test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses_nothing(job, monkeypatch):
     ladder = LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 400), Request())
     monkeypatch.setitem(JOBS, "a long ladder", lambda: ladder)
-    monkeypatch.setattr(adoption, "lineage_of", lambda run: "that of no file")
-    with story(job, machine_count=4) as told:
+    with story(job, machine_count=4) as told, without_adoption():
         cluster = told.cluster
         told.restart_with(told.backup)
         cluster.world.run_for(60)

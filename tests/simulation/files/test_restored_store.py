@@ -72,6 +72,11 @@ def put_in_place(cluster, keys):
     cluster.store._on_commit = lambda *_: None
 
 
+def without_adoption():
+    """As if the other store's work had another lineage."""
+    return patch("bondchain.protocol.leader.adoption.lineage_of", lambda run: "that of no file")
+
+
 class Story:
     """The store is backed up while a job that keeps its state is under way. Then the job is done."""
 
@@ -98,12 +103,9 @@ class Story:
         put_in_place(cluster, keys)
         switch_on(cluster, [name for name in cluster.machines if name not in away])
 
-    @patch.object(tidying.Tidier, "files_to_adopt", lambda *_: set())
+    @without_adoption()
     def let_it_finish_again(self):
-        """By computing, as if the newer store's work could not be adopted.
-
-        The backup's own checkpoints are long gone, and only the operator can give them up.
-        """
+        """The backup's own checkpoints are long gone, and only the operator can give them up."""
         cluster = self.cluster
         cluster.world.run_for(30)
         if ledger_of(cluster).job(self.job).phase != "done":

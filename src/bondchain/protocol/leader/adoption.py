@@ -117,8 +117,10 @@ class _Adoption:
         None until the program has been read.
         """
         run, saved = draft.run, draft.saved
-        whole = tuple(self._whole_checkpoints(draft, files))
         by_layer = {point.layer: point for point in points if point.layer > saved.read_through}
+        if not self._is_wanted(run, GivenUp(points=tuple(by_layer.values()))):
+            files = set(filter(self._signs.point_to, files))  # No other shards are worth reading.
+        whole = tuple(self._whole_checkpoints(draft, files))
         if not self._layer_starts:
             at_most = GivenUp(whole[:1], tuple(by_layer.values()))
             if not (at_most.has_work and self._is_wanted(run, at_most)):
