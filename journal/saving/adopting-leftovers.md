@@ -21,6 +21,7 @@ Only the last was built.
 - **"Whatever is whole should be adopted."** Each crash can leave a whole checkpoint that was never confirmed, and adopting it ends the new attempt. So an attempt is ended only for a result, or on a sign of a newer store
   (`protocol/restoration.py`). A run without an attempt adopts anything. A plain copy from the middle of a term may so compute one interval again.
 - **"A finished run must adopt too."** It need not, if readings and final states are never erased unasked.
+- **"The history can say `taken_back`."** The audit rightly objected that the run had given nothing up. The event is `adopted`.
 - **Dashes between the numbers of a name.** A file's size is what follows the last dash, so every copy arrived damaged.
 
 ## What it does not do

@@ -121,7 +121,9 @@ def worth_taking_back(saved: Saved, is_in_reach: Callable[[str], bool]) -> Given
     )
 
 
-def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> None:
+def take_back(
+    draft: Draft, found: GivenUp, copies: Copies, roster: Roster, event: str = "taken_back"
+) -> None:
     """Save again what `worth_taking_back` has found. Its files have been read on the machines in `copies`."""
     if found.forks:
         found = _turn_to(draft, found.forks[0])
@@ -135,7 +137,7 @@ def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> N
             each for each in found.begun + saved.begun if each.batch not in finished
         ),
     )
-    draft.record("taken_back", file_count=len(copies), reason=f"{_name_kinds(found)} turned up, intact")
+    draft.record(event, file_count=len(copies), reason=f"{_name_kinds(found)} turned up, intact")
     for manifest in found.manifests:
         described = describe_checkpoint(roster, manifest, copies)
         draft.record("checkpoint", **described, attempt=draft.run.attempt, taken_back=True)

@@ -194,7 +194,7 @@ class _Adoption:
                 give_up(draft, erased)  # Or the run would keep one of those checkpoints to fall back on.
         if any(map(self._signs.point_to, found.files)):
             draft.update(adopted_after=draft.run.attempt)
-        take_back(draft, found, copies, self._roster)
+        take_back(draft, found, copies, self._roster, event="adopted")
 
     def _is_erased(self, saved: Saved, name: str) -> bool:
         machines = self._roster.machines

@@ -274,6 +274,7 @@ function describe(group) {
     lenders: "Lenders changed",
     repaired: "Copies made again",
     taken_back: "Files that were given up came back",
+    adopted: "Later work was found on the disks",
   };
   const whichMember = member && !cap ? ` (bond cap ${number(member)})` : "";
   return (words[event] ?? sentence(event.replaceAll("_", " "))) + whichMember;
