@@ -5,6 +5,7 @@ No store is told that it is a backup, and nothing in reach shows it but the file
 
 from contextlib import contextmanager
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec import msgpack
@@ -71,6 +72,11 @@ def put_in_place(cluster, keys):
     cluster.store._on_commit = lambda *_: None
 
 
+def without_adoption():
+    """As if the other store's work had another lineage."""
+    return patch("bondchain.protocol.leader.adoption.lineage_of", lambda run: "that of no file")
+
+
 class Story:
     """The store is backed up while a job that keeps its state is under way. Then the job is done."""
 
@@ -97,6 +103,7 @@ class Story:
         put_in_place(cluster, keys)
         switch_on(cluster, [name for name in cluster.machines if name not in away])
 
+    @without_adoption()
     def let_it_finish_again(self):
         """The backup's own checkpoints are long gone, and only the operator can give them up."""
         cluster = self.cluster
@@ -167,6 +174,9 @@ def test_a_full_disk_that_is_ahead_can_still_be_freed():
         cluster.world.run_for(10)
         command(cluster, Cancel("r1"))
         command(cluster, Delete("r1"))
+        cluster.world.run_for(30)
+        assert not told.lost()
+        prune(cluster, strays=True)
         cluster.until(lambda: not cluster.files("r1/"))
 
 
@@ -374,7 +384,8 @@ def test_a_torn_checkpoint_looks_the_same_and_so_goes_only_a_day_after_its_job(m
     monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 200.0)
     with story() as told:
         cluster = told.cluster
-        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", keep_state=True)._submit())
+        tuning = Tuning(checkpoint_every_s=1.0)
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", tuning)._submit())
         cluster.until(lambda: cluster.files("r2/checkpoint-"))
         cluster.crash(cluster.leader(), 1000.0)
         cluster.world.run_for(1)  # What is written is durable by now.
