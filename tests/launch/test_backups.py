@@ -218,6 +218,47 @@ def test_a_backup_of_release_0_1_is_replaced_only_by_one_of_the_same_store(confi
     assert Ledger.STORE_KEY in backups.back_up(old, file).ledger_keys
 
 
+def test_a_store_of_release_0_1_skips_its_numbers_only_when_it_is_migrated(tmp_path) -> None:
+    """That release would take the skipped numbers for deleted jobs, and erase their files."""
+    with tarfile.open(Path(__file__).parents[1] / "release/data/0.1-sqlite.tar.xz") as archive:
+        archive.extractall(tmp_path / "unpacked", filter="data")
+    old = sqlite_config(tmp_path / "old")
+    next((tmp_path / "unpacked").rglob("store.sqlite")).parent.rename(old.sqlite_path.parent)
+    last_job = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys)
+    assert restore(old, file).first_job == last_job + 100_001
+    assert last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) == last_job
+    assert last_job_in(migration.upgraded(keys, lambda prefix: {})) == last_job + 100_000
+
+
+def test_a_table_whose_damage_hides_rows_replaces_no_backup(config, file) -> None:
+    before, data = file.read_bytes(), bytearray(config.sqlite_path.read_bytes())
+    page_bytes = int.from_bytes(data[16:18])
+    data[data.index(b"1234" * 200) // page_bytes * page_bytes + 4] -= 1  # The page's count of rows.
+    config.sqlite_path.write_bytes(data)
+    with pytest.raises(Unreachable, match="damaged"):
+        backups.back_up(config, file)
+    assert file.read_bytes() == before
+
+
+@pytest.mark.parametrize("how", ["a copy", "a copy that has gone on", "a restore"])
+def test_a_store_that_was_put_back_does_not_replace_a_newer_backup(config, file, tmp_path, how) -> None:
+    shutil.copytree(folder := config.sqlite_path.parent, tmp_path / "copy")
+    commit(config, {Ledger.CLUSTER_KEY: msgpack.encode({"last_run": 8})})
+    backups.back_up(config, nightly := tmp_path / "nightly")
+    if how == "a restore":
+        restore(config, file)
+    else:
+        shutil.rmtree(folder)
+        (tmp_path / "copy").rename(folder)
+    for number in range(5 * (how != "a copy")):
+        commit(config, {"later": b"%d" % number})
+    with pytest.raises(BadInput, match="has work that this store lacks"):
+        backups.back_up(config, nightly)
+    restore(config, nightly)
+    for _ in range(2):
+        backups.back_up(config, nightly)
+
+
 def test_a_damaged_store_is_replaced_but_not_backed_up(config, file) -> None:
     before, path = file.read_bytes(), config.sqlite_path
     path.write_bytes(path.read_bytes().replace(b"newer", b"nawer"))

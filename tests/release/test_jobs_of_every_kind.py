@@ -1,4 +1,4 @@
-"""Today's commands take over clusters of b0c0a14 and 24e3b521. Both had a faulty compiler."""
+"""Today's commands take over clusters of b0c0a14 and 24e3b521. The first had a faulty compiler."""
 
 import json
 import tarfile
@@ -56,14 +56,15 @@ def test_a_finished_job_keeps_its_result(ada: Researcher, release: str, kind: st
 
 
 @pytest.mark.parametrize("kind", SHORT)
-def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researcher, kind: str):
+def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researcher, release: str, kind: str):
     ada.say("resume", ada.runs[key := f"waiting {kind}"])
     ada.runs["new"] = ada.say("submit", *SHORT[kind])
     expected = ada.result("new", "--wait")
-    status = ada.status(key)
-    assert (status["state"], status["attempt"], status["needs"]) == ("paused", 0, "new_program")
-    assert "Submit it again" in ada.say("resume", ada.runs[key], "--new-arithmetic", code=2)
-    assert ada.say("submit", *SHORT[kind], "--key", key) == ada.runs[key]
+    if release == "b0c0a14":
+        status = ada.status(key)
+        assert (status["state"], status["attempt"], status["needs"]) == ("paused", 0, "new_program")
+        assert "Submit it again" in ada.say("resume", ada.runs[key], "--new-arithmetic", code=2)
+        assert ada.say("submit", *SHORT[kind], "--key", key) == ada.runs[key]
     new = ada.result(key, "--wait")
     assert new["arithmetic"].startswith(own_arithmetic()) and not new["arithmetic_changes"]
     for own, right in zip(new["members"] or [new], expected["members"] or [expected], strict=True):
@@ -71,11 +72,12 @@ def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researche
 
 
 @pytest.mark.parametrize("kind", LONG)
-def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, kind: str):
+def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, release: str, kind: str):
     before = ada.status(key := f"begun {kind}")
     assert before["arithmetic"] != own_arithmetic()
     ada.say("resume", ada.runs[key])
-    eventually(lambda: ada.status(key)["needs"] == "new_program")
+    need = "new_program" if release == "b0c0a14" else "new_arithmetic"
+    eventually(lambda: ada.status(key)["needs"] == need)
     after = ada.status(key)
     assert after["state"] == "paused"
     assert all(after[name] == before[name] for name in ("saved_gate_index", "members_done", "attempt"))
@@ -89,8 +91,9 @@ def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, kind: str):
 
     ada.say("result", ada.runs[key], "--checkpoint", "--save-state", f"checkpoint-{kind}")
     if kind == "plain":
-        write_circuit(ada.cluster.folder / "long.qasm", 12, 100_000)
-        ada.say("submit", *LONG[kind], "--key", key)
+        if release == "b0c0a14":
+            write_circuit(ada.cluster.folder / "long.qasm", 12, 100_000)
+            ada.say("submit", *LONG[kind], "--key", key)
         ada.say("resume", ada.runs[key], "--new-arithmetic")
         change = {
             "gate_index": before["saved_gate_index"],

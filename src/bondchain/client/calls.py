@@ -359,6 +359,10 @@ class Client:
         answer = self._connection.call("POST", "store", "prune", body=answers.Pruning(strays, dry_run, run))
         return decode_answer(answer, answers.Pruned)
 
+    def tidy_up(self, run: str | None) -> None:
+        """Erase now the leftovers that would go by themselves after a day."""
+        self._connection.call("POST", "store", "prune", body=answers.Pruning(run=run, only_made_up_for=True))
+
     def create_token(self, user: str, operator: bool = False) -> str:
         """Make a token for this user, and return it. The cluster keeps only its digest. For operators."""
         token = f"bondchain_{secrets.token_urlsafe(32)}"

@@ -323,7 +323,7 @@ class Execution:
                 wait_for_second_copies(host.folder, self._display.say)
                 # The result is saved, and no leader will stay for a day to let the leftovers go.
                 with suppress(Unreachable, BadInput):
-                    cluster.client.prune(run=self._run)
+                    cluster.client.tidy_up(self._run)
         result = self._finished(found)
         if host.folder and self._done:
             keep_result(host.folder, self._done, result)

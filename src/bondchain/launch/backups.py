@@ -26,6 +26,8 @@ from bondchain.launch.this_host import (
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.protocol.names import job_number, job_of
+from bondchain.protocol.restoration import last_restoration
 from bondchain.runtime.store import folder as folders
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.backup import (
@@ -94,9 +96,11 @@ def _check_cluster_is_new(config: Config) -> None:
 
 def _check_may_replace(path: Path, backup: Backup) -> None:
     """If the coordinator's disk is lost and another store serves, the earlier backup is all that is left."""
-    earlier_keys = {}
-    with suppress(BadInput), open_backup(path) as earlier:
-        earlier_keys = earlier.ledger_keys
+    try:
+        with open_backup(path) as earlier:
+            earlier_keys = earlier.ledger_keys
+    except BadInput:
+        return
     if earlier_id := earlier_keys.get(Ledger.STORE_KEY):
         is_of_another_store = earlier_id != backup.ledger_keys.get(Ledger.STORE_KEY)
     else:
@@ -104,12 +108,39 @@ def _check_may_replace(path: Path, backup: Backup) -> None:
         is_of_another_store = bool(jobs) and jobs.isdisjoint(_submissions_in(backup.ledger_keys))
     if is_of_another_store:
         raise BadInput(f"{path} is the backup of another store, and is left as it is.", "name a new file.")
+    if _knows_more(earlier, backup):
+        raise BadInput(
+            f"{path} has work that this store lacks, as it has been put back. The file is left as it is.",
+            "restore that backup, or name a new file.",
+        )
+
+
+def _knows_more(earlier: Backup, backup: Backup) -> bool:
+    """Is there a sign that the store has not come by way of the earlier backup?"""
+    try:
+        before, now = _ledger_in(earlier.ledger_keys), _ledger_in(backup.ledger_keys)
+    except migration.NewerStore:
+        return earlier.head.revision > backup.head.revision
+    if (restored := last_restoration(now)) != last_restoration(before):
+        return restored is None or restored.backup_made_at < earlier.head.made_at
+    if earlier.head.revision > backup.head.revision or before.cluster.last_run > now.cluster.last_run:
+        return True
+    ids = {job_number(name): job_of(name) for name in now.runs}
+    return any(
+        ids.get(job_number(name), job_of(name)) != job_of(name)
+        or now.runs.get(name, run).attempt < run.attempt
+        for name, run in before.runs.items()
+    )
 
 
 def _submissions_in(keys: dict[str, bytes]) -> set[tuple[str, float]]:
     """A store that has no id is known by these."""
+    return {(run.id, run.submitted_at) for run in _ledger_in(keys).runs.values()}
+
+
+def _ledger_in(keys: dict[str, bytes]) -> Ledger:
     (ledger := Ledger()).apply(migration.upgraded(keys, lambda prefix: {}))
-    return {(run.id, run.submitted_at) for run in ledger.runs.values()}
+    return ledger
 
 
 def _copy_etcd(config: Config, file: IO[bytes]) -> None:
@@ -183,8 +214,7 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
         _check_is_of_this_cluster(config, backup, replaced, last_job)
         draft, first_job = None, None
         if founder in here:
-            changes = restoring_changes(backup, last_job, keep_tokens)
-            first_job = last_job_in({key: value for key, value in changes.items() if value}) + 1
+            changes, first_job = restoring_changes(backup, last_job, keep_tokens)
             stack.callback(folders.drop_draft, founder.data_dir)
             _build(config, draft := folders.new_draft(founder.data_dir), backup, changes)
         for each in here:

@@ -14,10 +14,11 @@ from typing import Any
 
 import msgspec
 from blake3 import blake3
-from msgspec import msgpack
+from msgspec import json, msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
+from bondchain.protocol import restoration
 from bondchain.protocol.failures import Level
 from bondchain.protocol.ledger import (
     Changes,
@@ -27,6 +28,7 @@ from bondchain.protocol.ledger import (
     Run,
     history_prefix,
     job_key,
+    note_key,
     run_key,
     saved_key,
 )
@@ -79,6 +81,7 @@ def changes_for(keys: Keys, read: Read) -> Changes:
                 upgrade(fields := msgpack.decode(raw))
                 changes[key] = msgpack.encode(fields)
         changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys)
+        changes |= _skipped_numbers({**keys, **changes})
         changes |= {key: None for key in keys if key.startswith(_OLD_DELETIONS_PREFIX)}
     changes |= _flagged_ladders({**keys, **changes})
     changes[Ledger.VERSION_KEY] = b"%d" % VERSION
@@ -115,6 +118,17 @@ def _store_id(keys: Keys) -> Changes:
     facts = ((run["submitted_at"], run["id"], run["spec"]["owner"], run["spec"]["key"]) for run in runs)
     oldest = min(facts, default=None)
     return {Ledger.STORE_KEY: blake3(repr(oldest).encode()).hexdigest(16).encode()} if oldest else {}
+
+
+def _skipped_numbers(keys: Keys) -> Changes:
+    """A restore leaves that to us if the store is from before 0.2: see runtime/store/restored.py."""
+    note, raw = keys.get(note_key(restoration.NOTE)), keys.get(Ledger.CLUSTER_KEY)
+    if not (note and raw):
+        return {}
+    cluster, first_job = msgpack.decode(raw), json.decode(note)["first_job"]
+    return {
+        Ledger.CLUSTER_KEY: msgpack.encode(cluster | {"last_run": max(cluster["last_run"], first_job - 1)})
+    }
 
 
 # The steps for single entries.

@@ -21,7 +21,8 @@ def prune(process: CoordinatorProcess, wanted: Pruning, ticket: int | None) -> P
     _wait_until(process, lambda term: term.tidier.has_seen_all)
     with process.leading() as term:
         job = wanted.run and term.ledger.full_id(wanted.run, roster.strays.jobs_called(wanted.run))
-        leftovers, strays = term.tidier.leftovers(job), term.tidier.strays(job)
+        find_leftovers = term.tidier.made_up_for if wanted.only_made_up_for else term.tidier.leftovers
+        leftovers, strays = find_leftovers(job), term.tidier.strays(job)
         chosen = {name: paths + strays[name] * wanted.strays for name, paths in leftovers.items()}
         leftover_bytes, stray_bytes = _size_bytes(roster, leftovers), _size_bytes(roster, strays)
         cluster = term.ledger.cluster

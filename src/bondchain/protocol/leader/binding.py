@@ -46,7 +46,7 @@ def rebind_if_stranded(job: Draft | JobDraft, roster: Roster) -> None:
 
 def _successor(job: Draft | JobDraft, roster: Roster) -> str | None:
     entry, first, usual = job.entry, job.runs[0].run, roster.usual_arithmetic()
-    if first.is_outdated:
+    if first.needs_new_program:
         return None
     threads = Counter[str]()
     for worker in roster.workers():
@@ -71,7 +71,7 @@ def need_of(job: Job | Run, first: Run, saved: Iterable[Saved], roster: Roster) 
     """What only its owner can give an unfinished job, unless the machines that began it come back."""
     if job.phase != "active":
         return None
-    if first.is_outdated:
+    if first.needs_new_program:
         return "new_program"
     at_hand = roster.arithmetics()
     if job.wants_new_arithmetic or not at_hand or those_with_equal_bits(job, first, at_hand):

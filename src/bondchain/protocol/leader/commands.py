@@ -365,7 +365,7 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
     if job.phase != "active":
         raise Refused(f"run {job.id} {'is not confirmed yet' if job.phase == 'staging' else 'has ended'}")
     if command.new_arithmetic:
-        if draft.runs[0].run.is_outdated:
+        if draft.runs[0].run.needs_new_program:
             raise Refused(f"run {job.id} cannot go on: {OUTDATED_PROGRAM}")
         if not job.wants_new_arithmetic:
             draft.update(wants_new_arithmetic=True)

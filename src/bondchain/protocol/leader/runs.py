@@ -72,7 +72,7 @@ class ActiveRuns:
             self.close(name)
             self._timelines.pop(timeline_key(name), None)
         elif name not in self.controllers:
-            if not (run.held or run.is_outdated):
+            if not (run.held or run.needs_new_program):
                 with self.guard(name):
                     self._waiting.put(estimate_claim(run, self._ledger.saved[name]))
             if run.plan:
@@ -107,7 +107,7 @@ class ActiveRuns:
         for name, controller in self.controllers.items():
             with self.guard(name):
                 is_paused = self._quota.pauses(runs[name].spec.owner) or runs[name].held
-                is_paused |= runs[name].is_outdated
+                is_paused |= runs[name].needs_new_program
                 if not (is_paused or controller.failure_tracker.wants_no_nodes(runs[name])):
                     claims.append(controller.claim(runs[name]))
         if workers:
@@ -232,6 +232,6 @@ class ActiveRuns:
         if has_nodes or run.plan or is_changing or is_between_tries:
             self._had_nodes_s[run.id] = now_s
         elif now_s - self._had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:
-            if not (run.held or run.is_outdated):
+            if not (run.held or run.needs_new_program):
                 self._waiting.put(self.controllers[run.id].claim(run))
             self.close(run.id)

@@ -108,6 +108,13 @@ class Tidier:
         """For each machine that is listed. With a job, only that one's."""
         return {name: _paths_of(job, kept.leftovers) for name, kept in self._listed()}
 
+    def made_up_for(self, job: str | None = None) -> Paths:
+        """Those of the `leftovers` that no other store can need."""
+        return {
+            name: tuple(self._due(kept, {job} if job else set(map(job_of, kept.leftovers)), False))
+            for name, kept in self._listed()
+        }
+
     def strays(self, job: str | None = None) -> Paths:
         """Likewise."""
         return {name: _paths_of(job, kept.strays) for name, kept in self._listed()}

@@ -25,9 +25,10 @@ from bondchain.schemas.submission import Tuning
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 StatePart = Literal["start", "bra"]  # The fields of `Inputs` that are states.
 
-# Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
-# used to write. Unfinished runs that were compiled before then wait to be submitted again.
-COMPILER_EDITION = 2
+COMPILER_EDITION = 2  # Raise this when a wrong answer of the compiler is fixed.
+# Raise this too if that touches common circuits, or when nodes can no longer read the inputs that it used to
+# write. Unfinished runs that were compiled before then wait to be submitted again.
+OLDEST_RUNNING_EDITION = 1
 KEPT_MANIFESTS = 2  # For each run: the newest checkpoint, and the one before in case that is lost.
 
 
@@ -286,8 +287,13 @@ class Run(LedgerEntry, frozen=True):
 
     @property
     def is_outdated(self) -> bool:
-        """Its program may be wrong, so it must not go on."""
+        """Its program may be wrong, so a repeated submission is compiled and held against it."""
         return self.compiler_edition < COMPILER_EDITION
+
+    @property
+    def needs_new_program(self) -> bool:
+        """It must not go on before that."""
+        return self.compiler_edition < OLDEST_RUNNING_EDITION
 
     @property
     def restart_count(self) -> int:

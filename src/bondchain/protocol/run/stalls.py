@@ -43,7 +43,7 @@ def why_silent(roster: Roster, silent: tuple[str, ...]) -> Stall:
 
 def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
     """None if the run merely waits its turn."""
-    if run.is_outdated:
+    if run.needs_new_program:
         return Stall(OUTDATED_PROGRAM)
     if arithmetics := roster.arithmetics():
         if reason := roster.over_quota.get(run.spec.owner):

@@ -20,18 +20,24 @@ from bondchain.schemas.status import Restoration
 SKIPPED_NUMBERS = 100_000
 
 
-def restoring_changes(backup: Backup, last_known_job: int, keep_tokens: bool) -> Changes:
-    """`last_known_job` is the highest number that the store to be replaced is known to have given out."""
+def restoring_changes(backup: Backup, last_known_job: int, keep_tokens: bool) -> tuple[Changes, int]:
+    """Also returns the number of the first job after the restore.
+
+    `last_known_job` is the highest number that the store to be replaced is known to have given out.
+    """
     keys = backup.ledger_keys
     cluster = _cluster_in(keys)
     last_job = max(last_job_in(keys), last_known_job) + SKIPPED_NUMBERS
     record = Restoration(time.time(), backup.head.made_at, first_job=last_job + 1)
-    return {
-        Ledger.CLUSTER_KEY: msgspec.msgpack.encode(cluster | {"last_run": last_job}),
+    # A release whose store has no id erases each run up to `last_run` that it lacks. So the migration skips.
+    cluster["last_run"] = last_job if Ledger.STORE_KEY in keys else last_job_in(keys)
+    changes = {
+        Ledger.CLUSTER_KEY: msgspec.msgpack.encode(cluster),
         note_key(restoration.NOTE): msgspec.json.encode(record),
         CENSUS_KEY: None,  # The first leader counts the keys again.
         **({} if keep_tokens else revoking_all(keys)),
     }
+    return changes, record.first_job
 
 
 def last_job_in(keys: Mapping[str, bytes]) -> int:

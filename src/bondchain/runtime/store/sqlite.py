@@ -180,7 +180,11 @@ def _select_whole(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
 
 
 def _snapshot(db: sqlite3.Connection) -> StoreSnapshot:
-    """The table is read without its index, in which damage can hide keys."""
+    """The table is read without its index, in which damage can hide keys. It must have no fewer."""
+    (count,) = db.execute("SELECT count(DISTINCT key) FROM entries NOT INDEXED").fetchone()
+    with suppress(sqlite3.DatabaseError):
+        if count < db.execute("SELECT count(key) FROM entries WHERE key >= x''").fetchone()[0]:
+            raise DamagedValue("the store is damaged: its table has fewer keys than its index")
     stale_key = None if _census_is_kept(db) else CENSUS_KEY
     rows = (unseal(key, value) for key, value in db.execute("SELECT key, value FROM entries NOT INDEXED"))
     return StoreSnapshot(_revision(db), (row for row in rows if row[0] != stale_key))
