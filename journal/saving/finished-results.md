@@ -34,3 +34,5 @@ lost inputs and failures all go through. It holds for plain jobs and lists too. 
 
 - A job that was done without its state dropped the checkpoints that it had made on the way there. It keeps them now.
 - A rung that had just made a reading again was run once more for its state, by a decision that still took it for the last one. A finished rung now waits for the policy.
+
+At first the old code passed all 24 seeds of the suite too, because the new check was never called. Now 16 of them fail on it.

@@ -21,7 +21,7 @@ TUNING = Tuning(checkpoint_every_s=0.3, balance=False, run_ahead_layers=2)
 class Owner:
     def __init__(self, cluster, workload, keep_state):
         self.cluster, self.ledger = cluster, cluster.observer.ledger
-        self._watcher = ResultWatcher(cluster.observer)
+        self._watcher = ResultWatcher(cluster)
         self._researcher = Researcher(cluster, workload, tuning=TUNING, keep_state=keep_state)
         self._away, self._upload_count = [], 0
 

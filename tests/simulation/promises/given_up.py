@@ -32,7 +32,7 @@ def check_given_up(job, run, before, saved, events):
             is_kept = each.batch in ranges or each in before.begun or max(own, default=()) >= each.progress
             require(is_kept and (own or each.batch in ranges), PROMISE, f"{each.file} is forgotten")
 
-    if taken_back := was.files.intersection(saved.copies).difference(run.input_names):
+    if taken_back := was.files.intersection(saved.copies).difference(run.input_names, before.copies):
         # A batch that one attempt saves twice gets the same name twice.
         made_again = {event["file"] for event in events if event["event"] in ("batch", "batch_begun")}
         is_told = taken_back <= made_again or any("taken_back" in (each["event"], *each) for each in events)

@@ -270,7 +270,8 @@ class Observer:
             if job.spec.keep_state and workload.points[-1].gate_index == workload.gate_count:
                 saved = self.ledger.saved[main.id]
                 # A state that is given up is computed again, unless that is impossible or its owner says no.
-                if self.ledger.saved[job.id].given_up.inputs or (before and before.held):
+                is_asked_for = before and (before.held or before.reason == REPAIR_WAS_CANCELLED)
+                if self.ledger.saved[job.id].given_up.inputs or is_asked_for:
                     self._forgone_states.update(saved.given_up.manifests)
                 forgone = [each for each in saved.given_up.manifests[:1] if each in self._forgone_states]
                 kept = [manifest.gate_index for manifest in forgone or saved.manifests]

@@ -13,8 +13,8 @@ ENDS = {"done", "cancelled", "extension_cancelled", "extension_failed"}
 class ResultWatcher:
     """It looks at the job r1 after every commit."""
 
-    def __init__(self, observer):
-        self._ledger, see_commit = observer.ledger, observer.see_commit
+    def __init__(self, cluster):
+        self._ledger, see_commit = cluster.observer.ledger, cluster.store._on_commit
         self.harmed = set()  # The runs of which a file has been taken away. They may compute anything again.
         self._finished, self._files = (
             None,
@@ -29,7 +29,7 @@ class ResultWatcher:
                 self._check_work(saved, cap, {msgspec.json.decode(line)["event"] for line in lines})
                 self._check_result(self._ledger.job("r1"))
 
-        observer.see_commit = see_and_check
+        cluster.store._on_commit = see_and_check
 
     def _partial_cap(self):
         if not (job := self._ledger.jobs.get("r1")):
