@@ -30,9 +30,11 @@ lost inputs and failures all go through. It holds for plain jobs and lists too. 
 ## The test
 
 `tests/simulation/files/test_commands_in_any_order.py` draws 20 steps for each seed: extensions, `accept`, `cancel`, `suspend`, `delete`, wrong verdicts, upgrades and workers that stop.
-`tests/simulation/promises/results.py` checks the ledger after every commit, and the observer holds the disks to the ledger. Its first 160 seeds found two faults in the first version:
+`tests/simulation/promises/results.py` checks the ledger after every commit, and the observer holds the disks to the ledger. It found these faults in the first version of the rule:
 
 - A job that was done without its state dropped the checkpoints that it had made on the way there. It keeps them now.
-- A rung that had just made a reading again was run once more for its state, by a decision that still took it for the last one. A finished rung now waits for the policy.
+- A rung that had just made a reading again was run once more for its state, by a decision that still took it for the last one. A finished rung now waits for the policy,
+  and one that catches up is not asked for its state.
+- The first rung is reopened to save a lost circuit again, and was then moved to the job's newer arithmetic and computed anew. A run that has its result now ends instead of moving.
 
 At first the old code passed all 24 seeds of the suite too, because the new check was never called. Now 16 of them fail on it.

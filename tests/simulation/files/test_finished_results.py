@@ -15,6 +15,7 @@ from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.service.checkpoints import newest_checkpoint
 from bondchain.service.kept_states import kept_shards
+from tests.simulation.files.test_taking_back import history
 from tests.simulation.harness.owner import owner_of, with_several_arithmetics
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
@@ -271,3 +272,31 @@ def test_a_list_computes_no_member_again_that_had_finished_in_a_begun_batch(monk
         owner.say(MOVE)
         owner.wait_until("done")
         assert len(begun_anew) == len(members) - saved_count
+
+
+def test_a_smaller_rung_whose_reading_is_taken_back_does_not_compute_its_state():
+    with owner_of(climb()) as owner:
+        state = finish(owner, BY_BARS)
+        owner.stop_workers()
+        owner.lose(owner.saved_at(32).point_files)
+        owner.submit(TIGHT)  # So its policy is asked, and takes that rung for the one under way.
+        owner.cluster.until(lambda: owner.job.decision.main == 32)
+        owner.put_back()
+        owner.cluster.until(lambda: owner.ledger.runs["r1_32"].phase == "done")
+        owner.say(CANCEL)
+        assert kept_shards(owner.ledger, "r1") == state
+
+
+def test_a_rung_of_an_earlier_arithmetic_keeps_its_readings_when_the_circuit_is_saved_again():
+    with owner_of(given_caps()) as owner, with_several_arithmetics(owner.cluster.observer):
+        finish(owner, TWO_CAPS)
+        points = owner.saved_at(4).points
+        owner.restart("newer")
+        owner.submit(THREE_CAPS)
+        owner.say(MOVE)
+        owner.wait_until("done")
+        owner.lose(owner.job.program_and_request)
+        owner.wait_until("failed")
+        finish(owner, THREE_CAPS)
+        assert owner.saved_at(4).points == points
+        assert not any(event["event"] == "arithmetic_changed" for event in history(owner.cluster))

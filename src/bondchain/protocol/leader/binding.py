@@ -40,7 +40,11 @@ def rebind_if_stranded(job: Draft | JobDraft, roster: Roster) -> None:
         for each in job.runs:
             is_needed = each.run.phase == "active" and not is_stranded
             may_move = not each.run.plan and (is_needed or not has_work(each.saved))
-            if may_move and each.run.arithmetic != moved_to:
+            if not may_move or each.run.arithmetic == moved_to:
+                continue
+            if each.saved.is_read and not each.lacks_state:  # As when it has only saved the inputs again.
+                each.finish_again()
+            else:
                 move_to(each, moved_to)
 
 

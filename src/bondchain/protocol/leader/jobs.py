@@ -224,7 +224,8 @@ def _start_if_needed(draft: JobDraft, member: int) -> bool:
         own = draft.members[member]
         if own.run.phase == "done" and draft.has_unjudged_rung:
             return False  # The decision is older than a rung's end, and cannot say whose state is needed.
-        needs_state = job.spec.keep_state and member == job.decision.main
+        is_catching_up = own.was_done and not job.decision.is_final  # It may only seem to be the last rung.
+        needs_state = job.spec.keep_state and member == job.decision.main and not is_catching_up
         lacks_state = needs_state and (not own.run.spec.keep_state or own.saved.given_up.manifests)
         if needs_state and not own.run.spec.keep_state:
             own.update(spec=replace(own.run.spec, keep_state=True))
