@@ -36,5 +36,6 @@ lost inputs and failures all go through. It holds for plain jobs and lists too. 
 - A rung that had just made a reading again was run once more for its state, by a decision that still took it for the last one. A finished rung now waits for the policy,
   and one that catches up is not asked for its state.
 - The first rung is reopened to save a lost circuit again, and was then moved to the job's newer arithmetic and computed anew. A run that has its result now ends instead of moving.
+- A fork that brought a result back retired the kept state which it shared with the run. It now names that checkpoint too.
 
 At first the old code passed all 24 seeds of the suite too, because the new check was never called. Now 16 of them fail on it.

@@ -8,7 +8,7 @@
 
 **Fix.** It is kept as a *fork*, with all its readings and its list of arithmetics. If it turns up while it is further on, it takes the place of all that the run has saved. Restoring the checkpoint alone would have joined the series of two trajectories.
 
-The simulator now counts a fork among the given-up work, and lets it share readings with the run. A unit test that required the forgetting now requires that nothing mixes.
+The simulator now counts a fork among the given-up work, and lets it share files with the run. A unit test that required the forgetting now requires that nothing mixes.
 
 **Tests.** `tests/protocol/run/test_arithmetic.py`, and `test_a_run_with_two_arithmetics_takes_back_its_checkpoints_after_it_has_begun_again` in `tests/simulation/files/test_finished_results.py`.
 

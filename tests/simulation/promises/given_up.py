@@ -11,7 +11,7 @@ MOST_MANIFESTS = 4
 def check_given_up(job, run, before, saved, events):
     """`before` and `saved` are what the run had saved, and has now."""
     was, now = before.given_up, saved.given_up
-    shared = {point.file for fork in now.forks for point in fork.points}  # From before the two parted.
+    shared = {name for fork in now.forks for name in fork.files}  # From before the two parted.
     require((now.files - shared).isdisjoint(saved.copies), PROMISE, "a file is both saved and given up")
     require(len(now.manifests) <= MOST_MANIFESTS, "the store does not fill up", now.manifests)
 

@@ -98,7 +98,7 @@ def worth_taking_back(saved: Saved, is_in_reach: Callable[[str], bool]) -> Given
     for fork in given_up.forks:
         own = worth_taking_back(Saved(given_up=GivenUp(fork.manifests, fork.points)), is_in_reach)
         found = replace(fork, manifests=own.manifests, points=own.points)
-        if found.manifests or (found.is_read and not found.needs_state):
+        if found.is_result or any(each.layer > saved.newest_layer for each in found.manifests):
             return GivenUp(forks=(found,))
     points = tuple(takewhile(lambda point: is_in_reach(point.file), given_up.points))
     still_lost = given_up.points[len(points) :]
@@ -161,10 +161,12 @@ def _turn_to(draft: Draft, found: Fork) -> GivenUp:
     given_up = draft.saved.given_up
     fork = next(each for each in given_up.forks if each.files >= found.files)
     for manifest in draft.saved.manifests:
-        draft.record("retired", gate_index=manifest.gate_index, reason="work that is further on is back")
+        draft.record(
+            "retired", gate_index=manifest.gate_index, reason="work that was given up takes its place"
+        )
     others = tuple(each for each in given_up.forks if each is not fork)
     given_up = replace(given_up, manifests=fork.manifests, points=fork.points, forks=others)
-    if found.is_read and not found.needs_state:
+    if found.is_result:
         given_up = replace(given_up, done_at=given_up.done_at or draft.wall_s)
     draft.save(manifests=(), points=(), given_up=given_up)
     draft.update(arithmetic=fork.arithmetic, earlier=fork.earlier)

@@ -332,7 +332,7 @@ class Fork(Struct, frozen=True):
     arithmetic: str | None  # This and the next are as the run had them.
     earlier: tuple[EarlierArithmetic, ...]
     manifests: tuple[Manifest, ...]  # Newest first.
-    points: tuple[SavedPoint, ...]  # From the first on, so the run may still have some of them.
+    points: tuple[SavedPoint, ...]  # From the first on.
     needs_state: bool  # The run would not be done with these points alone.
 
     @property
@@ -340,7 +340,14 @@ class Fork(Struct, frozen=True):
         return bool(self.points) and self.points[-1].final
 
     @property
+    def is_result(self) -> bool:
+        """The run would be done with it."""
+        layers = [each.layer for each in self.manifests]
+        return self.is_read and (not self.needs_state or self.points[-1].layer in layers)
+
+    @property
     def files(self) -> set[str]:
+        """The run may still have some of them: those from before the two parted."""
         return {*files_of(self.manifests), *(each.file for each in self.points)}
 
 

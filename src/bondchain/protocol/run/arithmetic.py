@@ -59,6 +59,8 @@ def _read_again_from(draft: Draft, start: Manifest) -> None:
         points=saved.points + given_up.points,
         needs_state=run.spec.keep_state and not run.gates_left_out,
     )
+    if fork.is_read:  # Its result may come back by itself, and the shared checkpoint may be its kept state.
+        fork = replace(fork, manifests=fork.manifests + saved.manifests[:1])
     draft.save(
         points=tuple(each for each in saved.points if each.layer <= last_shared),
         given_up=replace(
