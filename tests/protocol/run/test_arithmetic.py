@@ -116,7 +116,7 @@ def test_the_change_moves_back_with_a_run_that_loses_its_checkpoints():
 def test_a_result_that_is_taken_back_keeps_the_state_from_which_it_was_to_be_read_again():
     draft, last = half_done(), SavedPoint(100, "r1/points/100-1.point", True)
     draft.update(phase="done", ended_at=1.0, spec=replace(draft.run.spec, keep_state=True))
-    draft.saved = Saved((checkpoint(100),), (last,))
+    draft.saved = Saved((checkpoint(100),), (last,), dict.fromkeys(draft.run.input_names, ()))
     give_up(draft, {last.file})
     move_to(draft, "new")
     assert not worth_taking_back(draft.saved, lambda name: name != last.file).has_work

@@ -216,11 +216,10 @@ class Observer:
         runs = {member: self.ledger.runs[name] for member, name in job.runs.items()}
         results = self.workloads[job.spec.key].results
         expected, climb = results[job.spec.ladder], job.decision.climb
-        # Until an extension's policy has been asked, the job may show the rungs that it had, and no others.
-        allowed = before.decision.climb.rungs if job.has_new_policy else expected.rungs
-        if job.has_new_policy and before.finished_form:  # It may have gone back in the same commit.
-            allowed += before.finished_form.decision.climb.rungs
-        is_on_course = set(climb.rungs) <= set(allowed)
+        # Until an extension's policy has been asked, the job may also show just the rungs that it had.
+        earlier = filter(None, [before, before.finished_form] if job.has_new_policy else [])
+        courses = [expected.rungs, *(each.decision.climb.rungs for each in earlier)]
+        is_on_course = any(set(climb.rungs) <= set(course) for course in courses)
         require(is_on_course, "right answer", f"{climb.rungs} are not among the reference's {expected.rungs}")
         needless = runs.keys() - {rung.max_bond for result in results.values() for rung in result.rungs}
         require(not needless, "right answer", f"the reference does not run the caps {needless}")
