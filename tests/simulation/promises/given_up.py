@@ -11,7 +11,7 @@ MOST_MANIFESTS = 4
 def check_given_up(job, run, before, saved, events):
     """`before` and `saved` are what the run had saved, and has now."""
     was, now = before.given_up, saved.given_up
-    shared = {point.file for fork in now.forks for point in fork.points}  # From before the two parted.
+    shared = {name for fork in now.forks for name in fork.files}  # From before the two parted.
     require((now.files - shared).isdisjoint(saved.copies), PROMISE, "a file is both saved and given up")
     require(len(now.manifests) <= MOST_MANIFESTS, "the store does not fill up", now.manifests)
 
@@ -32,7 +32,7 @@ def check_given_up(job, run, before, saved, events):
             is_kept = each.batch in ranges or each in before.begun or max(own, default=()) >= each.progress
             require(is_kept and (own or each.batch in ranges), PROMISE, f"{each.file} is forgotten")
 
-    if taken_back := was.files.intersection(saved.copies).difference(run.input_names):
+    if taken_back := was.files.intersection(saved.copies).difference(run.input_names, before.copies):
         # A batch that one attempt saves twice gets the same name twice.
         made_again = {event["file"] for event in events if event["event"] in ("batch", "batch_begun")}
         is_told = taken_back <= made_again or any("taken_back" in (each["event"], *each) for each in events)
