@@ -317,3 +317,23 @@ def test_a_folder_that_another_thread_has_just_made_has_not_vanished(tmp_path, m
     system.root.rmdir()
     with pytest.raises(OSError, match="has vanished"):
         system.check_root()
+
+
+@pytest.mark.parametrize("closed", ["lost+found", "snapshots", "r1", "r1/points", "identity"])
+def test_a_closed_folder_fails_a_scan_only_if_it_is_ours(tmp_path, monkeypatch, closed):
+    """Root may read any folder, so the refusal is made up."""
+    disk, scandir = Disk(FileSystem(tmp_path)), os.scandir
+    name = write(disk, "r1/points", b"values")
+    (tmp_path / closed).mkdir(exist_ok=True)
+
+    def refusing(path):
+        if str(path).rstrip("/") == str(tmp_path / closed):
+            raise PermissionError(errno.EACCES, "Permission denied", path)
+        return scandir(path)
+
+    monkeypatch.setattr(os, "scandir", refusing)
+    if closed in ("lost+found", "snapshots"):
+        assert disk.scan(()) == {name}
+    else:
+        with pytest.raises(PermissionError):
+            disk.scan(())

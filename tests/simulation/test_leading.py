@@ -257,9 +257,6 @@ def test_coordinators_whose_disks_are_well_again_can_take_over(ailment, fault):
         cluster.until(lambda: cluster.leader() is not last and is_running(cluster), within_s=30)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/disks/a-leader-resigns-after-its-disk-has-healed.md"
-)
 def test_a_leader_stays_once_all_disks_have_healed_although_its_own_was_the_last_to_fail():
     def fail_a_write(machines):
         for node in cluster.living(NodeProcess):

@@ -306,6 +306,10 @@ class RecordDrain(Task):
     known: frozenset[str]
 
 
+class ProbeDisk(Task):
+    """Write a small file, and remove it again."""
+
+
 class EndDrain(Task):
     """Remove the file DRAINED, if it has this id. Gives the id that is left."""
 

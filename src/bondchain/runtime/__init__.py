@@ -11,6 +11,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     workshop.py     a coordinator's children, for work on large results
     disk.py         a machine's folder, where a file appears whole or not at all
     etcd_headroom.py the room that its files leave to etcd
+    hang_timer.py   noticing that the disk takes no writes
     checked_file.py an open file that gives only the bytes that were checked
     watched_file.py an open file whose reads and writes can be followed and stopped
     recorder.py     which tasks were under way when a node died

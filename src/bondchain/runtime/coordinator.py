@@ -255,7 +255,8 @@ class CoordinatorProcess:
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
         self._has_news = False
         self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
-        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s))
+        hung_write_s = self.file_system.changes.hung_write_s()
+        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=hung_write_s))
         with self.lock:
             self._peers.close_idle()
             if self._core.term is None:  # Or it would go by what it knew when it last led.

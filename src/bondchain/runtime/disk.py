@@ -35,6 +35,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
+from bondchain.runtime.hang_timer import HangTimer, TimedFile
 from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import make_folder, sync
@@ -47,6 +48,7 @@ SYNCFS_REPORTS_ERRORS = [int(part) for part in re.findall(r"\d+", os.uname().rel
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 CREATE_RETRIES = 8
+PROBE_BYTES = 2**16  # A full disk may still take a file that fits in its inode.
 AMPLE_FREE_BYTES, AMPLE_FREE_SHARE = 2**30, 0.1  # A disk with less than both is nearly full.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
@@ -99,6 +101,7 @@ class FileSystem:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.syncs = SyncTimer()
+        self.changes = HangTimer()  # But for `sync_all` and `remove_folder`, whose work has no bound.
         self._has_seen_root = os.path.exists(root)  # noqa: PTH110 - unlike Path's, it raises no disk's error
 
     def free_bytes(self) -> int:
@@ -118,12 +121,14 @@ class FileSystem:
     def make_folder(self, folder: str) -> None:
         self.check_root()
         if not self._has_seen_root:
-            make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
-            self.root.mkdir(exist_ok=True)
+            with self.changes.timing():
+                make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
+                self.root.mkdir(exist_ok=True)
             self._has_seen_root = True
         path = self.root
         for part in folder.split("/"):  # One by one, as the root may have been moved since the check.
-            (path := path / part).mkdir(exist_ok=True)
+            with self.changes.timing():
+                (path := path / part).mkdir(exist_ok=True)
 
     def create(self, name: str) -> IO[bytes]:
         """The file is locked for as long as it is open, which shows that its writer is alive."""
@@ -138,7 +143,8 @@ class FileSystem:
         while True:
             try:
                 self.make_folder(folder_of(name))
-                return (self.root / name).open("x+b")
+                with self.changes.timing():
+                    return TimedFile((self.root / name).open("x+b", buffering=0), self.changes)
             except (FileNotFoundError, FileExistsError):
                 if not (retries_left and self.root.exists()):
                     raise
@@ -158,14 +164,16 @@ class FileSystem:
 
     def sync(self, file: IO[bytes]) -> None:
         file.flush()
-        with self.syncs.timing(os.fstat(file.fileno()).st_size):
+        size_bytes = os.fstat(file.fileno()).st_size
+        with self.syncs.timing(size_bytes), self.changes.timing(size_bytes):
             os.fsync(file.fileno())
+        self.changes.see_synced_file()
 
     def sync_folder(self, folder: str) -> None:
         """Make the folder's entries durable, and the way to it."""
         path = self.root / folder
         for each in [path, *path.parents[: len(Path(folder).parts) + 1]]:  # Up to the root's own parent.
-            with self.syncs.timing():
+            with self.syncs.timing(), self.changes.timing():
                 sync(each)
 
     def sync_all(self) -> None:
@@ -178,11 +186,13 @@ class FileSystem:
             os.close(handle)
 
     def rename(self, old: str, new: str) -> None:
-        (self.root / old).replace(self.root / new)
+        with self.changes.timing():
+            (self.root / old).replace(self.root / new)
 
     def remove(self, name: str) -> None:
-        (self.root / name).unlink(missing_ok=True)
-        self._remove_empty_parents(name)
+        with self.changes.timing():
+            (self.root / name).unlink(missing_ok=True)
+            self._remove_empty_parents(name)
 
     def remove_folder(self, folder: str) -> None:
         try:
@@ -201,13 +211,17 @@ class FileSystem:
     def walk(self) -> Iterator[str]:
         """Any error but a missing folder is raised: one that cannot be read must not pass for empty.
 
+        Only other people's folders may be closed to us, such as the `lost+found` at the top of a disk.
         On its way it removes what dead processes have left half written.
         """
         self.check_root()
         folders = [""]
         while folders:
             folder = folders.pop()
-            with suppress(FileNotFoundError), os.scandir(f"{self.root}/{folder}") as entries:
+            top = folder.partition("/")[0]
+            is_ours = top in ("", MARKS) or job_number(top)
+            harmless = [FileNotFoundError] if is_ours else [FileNotFoundError, PermissionError]
+            with suppress(*harmless), os.scandir(f"{self.root}/{folder}") as entries:
                 for entry in entries:
                     if entry.is_dir(follow_symlinks=False):
                         folders.append(f"{folder}{entry.name}/")
@@ -339,13 +353,24 @@ class Disk:
 
     def record_drain(self, drain_id: str) -> None:
         self._system.sync_all()  # Or a power cut could bring back erased files, which no drain has moved.
-        partial = f"{MARKS}/drain/{secrets.token_hex(8)}{PARTIAL}"
+        with self._scratch_file(f"{MARKS}/drain", DRAINED_TEXT.format(drain_id).encode()) as partial:
+            self._system.rename(partial, DRAINED)
+            self._system.sync_folder("")
+
+    def probe(self) -> None:
+        """Raises OSError unless the disk takes a write."""
+        with self._scratch_file("incoming_probe/file", bytes(PROBE_BYTES)):
+            pass
+
+    @contextmanager
+    def _scratch_file(self, folder: str, data: bytes) -> Iterator[str]:
+        """The name of a synced file, whose folder is removed afterwards."""
+        partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:
-                file.write(DRAINED_TEXT.format(drain_id).encode())
+                file.write(data)
                 self._system.sync(file)
-                self._system.rename(partial, DRAINED)
-            self._system.sync_folder("")
+                yield partial
         finally:
             with suppress(OSError):
                 self._system.remove_folder(folder_of(partial))

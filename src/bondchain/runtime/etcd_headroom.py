@@ -15,6 +15,7 @@ from typing import IO, Any
 from bondchain.config.cluster import Config, MachineConfig
 from bondchain.protocol.files import MARKS
 from bondchain.runtime.disk import FileSystem
+from bondchain.runtime.hang_timer import TimedFile
 
 # etcd takes 64 MB for each new file of its log, and holds the older ones for half a minute more.
 HEADROOM_BYTES = 256 * 2**20
@@ -38,7 +39,7 @@ class _FileSystemBesideEtcd(FileSystem):
         if name.startswith(f"{MARKS}/") or not self._shares_a_disk(file):
             return file
         with file:  # The duplicate keeps its lock.
-            return io.BufferedRandom(_FileThatLeavesRoom(os.dup(file.fileno()), "r+"))
+            return TimedFile(_FileThatLeavesRoom(os.dup(file.fileno()), "r+"), self.changes)
 
     def _shares_a_disk(self, file: IO[bytes]) -> bool:
         """It is asked each time, since either folder may be mounted late."""

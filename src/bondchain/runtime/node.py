@@ -243,6 +243,7 @@ class NodeProcess:
             memory_bytes=self._memory_bytes,
             is_low_on_memory=self._is_low_on_memory,
             slow_sync_s=self._file_system.syncs.slow_sync_s(),
+            hung_write_s=self._file_system.changes.hung_write_s(),
             link=self._link_meter.link,
             moving_backlogs=self._moving_backlogs,
             awaiting_memory=frozenset(self._awaiting_memory),

@@ -120,6 +120,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
                 disk.record_drain(drain_id)
             return disk.drain_id()
+        case tasks.ProbeDisk():
+            disk.probe()
         case tasks.EndDrain(drain_id):
             if disk.drain_id() == drain_id:
                 disk.end_drain()

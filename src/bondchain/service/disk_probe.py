@@ -4,6 +4,8 @@ A submission that waits for the disk looks like one that compiles, and its threa
 while any submission lasts, another thread writes a small file beside it again and again: a *probe*. If that
 does not end, clients are told so, and in the end they are refused. Only a stall far longer than that of a
 busy disk may refuse them, as a long compilation is lost with it.
+
+Probes are timed like the coordinator's other writes, so it hands over long before that, if another can lead.
 """
 
 import asyncio
@@ -17,6 +19,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from bondchain.runtime.hang_timer import HangTimer
+
 PROBE_EVERY_S = 1.0
 TELL_AFTER_S = 2.0
 REFUSE_AFTER_S = 60.0
@@ -25,8 +29,8 @@ T = TypeVar("T")
 
 
 class DiskProbe:
-    def __init__(self, folder: Path, threads: Executor) -> None:
-        self._folder, self._threads = folder, threads
+    def __init__(self, folder: Path, threads: Executor, timer: HangTimer) -> None:
+        self._folder, self._threads, self._timer = folder, threads, timer
         self._stalled_since_s = math.inf  # When the first probe began since any has ended.
         self._probed_s = -math.inf  # When the last began.
         self._given_up: set[asyncio.Task[Any]] = set()  # The event loop alone would not keep them.
@@ -67,9 +71,11 @@ class DiskProbe:
     def _probe(self) -> None:
         """A disk that fails does not hang. Whoever writes to it hears of that."""
         try:
-            with suppress(OSError), tempfile.TemporaryFile(buffering=0, dir=self._folder) as file:
-                file.write(b"probe")
-                os.fsync(file.fileno())
+            with suppress(OSError), self._timer.timing():
+                self._folder.mkdir(exist_ok=True)  # The first submission may hang in making it.
+                with tempfile.TemporaryFile(buffering=0, dir=self._folder) as file:
+                    file.write(b"probe")
+                    os.fsync(file.fileno())
         finally:
             self._stalled_since_s = math.inf
 

@@ -148,7 +148,9 @@ class Submissions:
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
         self._folder = process.scratch_folder
-        self.disk_probe = DiskProbe(process.disk_root / self._folder, self._threads)
+        self.disk_probe = DiskProbe(
+            process.disk_root / self._folder, self._threads, process.file_system.changes
+        )
         with suppress(OSError):
             process.file_system.check_root()  # So that it will notice if the folder vanishes.
             process.disk.delete(self._folder)

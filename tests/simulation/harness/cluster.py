@@ -54,6 +54,7 @@ class Machine:
     free_bytes: int = 2**40
     wall_offset_s: float = 0.0
     has_refused_an_upload: bool = False
+    memory_bytes: int | None = None  # Of each of its nodes, if it differs from the shape's.
     others_bytes: int = 0  # What other programs hold of each of its nodes' memory, if that can be filled.
     sickness: str | None = None  # What every task does here; see harm/poison.py.
     deaths: dict = field(default_factory=dict)  # What its supervisor knows of each node that has just died.

@@ -17,6 +17,7 @@ from bondchain.runtime.coordinator import ANSWER_WITHIN_S
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.volume import Hangs
 from tests.simulation.harness.workloads import results_in, untimed, untimed_result
 from tests.simulation.harness.world import Killed, require
 
@@ -268,5 +269,7 @@ class Researcher:
     def _on_disk(self, process, work):
         try:
             return work(process.disk) if process.alive else None
+        except Hangs:
+            return process.note_hang()
         except (OSError, Killed):
             return None

@@ -23,7 +23,7 @@ from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
 from tests.simulation.harm.poison import DEATHS, KINDS_OF_DEATH, error_of
 from tests.simulation.harness.trace import describe
-from tests.simulation.harness.volume import Mount
+from tests.simulation.harness.volume import Hangs, Mount
 from tests.simulation.harness.world import Killed
 
 FETCH_TIMEOUT_S = 5.0
@@ -55,6 +55,7 @@ class Process:
         self.pauses = 0  # How many faults hold it frozen just now.
         self.clock_offset_s = self.world.between(1, 1e6)
         self.fuse = None
+        self.hung_since_s = None  # When one of its calls began to hang.
         self._backlog = []  # What fell due while it was paused.
         on_removal = partial(cluster.observer.see_removal, machine)
         self.mount = Mount(machine.volume, self._between_disk_steps, on_removal)
@@ -127,10 +128,31 @@ class Process:
             self.after(2.0, self._do_task, task)
         elif self.machine.tasks.pop(task, None):
             result = self._perform(task)
+            if isinstance(result, Hangs):
+                self.note_hang()
+                self._await_disk(task)
+                return
             if isinstance(task, RecordDrain) and result == task.drain_id:
                 self.cluster.observer.see_drained(self.machine)
             timed_out = isinstance(result, OSError) and isinstance(result.__cause__, TimeoutError)
             self.after(FETCH_TIMEOUT_S if timed_out else self._disk_s(), self.feed, TaskDone(task, result))
+
+    def note_hang(self):
+        if self.hung_since_s is None:
+            self.hung_since_s = self.world.now_s
+
+    def _await_disk(self, task):
+        if self.machine.volume.hanging_calls:
+            self.after(0.5, self._await_disk, task)
+        else:
+            self.machine.tasks[task] = self
+            self._do_task(task)
+
+    def _hung_write_s(self):
+        """As HangTimer would say."""
+        if not self.machine.volume.hanging_calls:
+            self.hung_since_s = None
+        return 0.0 if self.hung_since_s is None else self.world.now_s - self.hung_since_s
 
     def _between_disk_steps(self):
         """Other tasks on this machine may overtake the one that is under way."""
@@ -214,9 +236,13 @@ class NodeProcess(Process):
         step_s, self._ticked_s = self.world.now_s - self._ticked_s, self.world.now_s
         self._task_cpu_s += step_s * self._computing / self.machine.starvation
         self._was_refused_memory &= self.machine.sickness == "finds no memory"
-        now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self.cluster.shape.memory_bytes
+        now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self._memory_bytes
         measured = self._task_cpu_s, memory_bytes, self._was_refused_memory, self._slow_sync_s(), self._link
-        self.feed(Tick(now_s, 0.0, *measured))
+        self.feed(Tick(now_s, 0.0, *measured, hung_write_s=self._hung_write_s()))
+
+    @property
+    def _memory_bytes(self):
+        return self.machine.memory_bytes or self.cluster.shape.memory_bytes
 
     def _slow_sync_s(self):
         """As SyncTimer would say, once a task has waited for the disk. A task takes about five syncs."""
@@ -267,7 +293,7 @@ class NodeProcess(Process):
         self.feed(TaskDone(task, result, took_s))
 
     def _refusal(self):
-        limit_bytes, others_bytes = self.cluster.shape.memory_bytes, self.machine.others_bytes
+        limit_bytes, others_bytes = self._memory_bytes, self.machine.others_bytes
         held_bytes = sum(share.held_bytes() for share in self.core.run_shares.values())
         if held_bytes + others_bytes <= limit_bytes:
             return None
@@ -318,7 +344,8 @@ class CoordinatorProcess(Process):
     def _tick(self):
         self._keep_lease()
         now_s = self.world.now_s
-        self.feed(Tick(now_s + self.clock_offset_s, now_s + self.machine.wall_offset_s))
+        wall_s = now_s + self.machine.wall_offset_s
+        self.feed(Tick(now_s + self.clock_offset_s, wall_s, hung_write_s=self._hung_write_s()))
 
     def _observe(self, event, effects):
         self.cluster.observer.see_coordinator_step(self, event, effects)

@@ -19,6 +19,7 @@ from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filli
 from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
 from tests.simulation.harm.lenders import OF_LENDERS, FewOwners, LenderFaults
+from tests.simulation.harm.sick_disks import SICK_DISKS, play_with_sick_disks
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.bras import draw_workload_with_bra
 from tests.simulation.harness.cluster import Cluster, Shape
@@ -103,6 +104,8 @@ def play(world, as_first_release=False):
         world.seed, world.has_loans = world.seed - WITH_LOANS, True
     if world.seed in HEIRS:
         return _play_with_heirs(world)
+    if world.seed in SICK_DISKS:
+        return play_with_sick_disks(world, _draw_shape(world, None, is_gentle=True))
     if world.seed >= LENDERS_FROM:
         return _play_with_lenders(world)
     if world.seed >= LONG_GATES_FROM:

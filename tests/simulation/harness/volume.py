@@ -16,6 +16,13 @@ class Inode:
     unreadable: bool = False  # Every read of it fails, as at a bad sector.
 
 
+CHANGES = "create", "sync", "rename", "sync_folder", "remove"
+
+
+class Hangs(OSError):
+    """A simulated call cannot block. So it raises this, and its task is tried again until it gets through."""
+
+
 class Volume:
     def __init__(self, world, written):
         self._world, self.written = world, written
@@ -25,6 +32,8 @@ class Volume:
         self.spoiled = set()  # Those of them that it has damaged, and not merely taken away.
         self.full = self.nearly_full = self.broken = self.may_lack_marks = False
         self.lasting = None  # "full", "broken" or "hung": an ailment that outlasts the healing.
+        self.hanging_calls = ()  # Those of CHANGES that do not return. Reading goes on.
+        self.refused_calls = ()  # Those that fail for want of room.
         self.slowness = 1.0
         self.free_bytes = 2**40  # As it tells. Only `full` makes a write fail.
 
@@ -149,7 +158,7 @@ class Mount:
         return _ReadFile(self._find(name))
 
     def create(self, name):
-        self._change(needs_room=True)
+        self._change("create", needs_room=True)
         self._volume.entries[name] = inode = Inode()
         return _OpenFile(inode)
 
@@ -163,27 +172,27 @@ class Mount:
         return self._volume.is_short_of_room
 
     def sync(self, file):
-        self._change(needs_room=True)
+        self._change("sync", needs_room=True)
         file.inode.data, file.inode.synced = file.getvalue(), True
 
     def sync_folder(self, folder):
-        self._change()
+        self._change("sync_folder")
         volume = self._volume
         others = {name: inode for name, inode in volume.synced_entries.items() if folder_of(name) != folder}
         own = {name: inode for name, inode in volume.entries.items() if folder_of(name) == folder}
         volume.synced_entries = others | own
 
     def sync_all(self):
-        self._change()
+        self._change("sync_folder")
         self._volume.synced_entries = dict(self._volume.entries)
 
     def rename(self, old, new):
-        self._change()
+        self._change("rename")
         self._volume.entries[new] = self._find(old)
         self._volume.written[content_of(new)] = self._volume.entries.pop(old).data
 
     def remove(self, name):
-        self._change()
+        self._change("remove")
         if name in self._volume.entries:
             self._before_removal(name)
             del self._volume.entries[name]
@@ -205,8 +214,11 @@ class Mount:
         if self._volume.broken or self._volume.lasting in ("broken", "hung"):
             raise OSError(errno.EIO, "Input/output error")
 
-    def _change(self, needs_room=False):
+    def _change(self, call, needs_room=False):
         self._before_change()
         self._check()
-        if needs_room and (self._volume.full or self._volume.lasting == "full"):
+        volume = self._volume
+        if call in volume.hanging_calls:
+            raise Hangs(errno.ETIMEDOUT, "The call does not return")
+        if call in volume.refused_calls or (needs_room and (volume.full or volume.lasting == "full")):
             raise OSError(errno.ENOSPC, "No space left on device")

@@ -18,7 +18,13 @@ from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.protocol.cluster.machines import KnownMachine, Machines
-from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, COMPARED_NODES, is_slow_disk, is_starved
+from bondchain.protocol.cluster.slowness import (
+    AVOID_SLOW_S,
+    COMPARED_NODES,
+    HUNG_WRITE_S,
+    is_slow_disk,
+    is_starved,
+)
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
@@ -37,6 +43,8 @@ MOST_GUEST_NODES = 2048  # Guests choose their own names, so one could pass for 
 REMEMBERED_LIVES = 64
 REPAIR_TAKES_S = 30.0  # To notice that a machine is silent, and to copy its few gigabytes of a checkpoint.
 THIRD_COPIES_FOR_S = 6 * 3600.0  # Machines that are taken away in groups may be so only every few hours.
+
+_DISK_TROUBLES = Why.DISK_FAILED, Why.CANNOT_SAVE, Why.HUNG_DISK
 
 
 class Roster:
@@ -239,20 +247,9 @@ class Roster:
 
     def workers(self, or_slow: bool = False) -> list[Worker]:
         """The nodes that may get work. Suspect and slow ones are left out, unless no others round alike."""
-        able = [
-            node
-            for name, node in self.nodes.items()
-            if node.identity.threads
-            and self.responsive(name)
-            and not (node.report.stuck or node.report.leaving or self.closing)
-            and self.declared.states.get(node.identity.machine) != "draining"
-            and not self.machines[node.identity.machine].is_foreign
-        ]
+        able = self._able_nodes()
         trusted = [
-            node
-            for node in able
-            if not self.backoff.holds(node.identity.name, Why.STALLED)
-            and not (node.report.is_low_on_memory or self.is_excluded(node.identity.machine))
+            node for node in able if not (self._is_suspect(node) or self.is_excluded(node.identity.machine))
         ]
         quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
         chosen = quick
@@ -260,6 +257,27 @@ class Roster:
             served = {node.identity.arithmetic for node in chosen}
             chosen += [node for node in fallback if node.identity.arithmetic not in served]
         return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
+
+    def workers_with_any_disk(self) -> list[Worker]:
+        """The nodes that can hold sites and compute, however slowly, and whether or not they can save."""
+        return [node.as_worker() for node in self._able_nodes() if not self._is_suspect(node)]
+
+    def is_leaving(self, node: KnownNode) -> bool:
+        """Has it been given notice, or is its machine being drained?"""
+        return node.report.leaving or self.declared.states.get(node.identity.machine) == "draining"
+
+    def _able_nodes(self) -> list[KnownNode]:
+        return [
+            node
+            for name, node in self.nodes.items()
+            if node.identity.threads
+            and self.responsive(name)
+            and not (node.report.stuck or self.is_leaving(node) or self.closing)
+            and not self.machines[node.identity.machine].is_foreign
+        ]
+
+    def _is_suspect(self, node: KnownNode) -> bool:
+        return node.report.is_low_on_memory or self.backoff.holds(node.identity.name, Why.STALLED)
 
     def may_join(self, run: str, node: str) -> bool:
         """A quarantined run and the others each wait until the other side has left the node.
@@ -294,7 +312,16 @@ class Roster:
 
     def is_excluded(self, machine: str) -> bool:
         """Is its disk in such trouble that it gets neither work nor copies?"""
-        return self.backoff.holds(machine, Why.DISK_FAILED, Why.CANNOT_SAVE)
+        return self.backoff.holds(machine, *_DISK_TROUBLES)
+
+    def excluded_machines(self) -> set[str]:
+        return {machine for why in _DISK_TROUBLES for machine in self.backoff.details(why)}
+
+    def note_hung_write(self, machine: str, hung_s: float) -> None:
+        """The disk may only be very slow. So it has not failed, and serves again once the write returns."""
+        if hung_s >= HUNG_WRITE_S:
+            detail = f"a write has waited for over {HUNG_WRITE_S:g} s"
+            self.backoff.add(machine, Why.HUNG_DISK, SILENT_AFTER_S, detail)
 
     def is_slow(self, machine: str) -> bool:
         return self.backoff.holds(machine, Why.STARVED, Why.SLOW_DISK)
@@ -306,7 +333,8 @@ class Roster:
 
     def has_working_disk(self, machine: str) -> bool:
         """One that is late with its copies may only be busy, so that is not held against it here."""
-        return self.machines.is_listed(machine) and not self.backoff.holds(machine, Why.DISK_FAILED)
+        is_sick = self.backoff.holds(machine, Why.DISK_FAILED, Why.HUNG_DISK)
+        return self.machines.is_listed(machine) and not is_sick
 
     def sources(self, name: str, holders: Collection[str]) -> list[Transfer]:
         """Where a coordinator can read a file from: its own machine, in case it is there, and then others.
@@ -364,5 +392,6 @@ class Roster:
             node.core_share = share
             if is_starved(share, (each.core_share for each in others() if each.core_share is not None)):
                 self.backoff.add(machine, Why.STARVED, AVOID_SLOW_S, f"its gates get {share:.0%} of a core")
+        self.note_hung_write(machine, report.hung_write_s)
         if is_slow_disk(report.slow_sync_s, (each.report.slow_sync_s for each in others())):
             self.backoff.add(machine, Why.SLOW_DISK, AVOID_SLOW_S, f"a sync takes {report.slow_sync_s:.1f} s")

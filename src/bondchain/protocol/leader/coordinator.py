@@ -29,7 +29,7 @@ from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.handover import Handover, PostedReachability
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.messages import Message, Ping, Report
-from bondchain.protocol.tasks import TaskDone
+from bondchain.protocol.tasks import ProbeDisk, TaskDone
 from bondchain.schemas.refusals import NotLeader
 
 CoordinatorEvent = (
@@ -102,9 +102,12 @@ class Coordinator:
                 self.roster.store_room = event
             case Tick():
                 self.clock.advance(event)
+                self.roster.note_hung_write(self.roster.own_machine, event.hung_write_s)
                 self._effects += self.handover.tick()
                 if term and not self.is_behind:
                     term.tick()
+            case TaskDone(task=ProbeDisk()):
+                self.handover.finish_probe(has_passed=not isinstance(event.result, Exception))
             case TaskDone() if term:
                 term.finish_read(event)
             case Elected():

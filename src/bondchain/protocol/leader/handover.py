@@ -11,8 +11,8 @@ goes to one that reaches more, so leadership does not go round in circles while 
 When the nodes are really down, all count the same and nothing changes.
 
 Submissions pass through the leader's disk. So among those that reach equally many, one whose disk is nearly
-full is beaten by one that has several times its room. That order too has no circles. A slow disk counts
-as having no room.
+full is beaten by one that has several times its room. That order too has no circles. A slow or hung disk
+counts as having no room. An error is remembered for long, so a leader probes its disk before it gives way.
 
 A guest could answer only the followers, whoever leads. So a coordinator that has handed over for the sake of
 guests alone counts no guests for a long while, unless it leads. They can then unseat each coordinator once.
@@ -20,6 +20,7 @@ guests alone counts no guests for a long while, unless it leads. They can then u
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -28,6 +29,7 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Send
 from bondchain.protocol.messages import Ping, Report
+from bondchain.protocol.tasks import ProbeDisk
 
 PING_EVERY_S = 0.4
 POST_EVERY_S = 0.4
@@ -44,6 +46,7 @@ ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are al
 # After its disk has last failed or made it step aside, a coordinator challenges nobody for so long. Only
 # leading shows whether the disk is well again, and work must resume within 30 s if the leader is cut off.
 UNFIT_FOR_S = 15.0
+PROBE_AFTER_S = 3.0  # Without an error. Writes that fail are tried again sooner, and prove more than a probe.
 DOUBT_GUESTS_FOR_S = 3600.0
 REVOCATION_SPREADS_S = 10.0  # Followers read of it within 5 s, and their older posts are then soon stale.
 
@@ -82,6 +85,8 @@ class Handover:
         self._pinged_s = -math.inf
         self._disk_errors: dict[str, int] = {}  # As each node of this machine has last counted them.
         self._disk_worked_s = self._unbeaten_s = 0.0  # When each was last so.
+        self._disk_failed_s = self._probed_s = -math.inf  # The last error, and when the last probe began.
+        self._is_probing = False
         self._better_posts: Counter[str] = Counter()  # By candidate, since we were last unbeaten.
         self.better_candidate = ""  # Who would lead better than we do at this moment, and why.
         self.is_beaten = False  # That has been so for long enough to be believed.
@@ -91,7 +96,21 @@ class Handover:
         """The leader's disk, which submissions pass through, has long been failing, and another's works."""
         clock, since_s, grace_s = self._clock, self._disk_worked_s, self._roster.grace_s
         # A starved leader doubts most of the time that passes. But handing over early gives nothing up.
-        return clock.waited_s(since_s) > 2 * grace_s or clock.now_s - since_s > 4 * grace_s
+        has_lasted = clock.waited_s(since_s) > 2 * grace_s or clock.now_s - since_s > 4 * grace_s
+        has_passed_probe = self._probed_s > self._disk_failed_s and not self._is_probing
+        return has_lasted and not (has_passed_probe and self._may_have_healed)
+
+    @property
+    def _may_have_healed(self) -> bool:
+        """Nothing speaks against the disk but errors that have ceased."""
+        roster, machine = self._roster, self._machine
+        answers = roster.machines.is_listed(machine) and not roster.backoff.holds(machine, Why.HUNG_DISK)
+        return answers and self._clock.now_s - self._disk_failed_s >= PROBE_AFTER_S
+
+    def finish_probe(self, has_passed: bool) -> None:
+        self._is_probing = False
+        if not has_passed:
+            self._disk_failed_s = self._clock.now_s
 
     def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""
@@ -100,7 +119,7 @@ class Handover:
         could_lead = machine in roster.machines and not has_failing_disk
         node_count = self._count_nodes(CLAIM_WITHIN_S) if could_lead else 0
         guest_count = self._count_guests(CLAIM_WITHIN_S) if could_lead else 0
-        self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
+        self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK, Why.HUNG_DISK) else free_bytes
         self._post_serial += 1
         return Reachability(self._post_serial, node_count, self._free_bytes, guest_count)
 
@@ -120,10 +139,11 @@ class Handover:
             self._echoes[name] = _Echo(echo, self._clock.now_s)
         if report.identity.machine == self._machine:
             if report.disk_errors > self._disk_errors.get(name, report.disk_errors):
+                self._disk_failed_s = self._clock.now_s
                 self._roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
             self._disk_errors[name] = report.disk_errors
 
-    def tick(self) -> list[Send]:
+    def tick(self) -> Sequence[Send | ProbeDisk]:
         """Judge who should lead. A follower also pings the nodes, as it gives no orders for them to echo."""
         roster, works = self._roster, self._roster.has_working_disk
         is_disk_the_problem = roster.term and not works(self._machine) and any(map(works, roster.machines))
@@ -134,6 +154,10 @@ class Handover:
         if len(self._echoes) > len(roster.nodes):
             self._echoes = {name: echo for name, echo in self._echoes.items() if name in roster.nodes}
         self._compare_reach()
+        is_probe_due = self._probed_s <= self._disk_failed_s and not self._is_probing
+        if is_disk_the_problem and is_probe_due and self._candidates and self._may_have_healed:
+            self._probed_s, self._is_probing = self._clock.now_s, True
+            return [ProbeDisk()]
         return self._ping() if self._candidates and not roster.term else []
 
     def _is_better(self, candidate: Reachability, own_count: int) -> bool:

@@ -44,6 +44,7 @@ class Saver:
         self.snapshot: Snapshot | None = None  # For the pending checkpoint.
         self.retained = RetainedSites()
         self.backlog: deque[OldValues] = deque()  # What was too much for one event.
+        self._left_over: set[WriteShard] = set()  # Those of dropped checkpoints that are still under way.
         self._failed_write = 0, ""  # The last that failed: the serial of its checkpoint, and the error.
 
     @property
@@ -54,10 +55,11 @@ class Saver:
     def is_disk_behind(self, sites_here: Iterable[TrackedSite]) -> bool:
         """A value takes memory of its own once a gate has replaced it. A slow disk must not pile those up."""
         most_bytes = max(LEAST_UNWRITTEN_BYTES, UNWRITTEN_SHARE * self._node.memory_bytes)
-        if not self.snapshot or self.snapshot.writing_bytes <= most_bytes:
+        if not self._left_over and not (self.snapshot and self.snapshot.writing_bytes > most_bytes):
             return False
+        writes = [*self._left_over, *(self.snapshot.writes if self.snapshot else ())]
         present = {id(tracked.site) for tracked in sites_here}
-        replaced = (site for write in self.snapshot.writes for site in write.sites if id(site) not in present)
+        replaced = (site for write in writes for site in write.sites if id(site) not in present)
         return sum(site.tensor.nbytes for site in replaced) > most_bytes
 
     def add_to(self, report: RunReport, parked: Iterable[TrackedSite], horizon: int) -> None:
@@ -76,9 +78,10 @@ class Saver:
 
     def adopt_plan(self) -> None:
         checkpoint = self._attempt.plan.pending_checkpoint
-        if checkpoint is None:
+        if self.snapshot and self.snapshot.checkpoint != checkpoint:
+            self._left_over.update(self.snapshot.writes)
             self.snapshot = None
-        elif self.snapshot is None or self.snapshot.checkpoint != checkpoint:
+        if checkpoint and not self.snapshot:
             header = self._program.header
             is_raw = any((header.start_order, header.qubit_order, header.other_order, header.final_axes))
             self.snapshot = Snapshot(self._attempt, checkpoint, is_raw)
@@ -141,6 +144,7 @@ class Saver:
 
     def finish(self, write: WriteShard, result: str | Exception) -> None:
         """An error is reported even if its checkpoint has been dropped meanwhile."""
+        self._left_over.discard(write)
         if not isinstance(result, Exception):
             self._node.has_news = True
         elif self._node.note_disk_error(result) and write.serial >= self._failed_write[0]:

@@ -17,7 +17,13 @@ from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timelin
 from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
-from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes, why_too_large
+from bondchain.protocol.placement.memory import (
+    PLANNED_SHARE,
+    footprint_of,
+    most_state_bytes,
+    walks_bytes,
+    why_too_large,
+)
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import disk_room, haste, participants
@@ -29,13 +35,14 @@ from bondchain.protocol.run.checkpoints import (
     work_clock_step_s,
 )
 from bondchain.protocol.run.controller import Controller
+from bondchain.protocol.run.eligibility import usable_bytes, with_enough_memory
 from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.protocol.run.run_ahead import RunAhead
-from bondchain.protocol.run.stalls import Stall, why_not_loadable, why_nothing_is_saved
+from bondchain.protocol.run.stalls import Stall, why_memory_is_awaited, why_not_loadable, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent, RunState
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.readout.request import Request
@@ -183,6 +190,21 @@ class RunController(Controller):
         of_disks = disk_room.warning(chain, self._max_bond, foreseen_bytes, written_bytes, self._roster)
         return list(filter(None, [of_memory, of_disks]))
 
+    # Memory.
+
+    def _with_enough_memory(self, draft: Draft, workers: list[Worker]) -> list[Worker]:
+        def needed_bytes() -> float:
+            if draft.saved.is_read:  # The sites only have to be written.
+                return self.progress.held_bytes / PLANNED_SHARE
+            return self.progress.chain().footprint * self.progress.state_bytes
+
+        return with_enough_memory(draft.run, workers, needed_bytes, self._roster)
+
+    def _save_if_it_may_outgrow(self, workers: list[Worker]) -> None:
+        """A machine has left, and the state fits the others for now. That must not cost the work so far."""
+        if self.progress.chain().footprint * self._state_bytes_bound > usable_bytes(workers) > 0:
+            self._checkpoints.is_urgent = True
+
     # Starting an attempt.
 
     def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None:
@@ -192,6 +214,8 @@ class RunController(Controller):
         assert shards is not None
         if absent := [shard for shard in shards + run.bra_shards if not roster.machines.places(shard.file)]:
             return why_not_loadable(roster, draft.saved, absent)
+        if stall := why_memory_is_awaited(run, roster, sum(size_of(shard.file) for shard in shards)):
+            return stall
         if not self._may_lose_more(workers):
             self._start(draft, workers, start, shards)
         return None
@@ -305,6 +329,8 @@ class RunController(Controller):
             must_save and len(roster.machines.storage_machines()) < roster.machines.copy_count
         ):
             return Stall(why_nothing_is_saved(roster))
+        if not stall and draft.run.plan and (must_save or self.state is RunState.SUSPENDING):
+            return self._checkpoints.why_held_up(draft.plan, reports)
         return stall
 
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
@@ -333,6 +359,8 @@ class RunController(Controller):
         if len(staying) < len(plan.participants):
             count_loans_of(plan.participants.keys() - staying, draft, self._roster)
             draft.replan(participants=staying)
+            if not staying.keys() >= set(haste.hurried_leavers(plan, self._roster)):
+                self._save_if_it_may_outgrow(workers)
 
         if self.state is RunState.LOADING:
             return  # Until every site is loaded, nobody knows how large they are.

@@ -28,7 +28,8 @@ from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import DISK_TROUBLE_S, Roster
+from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import checkpoint_folder, folder_of
 from bondchain.protocol.ledger import (
@@ -45,12 +46,15 @@ from bondchain.protocol.run.interval import LONGEST_INTERVAL_SHARE, Interval
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
+from bondchain.protocol.run.stalls import Stall, name_some, sick_machines_of, why_disks_are_awaited
 from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 
 COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the slowest write of a shard.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
+MOST_TIMEOUTS = 8  # That double the time allowed.
+TELL_OF_WAIT_S = 10.0  # A run that only waits for a checkpoint is paused once that stands still for so long.
 WORK_CLOCK_STEP_SHARE, WORK_CLOCK_STEPS_S = 1 / 60, (1.0, 5.0)  # Of `max_unsaved_s`, and its two limits.
 
 _BEGINNING = Manifest(serial=0, layer=0, gate_index=0, shards=())
@@ -91,6 +95,7 @@ class Checkpoints:
         self._named_s = roster.clock.now_s  # When the last checkpoint was named.
         self._headway = _Headway()
         self.interval = Interval(roster.clock)
+        self.is_urgent = False  # The next checkpoint is due at once, whatever the interval.
         self._problem = ""  # Why the last checkpoint failed, if it did.
         self._told_serial = 0  # The history has told of no failed checkpoint with a higher serial than this.
         self._misses = 0  # Each doubles how far ahead the next is named.
@@ -146,10 +151,14 @@ class Checkpoints:
         if not (is_whole and copies):
             bytes_per_node = progress.state_bytes / len(plan.participants)
             if self._is_overdue({shard.file for shard in shards}, bytes_per_node):
-                self._timeouts = min(self._timeouts + 1, 8)
+                self._timeouts = min(self._timeouts + 1, MOST_TIMEOUTS)
                 self._run_ahead.failed_tries += pending.from_retained and not is_whole
                 goal = f"reach {self._roster.machines.copy_count} machines" if is_whole else "all get written"
-                self.drop(draft, f"its shards did not {goal} in time")
+                late = sorted(set(map(self._roster.machine_of, _writers(reports))))
+                for machine in late:
+                    self._roster.backoff.add(machine, Why.CANNOT_SAVE, DISK_TROUBLE_S)
+                where = f" on {name_some(late)}" if late else ""
+                self.drop(draft, f"its shards did not {goal} in time{where}")
             return False
         if self._has_unsaved_reading(draft.saved, below_layer=pending.layer):
             return False  # A restart from here could not make that point again.
@@ -204,9 +213,22 @@ class Checkpoints:
         written_count = sum(len(shard.sites) for report in reports.values() for shard in report.shards)
         return written_count / self._program.site_count
 
+    def why_held_up(self, plan: AttemptPlan, reports: Reports) -> Stall | None:
+        """For a run that has nothing left to do but a checkpoint. None while that gets on."""
+        roster, pending = self._roster, plan.pending_checkpoint
+        if sick := sick_machines_of(plan, roster):
+            return Stall(why_disks_are_awaited(sick))
+        if not pending or self._still_s() <= TELL_OF_WAIT_S or any(each.busy for each in reports.values()):
+            return None
+        if writers := _writers(_reports_about(pending, reports)):
+            return Stall(why_disks_are_awaited(set(map(roster.machine_of, writers))))
+        return Stall("the run waits for a checkpoint to be saved")
+
     def why_unsaved(self, run: Run, saved: Saved, progress: Progress) -> str:
         """Why the newest checkpoint is as old as it is."""
         pending, every_s = run.plan and run.plan.pending_checkpoint, run.spec.tuning.checkpoint_every_s
+        if run.plan and (hung := self._hung_machines(run.plan)):
+            return why_disks_are_awaited(hung)
         if self._problem:
             return f"the last checkpoint failed: {self._problem}"
         if pending:
@@ -225,14 +247,22 @@ class Checkpoints:
     def _is_due(self, draft: Draft, progress: Progress, at_once: bool) -> bool:
         if self._roster.backoff.holds(draft.run.id, Why.CHECKPOINT_FAILED):
             return False
+        if self._hung_machines(draft.plan):
+            return False  # Its values would only pile up in memory, behind the write that hangs.
+        if at_once or self.is_urgent:
+            return True
         tuning, waited_s = draft.run.spec.tuning, self._roster.clock.now_s - self._named_s
         if tuning.checkpoint_every_s is not None:
-            return at_once or waited_s >= tuning.checkpoint_every_s
+            return waited_s >= tuning.checkpoint_every_s
         if draft.run.attempt > 1 and (newest := restart_point(draft.saved)).serial == draft.plan.start:
             # Just after a restart there is nothing worth saving, however long ago the last one was named.
             # Half an interval of work will do, since the slowest site then has yet to get to the layer.
             waited_s = 2 * (progress.computed_s - newest.computed_s)
-        return at_once or waited_s >= self.interval.seconds(tuning.max_unsaved_s)
+        return waited_s >= self.interval.seconds(tuning.max_unsaved_s)
+
+    def _hung_machines(self, plan: AttemptPlan) -> set[str]:
+        hung = self._roster.backoff.details(Why.HUNG_DISK)
+        return hung.keys() & sick_machines_of(plan, self._roster) if hung else set()
 
     def _name(self, draft: Draft, layer: int, from_retained: bool) -> None:
         pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained, self._roster.tag)
@@ -257,9 +287,15 @@ class Checkpoints:
         elif pending.from_retained and self._run_ahead.lacks_values(plan, pending.layer, reports, progress):
             self._run_ahead.failed_tries += 1
             self.drop(draft, f"some sites' values at layer {pending.layer} had not been retained")
+        elif hung := [name for name in _writers(reports) if self._has_hung_for_too_long(name)]:
+            self._timeouts = min(self._timeouts + 1, MOST_TIMEOUTS)
+            self.drop(draft, f"the disk of {roster.machine_of(hung[0])} does not answer")
         else:
             return False
         return True
+
+    def _has_hung_for_too_long(self, node: str) -> bool:
+        return self._roster.nodes[node].report.hung_write_s >= HUNG_WRITE_S * 2.0**self._timeouts
 
     def _copy_shards(self, reports: Reports, turn: int) -> Copies | None:
         """Have the shards written so far copied. Returns each one's machines, or None while any lacks a copy.
@@ -286,12 +322,14 @@ class Checkpoints:
         step_count = len(written) * (1 + roster.machines.copy_count) - copies_to_make
         if step_count > headway.step_count:
             headway.step_count, headway.last_step_s = step_count, roster.clock.now_s
-        if headway.passed_s is None:
-            return False
         copying_s = bytes_per_node / SLOWEST_COPY_BYTES_PER_S
         limit_s = 3 * roster.grace_s + copying_s + self._replicator.disk_slack_s
-        idle_s = roster.clock.waited_s(max(headway.passed_s, headway.last_step_s))
-        return bool(idle_s > limit_s * 2**self._timeouts)
+        return bool(self._still_s() > limit_s * 2**self._timeouts)
+
+    def _still_s(self) -> float:
+        """For how long no shard has been written or copied, since every site passed the layer."""
+        passed_s, last_step_s = self._headway.passed_s, self._headway.last_step_s
+        return 0.0 if passed_s is None else self._roster.clock.waited_s(max(passed_s, last_step_s))
 
     def _commit(
         self, draft: Draft, pending: PendingCheckpoint, shards: list[Shard], copies: Copies, computed_s: float
@@ -309,7 +347,7 @@ class Checkpoints:
 
     def _learn_from_success(self) -> None:
         """Take back one step of the caution that earlier failures have taught."""
-        self._problem, self._run_ahead.failed_tries = "", 0
+        self._problem, self._run_ahead.failed_tries, self.is_urgent = "", 0, False
         self._misses = max(0, self._misses - 1)
         passed_s = self._headway.passed_s
         took_s = 0.0 if passed_s is None else self._roster.clock.now_s - passed_s
@@ -336,6 +374,12 @@ class Checkpoints:
             if serial > self._told_serial and not is_pending:
                 self._told_serial = serial
                 draft.record("checkpoint_failed", reason=f"{self._roster.machine_of(name)}: {error}")
+
+
+def _writers(reports: Reports) -> list[str]:
+    """The nodes that have values for the checkpoint which are not yet on their disks."""
+    written = {name: sum(len(shard.sites) for shard in report.shards) for name, report in reports.items()}
+    return [name for name, report in reports.items() if report.given_count > written[name]]
 
 
 def _reports_about(pending: PendingCheckpoint, reports: Reports) -> Reports:

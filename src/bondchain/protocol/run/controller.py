@@ -66,6 +66,7 @@ class Controller(ABC):
         self.replicator.begin()
         self._granted = tuple(worker.name for worker in workers)
         workers = usable_workers(draft.run, workers, self.progress.held_bytes, self._roster)
+        workers = self._with_enough_memory(draft, workers)
         self._has_now = {*self._granted, *(worker.name for worker in workers)}
 
         stall = None
@@ -120,6 +121,9 @@ class Controller(ABC):
         return []
 
     # What each kind of run does in its own way.
+
+    def _with_enough_memory(self, draft: Draft, workers: list[Worker]) -> list[Worker]:
+        return workers
 
     @abstractmethod
     def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None: ...

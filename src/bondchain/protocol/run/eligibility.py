@@ -3,13 +3,20 @@
 The scheduler deals out the sound nodes, and three things amend its grant. A quarantined run and the others
 must have left a node before the other side joins it. While workers cannot reach each other, a run keeps to
 one machine. And a run keeps a slow node that it already has, although the scheduler grants none.
+
+Memory has the last word. A sick disk only delays saving, but nodes that cannot hold the state lose it. So a
+run computes on machines that cannot save, if it needs their memory. If it needs that of a machine which is
+leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is still there.
 """
 
 from collections import Counter
+from collections.abc import Callable, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import Run
+from bondchain.protocol.placement.memory import PLANNED_SHARE
 from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
+from bondchain.system.memory import RESERVE_BYTES
 
 
 def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Roster) -> list[Worker]:
@@ -27,6 +34,61 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
         # Sites stay where they are, since they might not arrive anywhere else.
         return _present_owners(run, roster) or _of_one_machine(workers, state_bytes)
     return workers + _slow_owners(run, workers, roster)
+
+
+def with_enough_memory(
+    run: Run, workers: list[Worker], needed_bytes: Callable[[], float], roster: Roster
+) -> list[Worker]:
+    """Amend the usable workers. What the run needs of them all is worked out only if that is in doubt."""
+    if not workers:
+        return []
+    owners, names = roster.as_workers(run.plan.layout.by_node if run.plan else ()), _names(workers)
+    dropped = [each for each in owners if each.name not in names and roster.responsive(each.name)]
+    if dropped and (room_bytes := usable_bytes(workers)) < usable_bytes(owners):
+        may_need_more_than_we_think = run.failure_history.has_run_out_of_memory
+        if may_need_more_than_we_think or needed_bytes() > PLANNED_SHARE * room_bytes:
+            able = _names(roster.workers_with_any_disk())
+            kept = [each for each in dropped if each.name in able and _is_withheld(each.machine, roster)]
+            workers = workers + kept
+            is_one_leaving = any(roster.is_leaving(roster.nodes[each.name]) for each in dropped)
+            if is_one_leaving and not any(roster.is_excluded(each.machine) for each in kept):
+                return []
+    spare = _with_sick_disks(run, workers, roster)
+    if spare:
+        sound = (each for each in roster.workers() if each.arithmetic == workers[0].arithmetic)
+        if needed_bytes() > max(usable_bytes(workers), usable_bytes(sound)):
+            return workers + spare
+    return workers
+
+
+def usable_bytes(workers: Iterable[Worker]) -> float:
+    return sum(max(each.memory_bytes - RESERVE_BYTES, each.memory_bytes / 4) for each in workers)
+
+
+def _names(workers: Iterable[Worker]) -> set[str]:
+    return {worker.name for worker in workers}
+
+
+def _is_withheld(machine: str, roster: Roster) -> bool:
+    return roster.is_excluded(machine) or roster.is_slow(machine)
+
+
+def _with_sick_disks(run: Run, workers: list[Worker], roster: Roster) -> list[Worker]:
+    """Those that could join these workers. They must have the program already, as they cannot fetch it."""
+    machines = {
+        machine
+        for machine in roster.excluded_machines()
+        if all(roster.machines.has(machine, name) for name in run.program_and_request)
+    } - run.failure_history.sick_machines
+    if not machines or roster.links.are_workers_apart:
+        return []
+    names, arithmetic = _names(workers), workers[0].arithmetic
+    return [
+        each
+        for each in roster.workers_with_any_disk()
+        if each.machine in machines and each.arithmetic == arithmetic and each.name not in names
+        if roster.may_join(run.id, each.name)
+    ]
 
 
 def can_begin_quarantined(run: Run, workers: list[Worker], state_bytes: int) -> bool:

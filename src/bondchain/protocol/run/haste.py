@@ -25,11 +25,7 @@ UNAVOIDABLE_LAYERS = 3  # However slow they are, so many may pass from one check
 def hurried_leavers(plan: AttemptPlan, roster: Roster) -> tuple[str, ...]:
     """The participants that own no sites any more, and have been given notice or are being drained."""
     leavers = (roster.nodes.get(name) for name, each in plan.participants.items() if each.left is not None)
-    return tuple(
-        node.identity.name
-        for node in leavers
-        if node and (node.report.leaving or roster.declared.states.get(node.identity.machine) == "draining")
-    )
+    return tuple(node.identity.name for node in leavers if node and roster.is_leaving(node))
 
 
 def is_leaver_held_up(plan: AttemptPlan, reports: Reports, roster: Roster) -> bool:

@@ -27,7 +27,13 @@ from bondchain.protocol.run.participants import Reports, still_loading
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.quarantine import Loss
 from bondchain.protocol.run.slow_links import LinkWaits
-from bondchain.protocol.run.stalls import Stall, name_some, why_silent
+from bondchain.protocol.run.stalls import (
+    Stall,
+    name_some,
+    sick_machines_of,
+    why_disks_are_awaited,
+    why_silent,
+)
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
 SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
@@ -35,6 +41,8 @@ TELL_OF_IDLENESS_S = SILENT_AFTER_S + 0.5  # By then a silent node or link has s
 AVOID_FOR_PATIENCES = 6  # Whoever an attempt was given up for.
 COPY_PATIENCES = 4  # A finished reading is given so many more, to try one machine after another.
 MOST_DOUBLINGS = 8  # Of the patience. It is then 43 minutes by default, and 7 hours for a task that computes.
+
+_AILMENTS = {Why.DISK_FAILED: "failing", Why.HUNG_DISK: "not answering", Why.SLOW_DISK: "slow"}
 
 
 class _Unanswered(NamedTuple):
@@ -105,7 +113,7 @@ class HealthCheck:
         for name, participant in still_loading(plan, reports).items():
             if participant.brings_sites and name in reports and name not in granted:
                 machine = roster.machine_of(name)
-                for why, ailment in (Why.DISK_FAILED, "failing"), (Why.SLOW_DISK, "slow"):
+                for why, ailment in _AILMENTS.items():
                     if roster.backoff.holds(machine, why):
                         return Stall(f"the disk of {machine} is {ailment}", give_up=True)
         return None
@@ -271,6 +279,8 @@ class HealthCheck:
                 suspects = self._whom_to_avoid(suspect, others)
             else:  # A sender excuses the silence of large sites for longer than we wait here.
                 broken = _undelivered_links(reports)
+                if not broken and (sick := sick_machines_of(plan, self._roster)):
+                    reason = why_disks_are_awaited(sick)
         if idle_s > 2 * self.patience_s + extra_s:
             self._tell_the_roster(broken, found_after_s=idle_s)
             return self._time_out(reason, suspects)

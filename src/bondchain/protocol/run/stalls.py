@@ -11,8 +11,10 @@ from msgspec import Struct
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.cluster.losses import if_replaced, name_sites, why_lacking
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import Run, Saved
+from bondchain.protocol.ledger import AttemptPlan, Run, Saved
 from bondchain.protocol.names import job_of
+from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
+from bondchain.protocol.run.escalation import REBOOT_S
 from bondchain.protocol.run.quarantine import Loss
 from bondchain.results.arithmetic import within
 from bondchain.schemas.shards import Shard
@@ -78,6 +80,33 @@ def _why_usual_machines_are_awaited(roster: Roster) -> Stall:
         "`bondchain machine drain` those that are away",
         tuple(who.name for who in awaited if not roster.responsive(who.name)),
     )
+
+
+def why_memory_is_awaited(run: Run, roster: Roster, state_bytes: int) -> Stall | None:
+    """For a run that cannot fit without machines that were given notice, while they may only be rebooting.
+
+    After that it is tried on the others, since only a measurement may lead to a verdict (escalation.py).
+    """
+    alike = {name: node for name, node in roster.nodes.items() if node.identity.arithmetic == run.arithmetic}
+    away = {
+        node.identity.machine
+        for name, node in alike.items()
+        if node.report.leaving and node.identity.threads and roster.silence_s(name) < REBOOT_S
+    } - roster.declared.states.keys()
+    if not away:
+        return None
+    at_hand_bytes = sum(each.memory_bytes for each in roster.workers_with_any_disk() if each.name in alike)
+    if LEAST_FOOTPRINT * state_bytes <= at_hand_bytes:
+        return None
+    return Stall(f"the run needs the memory of {name_some(sorted(away))}, and is saved until that is back")
+
+
+def sick_machines_of(plan: AttemptPlan, roster: Roster) -> set[str]:
+    return roster.excluded_machines() & {who.machine for who in roster.identities(plan.participants)}
+
+
+def why_disks_are_awaited(machines: set[str]) -> str:
+    return f"a checkpoint waits for the disk of {name_some(sorted(machines))}"
 
 
 def why_nothing_is_saved(roster: Roster) -> str:

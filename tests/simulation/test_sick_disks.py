@@ -1,0 +1,185 @@
+"""A sick disk may delay saving. But it is named, and never sends sites to nodes that cannot hold them."""
+
+from collections import Counter
+from contextlib import contextmanager
+
+import pytest
+
+from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.leader.commands import Declare
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harm.leavers import let_leave
+from tests.simulation.harm.sick_disks import SICK_DISKS
+from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.processes import NodeProcess, Process
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.simulation import simulate
+from tests.simulation.harness.volume import CHANGES
+from tests.simulation.memory.test_full_nodes import STATE_BYTES, small_nodes, workload
+
+FULL_NODES = "tasks that found their node full"
+
+
+@pytest.mark.parametrize("calls", [CHANGES, ("create",), ("sync",), ("rename",), ("sync_folder",)], ids=str)
+def test_a_run_saves_elsewhere_if_a_disk_hangs_for_writes(calls):
+    with scene(machine_count=3, grace_s=10.0) as cluster:
+        cluster.submit(depth=600, keep_state=True)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        cluster.machines["m1"].volume.hanging_calls = calls
+        cluster.until(lambda: "the disk of m1" in " ".join(cluster.status().warnings), within_s=16)
+        count = cluster.run.checkpoint_count
+        cluster.until(lambda: cluster.run.checkpoint_count > count, within_s=20)
+        cluster.until(lambda: cluster.run.phase == "done", within_s=300)
+        assert cluster.run.attempt == 1
+
+
+def test_a_disk_that_answers_at_last_has_not_failed_and_serves_again():
+    with scene(machine_count=3, grace_s=10.0) as cluster:
+        cluster.submit(depth=600)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        roster, volume = cluster.leader().core.roster, cluster.machines["m1"].volume
+        volume.hanging_calls = ("create",)
+        cluster.until(lambda: "n1" not in cluster.run.plan.participants)
+        volume.hanging_calls = ()
+        cluster.until(lambda: "n1" in cluster.run.plan.layout.by_node, within_s=15)
+        assert not roster.backoff.holds("m1", Why.DISK_FAILED)
+
+
+def test_a_machine_whose_shard_is_overdue_is_named_and_left_even_if_no_call_seems_to_hang(monkeypatch):
+    monkeypatch.setattr(Process, "_hung_write_s", lambda _: 0.0)
+    with scene(machine_count=3, grace_s=10.0) as cluster:
+        cluster.submit(checkpoint_every_s=1000, keep_state=True)
+        cluster.until(lambda: cluster.run and cluster.status().gates_done > 50)
+        cluster.machines["m1"].volume.hanging_calls = ("create",)
+        cluster.until(lambda: cluster.saved.is_read)
+        cluster.until(lambda: "the disk of m1" in cluster.status().reason, within_s=15)
+        cluster.until(lambda: cluster.run.phase == "done", within_s=40)
+
+
+def test_values_of_a_dropped_checkpoint_still_count_as_waiting_for_the_disk():
+    limits = {"LEAST_UNWRITTEN_BYTES": 0, "UNWRITTEN_SHARE": 0}
+    with scene(machine_count=1) as cluster, constants_set_to(limits):
+        cluster.submit(depth=600)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        cluster.machines["m0"].volume.hanging_calls = ("create",)
+        saver = cluster.processes["n0"].core.run_shares["r1"].sites.saver
+        cluster.until(lambda: cluster.world.tally["history: checkpoint_failed"] and not saver.snapshot)
+        assert saver.is_disk_behind([])
+        cluster.machines["m0"].volume.hanging_calls = ()
+        cluster.until(lambda: not saver.is_disk_behind([]))
+
+
+def test_a_final_state_for_which_no_disk_has_room_is_a_pause():
+    with scene(machine_count=3) as cluster:
+        cluster.submit(checkpoint_every_s=1000, keep_state=True)
+        cluster.until(lambda: cluster.saved and cluster.saved.is_read)
+        for machine in cluster.machines.values():
+            machine.volume.full = True
+        cluster.until(lambda: "the disk of m0, m1, m2" in cluster.status().reason, within_s=15)
+        for machine in cluster.machines.values():
+            machine.volume.full = False
+        cluster.finish()
+        assert cluster.run.attempt == 1
+
+
+def test_a_leader_whose_disk_hangs_for_writes_lets_another_lead():
+    with scene(coordinator_count=3, grace_s=10.0) as cluster:
+        old = cluster.until(cluster.leader)
+        cluster.world.run_for(5)
+        old.machine.volume.hanging_calls = CHANGES
+        cluster.submit()
+        cluster.until(lambda: cluster.run and cluster.run.phase == "active", within_s=30)
+        assert cluster.leader() is not old
+
+
+@pytest.mark.parametrize("has_healed", [True, False])
+def test_after_one_error_a_probe_decides_whether_the_leader_stays(has_healed):
+    with scene(coordinator_count=3, grace_s=10.0) as cluster:
+        old = cluster.until(cluster.leader)
+        cluster.world.run_for(5)
+        term, old.machine.volume.full = cluster.store.term, not has_healed
+        [node] = (each for each in cluster.living(NodeProcess) if each.machine is old.machine)
+        node.core._context.note_disk_error(OSError("no space left"))
+        cluster.world.run_for(40)
+        assert (cluster.store.term == term) == has_healed
+
+
+@contextmanager
+def run_that_needs_m1(small_states=1.0, share_done=0.4, keep_state=False):
+    """It is under way, and has saved nothing. The only other worker holds so many copies of its state."""
+    with small_nodes(small_states, machine_count=3, grace_s=10.0) as cluster:
+        cluster.machines["m1"].memory_bytes = 40 * STATE_BYTES
+        cluster.world.run_for(2)
+        cluster.only_keep_files("n2")
+        cluster.world.run_for(3)
+        work = workload(depth=60)
+        cluster.submit_workload(work, Tuning(checkpoint_every_s=25, run_ahead_layers=4), keep_state)
+        cluster.until(lambda: cluster.run and cluster.status().gates_done > share_done * work.gate_count)
+        assert not (cluster.saved.manifests or cluster.world.tally[FULL_NODES])
+        yield cluster
+
+
+@pytest.mark.parametrize("ailment", ["hanging_calls", "refused_calls"])
+@pytest.mark.parametrize("keep_state", [False, True])
+def test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs(ailment, keep_state):
+    with run_that_needs_m1(keep_state=keep_state) as cluster:
+        setattr(cluster.machines["m1"].volume, ailment, ("create",))
+        cluster.until(lambda: cluster.saved.is_read)
+        if keep_state:
+            cluster.until(lambda: "the disk of m1" in cluster.status().reason, within_s=15)
+            cluster.world.run_for(60)
+        setattr(cluster.machines["m1"].volume, ailment, ())
+        cluster.finish()
+        assert cluster.run.attempt == 1
+
+
+def test_a_run_takes_back_a_machine_with_a_sick_disk_once_it_has_grown():
+    with run_that_needs_m1(small_states=1.5, share_done=0.0) as cluster:
+        node = cluster.processes["n1"].core
+
+        def has_ended():
+            node._context.note_disk_error(OSError("no space left"))
+            cluster.world.run_for(0.2)
+            return cluster.run.phase == "done"
+
+        cluster.until(has_ended)
+        assert not cluster.world.tally[FULL_NODES]
+
+
+@pytest.mark.parametrize("how", ["notice", "drain"])
+def test_a_run_is_saved_before_a_machine_leaves_whose_memory_it_needs(how):
+    with run_that_needs_m1() as cluster:
+        machine, gates_done = cluster.machines["m1"], cluster.status().gates_done
+        is_drained = how == "drain"
+        leaving = (
+            insist(cluster, Declare("m1", "draining")) if is_drained else let_leave(cluster, machine, 60)
+        )
+        cluster.world.spawn(leaving)
+        cluster.until(lambda: cluster.saved.manifests or cluster.world.tally[FULL_NODES])
+        assert [each.gate_index >= gates_done for each in cluster.saved.manifests] == [True]
+        if is_drained:
+            cluster.world.spawn(insist(cluster, Declare("m1", "serving")))
+        else:
+            cluster.until(lambda: machine.outages)
+            cluster.world.run_for(30)
+            assert "needs the memory of m1" in cluster.status().reason
+            assert not cluster.world.tally[FULL_NODES]
+            cluster.power_on(machine)
+        cluster.finish()
+
+
+def test_a_run_that_may_outgrow_the_machines_that_stay_is_saved_at_once():
+    with small_nodes(1, machine_count=3, gate_s=0.3) as cluster:
+        cluster.machines["m1"].memory_bytes = 40 * STATE_BYTES
+        cluster.world.run_for(3)
+        cluster.submit_workload(workload(depth=60), Tuning(checkpoint_every_s=1000, run_ahead_layers=1))
+        cluster.until(lambda: cluster.run and cluster.status().gates_done)
+        cluster.world.spawn(let_leave(cluster, cluster.machines["m1"], 60))
+        cluster.until(lambda: cluster.saved.manifests, within_s=30)
+        assert cluster.run.attempt == 1 and not cluster.world.tally["history: suspended"]
+
+
+def test_with_any_sick_disk_a_run_ends_or_names_it():
+    tally = sum(map(simulate, SICK_DISKS[:8]), Counter())
+    assert tally["hanging calls"] and tally["refused calls"]
