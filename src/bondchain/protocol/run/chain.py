@@ -35,7 +35,7 @@ from bondchain.protocol.run.checkpoints import (
     work_clock_step_s,
 )
 from bondchain.protocol.run.controller import Controller
-from bondchain.protocol.run.eligibility import usable_bytes, with_enough_memory
+from bondchain.protocol.run.eligibility import needs_largest_machine, usable_bytes, with_enough_memory
 from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
@@ -114,7 +114,11 @@ class RunController(Controller):
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
         if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
             self.balancer.may_borrow = may_borrow(run, self._roster)
-            self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
+            chain, nodes = self.progress.chain(), self._roster.as_workers(sorted(self._has_now))
+            self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
+            self._run_ahead.cannot_spare_a_machine = needs_largest_machine(
+                nodes, chain.footprint * self.progress.state_bytes, chain.footprint * self._state_bytes_bound
+            )
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),

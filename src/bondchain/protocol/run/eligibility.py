@@ -9,7 +9,7 @@ run computes on machines that cannot save, if it needs their memory. If it needs
 leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is still there.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
@@ -59,6 +59,16 @@ def with_enough_memory(
         if needed_bytes() > max(usable_bytes(workers), usable_bytes(sound)):
             return workers + spare
     return workers
+
+
+def needs_largest_machine(workers: list[Worker], needed_bytes: float, at_cap_bytes: float) -> bool:
+    """Of several. A cap whose state would not fit at all says nothing of how large the run will be."""
+    by_machine = defaultdict[str, float](float)
+    for worker in workers:
+        by_machine[worker.machine] += usable_bytes([worker])
+    all_bytes = sum(by_machine.values())
+    likely_bytes = max(needed_bytes, at_cap_bytes) if at_cap_bytes <= all_bytes else needed_bytes
+    return len(by_machine) > 1 and likely_bytes > PLANNED_SHARE * (all_bytes - max(by_machine.values()))
 
 
 def usable_bytes(workers: Iterable[Worker]) -> float:

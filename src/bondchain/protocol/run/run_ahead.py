@@ -24,6 +24,7 @@ from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 
 CATCH_UP_SHARE = 1 / 4  # Of the bound on unsaved work: the time that the slowest site may need to catch up.
+NOTICE_CATCH_UP_S = 10.0  # The same time, for a run that would have to be saved within a machine's notice.
 RETAINED_MEMORY_SHARE = 0.05  # Of a node's memory.
 FREELY_RETAINED_BYTES = 2**29  # Beyond this, a node retains at most half as much as its share of the state.
 MOST_RETAINED_PER_S = 16  # Layers. Batches of small gates stop at each, and each costs a round of orders.
@@ -48,6 +49,7 @@ class RunAhead:
         self._awaited_since_s = 0.0  # at this time.
         self.retention: Retention | None = None  # For the nodes' orders.
         self.most_lead_layers = LEAST_LEAD_LAYERS  # For the horizon.
+        self.cannot_spare_a_machine = False  # For its memory. A notice would then suspend it.
         self.failed_tries = 0  # Checkpoints in a row for which retained values were missing.
 
     def revise(
@@ -69,6 +71,8 @@ class RunAhead:
         if not nodes:
             return
         layers_per_s, catch_up_s = progress.possible_layers_per_s, min(self._catch_up_s, hurry_s)
+        if self.cannot_spare_a_machine:
+            catch_up_s = min(catch_up_s, NOTICE_CATCH_UP_S)
         sizes_bytes = progress.sizes_bytes
         state_bytes = int(sizes_bytes.sum())
         self._has_large_sites = sizes_bytes.max() > (self.retention or Retention()).largest_site_bytes
@@ -92,7 +96,11 @@ class RunAhead:
         from_layer = max(from_layer, saved_layer + 1)
         self.retention = Retention(every, from_layer, room_bytes)
         affordable_layers = every * (room_bytes * len(nodes) // state_bytes)
-        self.most_lead_layers = max(LEAST_LEAD_LAYERS, self._catch_up_layers, affordable_layers)
+        # A state that is going to fill its nodes will leave no room for the values that are affordable now.
+        lead = (
+            int(safe_layers) if self.cannot_spare_a_machine else max(self._catch_up_layers, affordable_layers)
+        )
+        self.most_lead_layers = max(LEAST_LEAD_LAYERS, lead)
 
     def large_horizon(self, progress: Progress) -> int:
         """Sites that are too large to be retained wait at this layer, at which the others are retained."""
