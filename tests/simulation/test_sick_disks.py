@@ -7,6 +7,7 @@ import pytest
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.run.run_ahead import LEAST_LEAD_LAYERS
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.leavers import let_leave
 from tests.simulation.harm.sick_disks import SICK_DISKS
@@ -106,9 +107,9 @@ def test_after_one_error_a_probe_decides_whether_the_leader_stays(has_healed):
 
 
 @contextmanager
-def run_that_needs_m1(small_states=1.0, share_done=0.4, keep_state=False):
+def run_that_needs_m1(small_states=1.0, share_done=0.2, keep_state=False):
     """It is under way, and has saved nothing. The only other worker holds so many copies of its state."""
-    with small_nodes(small_states, machine_count=3, grace_s=10.0) as cluster:
+    with small_nodes(small_states, machine_count=3, grace_s=10.0, gate_s=0.25) as cluster:
         cluster.machines["m1"].memory_bytes = 40 * STATE_BYTES
         cluster.world.run_for(2)
         cluster.only_keep_files("n2")
@@ -125,7 +126,8 @@ def run_that_needs_m1(small_states=1.0, share_done=0.4, keep_state=False):
 def test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs(ailment, keep_state):
     with run_that_needs_m1(keep_state=keep_state) as cluster:
         setattr(cluster.machines["m1"].volume, ailment, ("create",))
-        cluster.until(lambda: cluster.saved.is_read)
+        cluster.until(lambda: cluster.saved.is_read, within_s=400)
+        assert cluster.world.tally["history: checkpoint_failed"]
         if keep_state:
             cluster.until(lambda: "the disk of m1" in cluster.status().reason, within_s=15)
             cluster.world.run_for(60)
@@ -180,6 +182,18 @@ def test_a_run_that_may_outgrow_the_machines_that_stay_is_saved_at_once():
         assert cluster.run.attempt == 1 and not cluster.world.tally["history: suspended"]
 
 
+@pytest.mark.parametrize(("small_states", "is_held_close"), [(2, True), (40, False)])
+def test_sites_stay_within_reach_of_a_notice_if_no_machine_can_be_spared(small_states, is_held_close):
+    limits = {"NOTICE_CATCH_UP_S": 1e-9}  # The simulator's gates are far slower than their model.
+    with small_nodes(small_states, machine_count=2) as cluster, constants_set_to(limits):
+        cluster.machines["m1"].memory_bytes = 40 * STATE_BYTES
+        cluster.world.run_for(3)
+        cluster.submit_workload(workload(depth=60), Tuning())
+        cluster.until(lambda: cluster.run and cluster.status().gates_done > 100)
+        progress = cluster.leader().core.term.controllers["r1"].progress
+        assert (progress.horizon - progress.slowest <= LEAST_LEAD_LAYERS) == is_held_close
+
+
 def test_with_any_sick_disk_a_run_ends_or_names_it():
-    tally = sum(map(simulate, SICK_DISKS[:8]), Counter())
+    tally = sum(map(simulate, SICK_DISKS[20:30]), Counter())
     assert tally["hanging calls"] and tally["refused calls"]

@@ -114,11 +114,9 @@ class RunController(Controller):
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
         if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
             self.balancer.may_borrow = may_borrow(run, self._roster)
-            chain, nodes = self.progress.chain(), self._roster.as_workers(sorted(self._has_now))
+            chain = self.progress.chain()
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
-            self._run_ahead.cannot_spare_a_machine = needs_largest_machine(
-                nodes, chain.footprint * self.progress.state_bytes, chain.footprint * self._state_bytes_bound
-            )
+            self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
@@ -204,6 +202,11 @@ class RunController(Controller):
 
         return with_enough_memory(draft.run, workers, needed_bytes, self._roster)
 
+    def _prepare_for_notice(self, workers: list[Worker], footprint: float) -> None:
+        self._run_ahead.cannot_spare_a_machine = needs_largest_machine(
+            workers, footprint * self.progress.state_bytes, footprint * self._state_bytes_bound
+        )
+
     def _save_if_it_may_outgrow(self, workers: list[Worker]) -> None:
         """A machine has left, and the state fits the others for now. That must not cost the work so far."""
         if self.progress.chain().footprint * self._state_bytes_bound > usable_bytes(workers) > 0:
@@ -247,6 +250,7 @@ class RunController(Controller):
         self._note_start(workers)
         self._track(attempt, start.layer, shards, start.computed_s)
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
+        self._prepare_for_notice(workers, self.progress.chain().footprint)  # Now, as the horizon never falls.
 
         move = self._propose(run, workers, None)
         assert move is not None

@@ -1,0 +1,11 @@
+# A leader whose disk took no writes went on leading
+
+**Found by** an independent test of long runs under faults, by a model. On a frozen disk, beside two sound coordinators, no submission was confirmed in 200 s.
+
+**Cause.** The service's probe saw the hang, but told only clients. The handover went by the nodes' scans, which only read, and by their syncs, which were never reached.
+
+**Fix.** The coordinator times its own writes, and the probe's, as a node does. A disk that hangs counts as having no room, so another coordinator beats it. The submission is now confirmed after 20 s.
+
+**Cost.** A stall of 12 s on a sound disk changes the leader, and submissions under way are sent again.
+
+**Test.** `test_a_leader_whose_disk_hangs_for_writes_lets_another_lead` in `tests/simulation/test_sick_disks.py`.
