@@ -23,4 +23,6 @@ Removing a folder and syncing a whole file system are not timed, since nothing b
 | The state at its cap | No. With a generous cap, a small run would never leave a dead disk |
 | **The present state, times its footprint** | Chosen. A run keeps a machine if it would else fill 80% of the others, and takes one back at 100%, so that it does not go to and fro. One that has run out of memory keeps all |
 
+Gates need less than a reading. So while no reading is within the horizon, a run whose gates fit the others even at its cap leaves the sick machine, and saves. It returns for the reading.
+
 Only the chosen options were built. Writing a needed machine's shards straight to other disks would also keep its checkpoints coming. That needs a new kind of transfer, since files are now only fetched from a disk.

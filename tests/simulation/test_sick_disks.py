@@ -126,11 +126,10 @@ def run_that_needs_m1(small_states=1.0, share_done=0.2, keep_state=False):
 def test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs(ailment, keep_state):
     with run_that_needs_m1(keep_state=keep_state) as cluster:
         setattr(cluster.machines["m1"].volume, ailment, ("create",))
-        cluster.until(lambda: cluster.saved.is_read, within_s=400)
+        cluster.until(lambda: cluster.run.gates_done_at, within_s=400)
         assert cluster.world.tally["history: checkpoint_failed"]
-        if keep_state:
-            cluster.until(lambda: "the disk of m1" in cluster.status().reason, within_s=15)
-            cluster.world.run_for(60)
+        cluster.world.run_for(60)
+        assert "the disk of m1" in cluster.status().reason or (cluster.run.phase == "done" and not keep_state)
         setattr(cluster.machines["m1"].volume, ailment, ())
         cluster.finish()
         assert cluster.run.attempt == 1
@@ -147,6 +146,16 @@ def test_a_run_takes_back_a_machine_with_a_sick_disk_once_it_has_grown():
 
         cluster.until(has_ended)
         assert not cluster.world.tally[FULL_NODES]
+
+
+def test_a_run_that_needs_a_sick_machine_only_for_its_reading_saves_without_it_until_then():
+    with run_that_needs_m1(small_states=3.5) as cluster:
+        cluster.machines["m1"].volume.hanging_calls = CHANGES
+        cluster.until(lambda: cluster.saved.manifests)
+        cluster.until(lambda: "n1" in cluster.run.plan.layout.by_node, within_s=400)
+        cluster.machines["m1"].volume.hanging_calls = ()
+        cluster.finish()
+        assert cluster.run.attempt == 1
 
 
 @pytest.mark.parametrize("how", ["notice", "drain"])

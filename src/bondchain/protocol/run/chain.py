@@ -25,7 +25,7 @@ from bondchain.protocol.placement.memory import (
     why_too_large,
 )
 from bondchain.protocol.placement.shares import Claim
-from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.placement.speeds import STATE_SHARE, Worker
 from bondchain.protocol.run import disk_room, haste, participants
 from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
@@ -42,7 +42,13 @@ from bondchain.protocol.run.participants import Reports, may_go, reports_on, sta
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.protocol.run.run_ahead import RunAhead
-from bondchain.protocol.run.stalls import Stall, why_memory_is_awaited, why_not_loadable, why_nothing_is_saved
+from bondchain.protocol.run.stalls import (
+    Stall,
+    why_memory_is_awaited,
+    why_not_loadable,
+    why_nothing_is_saved,
+    why_reading_must_wait,
+)
 from bondchain.protocol.run.state import RunEvent, RunState
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.readout.request import Request
@@ -195,12 +201,20 @@ class RunController(Controller):
     # Memory.
 
     def _with_enough_memory(self, draft: Draft, workers: list[Worker]) -> list[Worker]:
-        def needed_bytes() -> float:
-            if draft.saved.is_read:  # The sites only have to be written.
-                return self.progress.held_bytes / PLANNED_SHARE
-            return self.progress.chain().footprint * self.progress.state_bytes
+        return with_enough_memory(draft.run, workers, lambda: self._needed_bytes(draft), self._roster)
 
-        return with_enough_memory(draft.run, workers, needed_bytes, self._roster)
+    def _needed_bytes(self, draft: Draft) -> float:
+        """Of all its nodes together, in the near future."""
+        progress, at_cap_bytes = self.progress, max(self._state_bytes_bound, self.progress.held_bytes)
+        if draft.saved.is_read:  # The sites only have to be written.
+            return progress.held_bytes / PLANNED_SHARE
+        footprint = progress.chain().footprint
+        if draft.run.failure_history.has_run_out_of_memory:
+            return footprint * at_cap_bytes
+        readings = self._checkpoints.unsaved_readings(draft.saved)
+        is_reading_near = not draft.run.plan or any(layer <= progress.horizon for layer in readings[:1])
+        for_gates_bytes = math.inf if is_reading_near else at_cap_bytes / STATE_SHARE
+        return min(footprint * progress.state_bytes, for_gates_bytes)
 
     def _prepare_for_notice(self, workers: list[Worker], footprint: float) -> None:
         self._run_ahead.cannot_spare_a_machine = needs_largest_machine(
@@ -313,7 +327,10 @@ class RunController(Controller):
             self._finish(draft)
             return None
 
-        stall = self.health.check(plan, reports, progress, excused=lacks_disks or must_save)
+        unwritten = why_reading_must_wait(reports, workers, roster)
+        stall = self.health.check(
+            plan, reports, progress, excused=lacks_disks or must_save or bool(unwritten)
+        )
         if not (stall and stall.give_up) and not self._supply_files(draft, plan, reports):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
@@ -339,7 +356,7 @@ class RunController(Controller):
             return Stall(why_nothing_is_saved(roster))
         if not stall and draft.run.plan and (must_save or self.state is RunState.SUSPENDING):
             return self._checkpoints.why_held_up(draft.plan, reports)
-        return stall
+        return stall or unwritten
 
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
         """While a silent node is awaited, fetch the shards that the others would load without it."""

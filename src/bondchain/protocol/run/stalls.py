@@ -14,7 +14,9 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
 from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
+from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.escalation import REBOOT_S
+from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.quarantine import Loss
 from bondchain.results.arithmetic import within
 from bondchain.schemas.shards import Shard
@@ -107,6 +109,15 @@ def sick_machines_of(plan: AttemptPlan, roster: Roster) -> set[str]:
 
 def why_disks_are_awaited(machines: set[str]) -> str:
     return f"a checkpoint waits for the disk of {name_some(sorted(machines))}"
+
+
+def why_reading_must_wait(reports: Reports, workers: list[Worker], roster: Roster) -> Stall | None:
+    """For a reading on a sick disk whose machine the run has to keep. A restart would come back to it."""
+    holders = {
+        each.machine for each in workers if each.name in reports and reports[each.name].is_writing_point
+    }
+    sick = sorted(filter(roster.is_excluded, holders))
+    return Stall(f"a reading waits for the disk of {name_some(sick)}") if sick else None
 
 
 def why_nothing_is_saved(roster: Roster) -> str:
