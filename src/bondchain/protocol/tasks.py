@@ -21,7 +21,7 @@ from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import BraSite, Step
-from bondchain.results.members import MemberList, Paused
+from bondchain.results.members import Member, MemberList, Paused
 from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
 
@@ -223,7 +223,11 @@ class Loaded(NamedTuple):
     bra: Sequence[BraSite] = ()  # Beside each of them, if the run has one.
 
 
-class WriteShard(Task):
+class WriteWork(Task, kw_only=True):
+    lineage: str = ""  # The attempt's. It goes into the name.
+
+
+class WriteShard(WriteWork):
     """Save sites for the checkpoint with this serial. Gives the file's name."""
 
     serial: int
@@ -233,7 +237,7 @@ class WriteShard(Task):
     layer: int = 0
 
 
-class WritePoint(Task):
+class WritePoint(WriteWork):
     """Gives the file's name."""
 
     point: Point
@@ -241,16 +245,17 @@ class WritePoint(Task):
     tag: str = ""  # The attempt's.
 
 
-class WriteBatch(Task):
+class WriteBatch(WriteWork):
     """Gives the file's name."""
 
     batch: Batch
     results: list[bytes | Paused | None]  # No member is paused any more.
     attempt: int
     tag: str = ""  # The attempt's.
+    gates_left_out: int = 0
 
 
-class WriteBegunBatch(Task):
+class WriteBegunBatch(WriteWork):
     """For the checkpoint with this serial. Gives the file's name."""
 
     batch: Batch
@@ -259,12 +264,19 @@ class WriteBegunBatch(Task):
     serial: int
     tag: str = ""  # The checkpoint's.
 
+    @property
+    def member_count(self) -> int:
+        """Of those that have a result."""
+        return sum(isinstance(each, bytes) for each in self.results)
+
 
 class ReadBegunBatch(Task):
-    """Gives the `results` that were written."""
+    """Gives the `results` that were written, less what an earlier arithmetic has left unfinished."""
 
     batch: Batch
     file: str
+    earlier_arithmetic: str = ""
+    members: tuple[Member, ...] = ()  # Of the batch. They are needed only with an earlier arithmetic.
 
 
 # Looking after a machine's files.
@@ -288,7 +300,7 @@ class Scanned(NamedTuple):
 
 
 class FetchFile(Task):
-    """Raises FetchError if the other machine does not deliver."""
+    """Raises FetchError if the other machine does not deliver. Gives a shard's sites, if asked to."""
 
     transfer: Transfer
 
@@ -304,6 +316,10 @@ class RecordDrain(Task):
 
     drain_id: str
     known: frozenset[str]
+
+
+class ProbeDisk(Task):
+    """Write a small file, and remove it again."""
 
 
 class EndDrain(Task):

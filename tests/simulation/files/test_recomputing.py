@@ -1,4 +1,4 @@
-"""`resume --recompute`: the way on for a run that a backup knows as under way, and that has gone on since."""
+"""`resume --recompute`: the way on for a run whose checkpoint is missing, and that finds nothing to adopt."""
 
 import pytest
 
@@ -9,7 +9,7 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
-from tests.simulation.files.test_restored_store import JOBS, ledger_of, story, until_done
+from tests.simulation.files.test_restored_store import JOBS, ledger_of, story, until_done, without_adoption
 from tests.simulation.files.test_taking_back import SERIES, all_saved, submit, suspend
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
@@ -37,7 +37,7 @@ def saved_of(cluster):
 def test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses_nothing(job, monkeypatch):
     ladder = LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 400), Request())
     monkeypatch.setitem(JOBS, "a long ladder", lambda: ladder)
-    with story(job, machine_count=4) as told:
+    with story(job, machine_count=4) as told, without_adoption():
         cluster = told.cluster
         told.restart_with(told.backup)
         cluster.world.run_for(60)

@@ -11,7 +11,8 @@ MOST_MANIFESTS = 4
 def check_given_up(job, run, before, saved, events):
     """`before` and `saved` are what the run had saved, and has now."""
     was, now = before.given_up, saved.given_up
-    require(now.files.isdisjoint(saved.copies), PROMISE, "a file is both saved and given up")
+    shared = {name for fork in now.forks for name in fork.files}  # From before the two parted.
+    require((now.files - shared).isdisjoint(saved.copies), PROMISE, "a file is both saved and given up")
     require(len(now.manifests) <= MOST_MANIFESTS, "the store does not fill up", now.manifests)
 
     # What can be made again must be saved, given up, or saved anew.
@@ -24,14 +25,14 @@ def check_given_up(job, run, before, saved, events):
     for name in set(run.input_names).intersection([*before.copies, *was.inputs]):
         require(name in saved.copies or name in now.inputs, PROMISE, f"{name} is forgotten")
     if {run.phase, job.phase}.isdisjoint(("done", "cancelled")) and not _has_left_an_extension(events):
-        furthest, old_furthest = _furthest_layer(saved), _furthest_layer(before)
+        furthest, old_furthest = furthest_layer(saved), furthest_layer(before)
         require(furthest >= old_furthest, PROMISE, f"the checkpoint at layer {old_furthest} is forgotten")
         for each in before.begun + was.begun:
             own = [other.progress for other in saved.begun + now.begun if other.batch == each.batch]
             is_kept = each.batch in ranges or each in before.begun or max(own, default=()) >= each.progress
             require(is_kept and (own or each.batch in ranges), PROMISE, f"{each.file} is forgotten")
 
-    if taken_back := was.files.intersection(saved.copies).difference(run.input_names):
+    if taken_back := was.files.intersection(saved.copies).difference(run.input_names, before.copies):
         # A batch that one attempt saves twice gets the same name twice.
         made_again = {event["file"] for event in events if event["event"] in ("batch", "batch_begun")}
         is_told = taken_back <= made_again or any("taken_back" in (each["event"], *each) for each in events)
@@ -59,8 +60,9 @@ def left_lying(saved, is_in_reach):
             yield manifest.shards[0].file
 
 
-def _furthest_layer(saved):
-    return max((each.layer for each in saved.manifests + saved.given_up.manifests), default=-1)
+def furthest_layer(saved):
+    of_forks = [each for fork in saved.given_up.forks for each in fork.manifests]
+    return max((each.layer for each in (*saved.manifests, *saved.given_up.manifests, *of_forks)), default=-1)
 
 
 def _has_left_an_extension(events):

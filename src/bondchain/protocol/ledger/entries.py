@@ -3,11 +3,12 @@
 To rename a field or change its meaning, add a step to migration.py.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Literal, NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
@@ -24,9 +25,10 @@ from bondchain.schemas.submission import Tuning
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 StatePart = Literal["start", "bra"]  # The fields of `Inputs` that are states.
 
-# Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
-# used to write. Unfinished runs that were compiled before then wait to be submitted again.
-COMPILER_EDITION = 2
+COMPILER_EDITION = 2  # Raise this when a wrong answer of the compiler is fixed.
+# Raise this too if that touches common circuits, or when nodes can no longer read the inputs that it used to
+# write. Unfinished runs that were compiled before then wait to be submitted again.
+OLDEST_RUNNING_EDITION = 1
 KEPT_MANIFESTS = 2  # For each run: the newest checkpoint, and the one before in case that is lost.
 
 
@@ -107,6 +109,10 @@ class Spec(Struct, frozen=True):
         return {shard.file: job for part, job in parts for shard in getattr(self.inputs, part) if shard.sites}
 
     @property
+    def trusts_bars(self) -> bool:
+        return self.ladder is not None and self.ladder.trust == "bars"
+
+    @property
     def policy(self) -> Policy:
         truncation = self.inputs.truncation
         if self.outline:
@@ -128,6 +134,7 @@ class BegunBatch(Struct, frozen=True, order=True, array_like=True):
     file: str  # For each member in the range: its result, or how far it has got, or nil.
     member_count: int  # Of those that have a result.
     gates_done: int
+    earlier_arithmetic: str = ""  # That which wrote it, if the run has moved to another since.
 
     @property
     def progress(self) -> tuple[int, int]:
@@ -183,6 +190,7 @@ class AttemptPlan(Struct, frozen=True):
     has_memory_control: bool = False  # The control also shows that the node has memory to give.
     shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
     tag: str = ""  # Of the term that began it.
+    lineage: str = ""  # The run's, for the names of its files: see cluster/leftovers.py.
 
 
 class EarlierArithmetic(Struct, frozen=True):
@@ -275,11 +283,17 @@ class Run(LedgerEntry, frozen=True):
     lent_tasks: int = 0  # Parts of gates that lenders computed for the nodes that have left its plans.
     # Since when its losses count, and then when each of its last few attempts was lost: see run/interval.py.
     loss_times: tuple[float, ...] = ()
+    adopted_after: int | None = None  # The attempt after which it last adopted another store's work.
 
     @property
     def is_outdated(self) -> bool:
-        """Its program may be wrong, so it must not go on."""
+        """Its program may be wrong, so a repeated submission is compiled and held against it."""
         return self.compiler_edition < COMPILER_EDITION
+
+    @property
+    def needs_new_program(self) -> bool:
+        """It must not go on before that."""
+        return self.compiler_edition < OLDEST_RUNNING_EDITION
 
     @property
     def restart_count(self) -> int:
@@ -300,7 +314,15 @@ class Job(LedgerEntry, frozen=True, kw_only=True):
 
     runs: dict[int, str]  # For each member that has ever been asked for, the id of its run.
     decision: Decision  # The last of its policy.
-    finished_form: FinishedForm | None = None  # Of a ladder that was done, and is extended or lost a file.
+    finished_form: FinishedForm | None = None  # If it was done, and has been extended or has lost a file.
+    is_being_extended: bool = False  # It has been given another policy since then.
+    has_new_policy: bool = False  # That has yet to be asked, so `decision` is taken over from the last one.
+    bars_have_decided: bool = False  # On a result, so that the estimates may no longer choose a smaller cap.
+
+    def bound_as_its_result(self, arithmetics: Sequence[str | None]) -> "Job":
+        """Undo a move in which its result has no share. These are the arithmetics of the result's runs."""
+        is_shared = self.moved_to is None or self.moved_to in arithmetics
+        return self if is_shared else replace(self, moved_to=arithmetics[0])
 
 
 class SavedPoint(Struct, frozen=True):
@@ -315,6 +337,31 @@ class SavedBatch(Struct, frozen=True, order=True, array_like=True):
     gates_left_out: int = 0  # By members that stopped early.
 
 
+class Fork(Struct, frozen=True):
+    """Work that a run is computing again with other bits. The two never mix: see run/arithmetic.py."""
+
+    arithmetic: str | None  # This and the next are as the run had them.
+    earlier: tuple[EarlierArithmetic, ...]
+    manifests: tuple[Manifest, ...]  # Newest first.
+    points: tuple[SavedPoint, ...]  # From the first on.
+    needs_state: bool  # The run would not be done with these points alone.
+
+    @property
+    def is_read(self) -> bool:
+        return bool(self.points) and self.points[-1].final
+
+    @property
+    def is_result(self) -> bool:
+        """The run would be done with it."""
+        layers = [each.layer for each in self.manifests]
+        return self.is_read and (not self.needs_state or self.points[-1].layer in layers)
+
+    @property
+    def files(self) -> set[str]:
+        """The run may still have some of them: those from before the two parted."""
+        return {*files_of(self.manifests), *(each.file for each in self.points)}
+
+
 class GivenUp(Struct, frozen=True, omit_defaults=True):
     """What a run had saved, and goes on without because some of it was judged lost.
 
@@ -327,18 +374,21 @@ class GivenUp(Struct, frozen=True, omit_defaults=True):
     batches: tuple[SavedBatch, ...] = ()
     begun: tuple[BegunBatch, ...] = ()
     inputs: tuple[str, ...] = ()
+    forks: tuple[Fork, ...] = ()  # Oldest first. The fields above have the bits of what is saved.
     # How the run stood before the loss.
     done_at: float | None = None
     was_held: bool = False
+    awaits_inputs: bool = False  # Its job has ended for want of them, perhaps as done without its kept state.
 
     @property
     def has_work(self) -> bool:
         """Whether it has anything that the run has computed."""
-        return bool(self.manifests or self.points or self.batches or self.begun)
+        return bool(self.manifests or self.points or self.batches or self.begun or self.forks)
 
     @property
     def files(self) -> set[str]:
         others = [each.file for each in self.points] + [each.file for each in self.batches]
+        others += [name for fork in self.forks for name in fork.files]
         return {*self.inputs, *files_of(self.manifests), *others, *(each.file for each in self.begun)}
 
 

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
+from bondchain.protocol.cluster.leftovers import lineage_of
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
@@ -17,9 +18,15 @@ from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timelin
 from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
-from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes, why_too_large
+from bondchain.protocol.placement.memory import (
+    PLANNED_SHARE,
+    footprint_of,
+    most_state_bytes,
+    walks_bytes,
+    why_too_large,
+)
 from bondchain.protocol.placement.shares import Claim
-from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.placement.speeds import STATE_SHARE, Worker
 from bondchain.protocol.run import disk_room, haste, participants
 from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
@@ -29,13 +36,20 @@ from bondchain.protocol.run.checkpoints import (
     work_clock_step_s,
 )
 from bondchain.protocol.run.controller import Controller
+from bondchain.protocol.run.eligibility import needs_largest_machine, usable_bytes, with_enough_memory
 from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.protocol.run.run_ahead import RunAhead
-from bondchain.protocol.run.stalls import Stall, why_not_loadable, why_nothing_is_saved
+from bondchain.protocol.run.stalls import (
+    Stall,
+    why_memory_is_awaited,
+    why_not_loadable,
+    why_nothing_is_saved,
+    why_reading_must_wait,
+)
 from bondchain.protocol.run.state import RunEvent, RunState
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.readout.request import Request
@@ -107,7 +121,9 @@ class RunController(Controller):
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
         if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
             self.balancer.may_borrow = may_borrow(run, self._roster)
-            self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
+            chain = self.progress.chain()
+            self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
+            self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
@@ -183,6 +199,34 @@ class RunController(Controller):
         of_disks = disk_room.warning(chain, self._max_bond, foreseen_bytes, written_bytes, self._roster)
         return list(filter(None, [of_memory, of_disks]))
 
+    # Memory.
+
+    def _with_enough_memory(self, draft: Draft, workers: list[Worker]) -> list[Worker]:
+        return with_enough_memory(draft.run, workers, lambda: self._needed_bytes(draft), self._roster)
+
+    def _needed_bytes(self, draft: Draft) -> float:
+        """Of all its nodes together, in the near future."""
+        progress, at_cap_bytes = self.progress, max(self._state_bytes_bound, self.progress.held_bytes)
+        if draft.saved.is_read:  # The sites only have to be written.
+            return progress.held_bytes / PLANNED_SHARE
+        footprint = progress.chain().footprint
+        if draft.run.failure_history.has_run_out_of_memory:
+            return footprint * at_cap_bytes
+        readings = self._checkpoints.unsaved_readings(draft.saved)
+        is_reading_near = not draft.run.plan or any(layer <= progress.horizon for layer in readings[:1])
+        for_gates_bytes = math.inf if is_reading_near else at_cap_bytes / STATE_SHARE
+        return min(footprint * progress.state_bytes, for_gates_bytes)
+
+    def _prepare_for_notice(self, workers: list[Worker], footprint: float) -> None:
+        self._run_ahead.cannot_spare_a_machine = needs_largest_machine(
+            workers, footprint * self.progress.state_bytes, footprint * self._state_bytes_bound
+        )
+
+    def _save_if_it_may_outgrow(self, workers: list[Worker]) -> None:
+        """A machine has left, and the state fits the others for now. That must not cost the work so far."""
+        if self.progress.chain().footprint * self._state_bytes_bound > usable_bytes(workers) > 0:
+            self._checkpoints.is_urgent = True
+
     # Starting an attempt.
 
     def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None:
@@ -192,6 +236,8 @@ class RunController(Controller):
         assert shards is not None
         if absent := [shard for shard in shards + run.bra_shards if not roster.machines.places(shard.file)]:
             return why_not_loadable(roster, draft.saved, absent)
+        if stall := why_memory_is_awaited(run, roster, sum(size_of(shard.file) for shard in shards)):
+            return stall
         if not self._may_lose_more(workers):
             self._start(draft, workers, start, shards)
         return None
@@ -214,11 +260,13 @@ class RunController(Controller):
         arithmetic = workers[0].arithmetic
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
         note_start(draft, start)
+        draft.update(arithmetic=arithmetic, computed_s=start.computed_s)
 
         attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
         self._note_start(workers)
         self._track(attempt, start.layer, shards, start.computed_s)
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
+        self._prepare_for_notice(workers, self.progress.chain().footprint)  # Now, as the horizon never falls.
 
         move = self._propose(run, workers, None)
         assert move is not None
@@ -236,9 +284,9 @@ class RunController(Controller):
             has_memory_control=run.failure_history.calls_for_memory_control,
             walks_bytes=walks_bytes(workers, self.balancer.is_spread),
             tag=roster.tag,
+            lineage=lineage_of(draft.run),
         )
         draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
-        draft.update(arithmetic=arithmetic, computed_s=start.computed_s)
         if start.layer < self._program.depth:
             draft.update(gates_done_at=None)
         if attempt > 1:
@@ -281,7 +329,10 @@ class RunController(Controller):
             self._finish(draft)
             return None
 
-        stall = self.health.check(plan, reports, progress, excused=lacks_disks or must_save)
+        unwritten = why_reading_must_wait(reports, workers, roster)
+        stall = self.health.check(
+            plan, reports, progress, excused=lacks_disks or must_save or bool(unwritten)
+        )
         if not (stall and stall.give_up) and not self._supply_files(draft, plan, reports):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
@@ -305,7 +356,9 @@ class RunController(Controller):
             must_save and len(roster.machines.storage_machines()) < roster.machines.copy_count
         ):
             return Stall(why_nothing_is_saved(roster))
-        return stall
+        if not stall and draft.run.plan and (must_save or self.state is RunState.SUSPENDING):
+            return self._checkpoints.why_held_up(draft.plan, reports)
+        return stall or unwritten
 
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
         """While a silent node is awaited, fetch the shards that the others would load without it."""
@@ -333,6 +386,8 @@ class RunController(Controller):
         if len(staying) < len(plan.participants):
             count_loans_of(plan.participants.keys() - staying, draft, self._roster)
             draft.replan(participants=staying)
+            if not staying.keys() >= set(haste.hurried_leavers(plan, self._roster)):
+                self._save_if_it_may_outgrow(workers)
 
         if self.state is RunState.LOADING:
             return  # Until every site is loaded, nobody knows how large they are.
