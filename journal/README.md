@@ -69,6 +69,8 @@ Release 0.3 added these:
 | [light-cone.md](compiler/light-cone.md) | A light cone that knows which gates commute |
 | [fans.md](compiler/fans.md) | Layers that depend only on a count of ones are phases on sectors |
 | [dialects.md](compiler/dialects.md) | The exports of other tools are rewritten as OpenQASM before they are read |
+| [statements-as-written.md](compiler/statements-as-written.md) | A statement's meaning is settled once, and its written name travels with it |
+| [editions.md](compiler/editions.md) | Which programs of an earlier compiler may go on |
 
 | Readings, and how far to trust them: `readout/` | |
 |---|---|
@@ -90,6 +92,7 @@ Release 0.3 added these:
 | [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
 | [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
 | [held-states.md](readout/held-states.md) | How a state of another program gets its charges and its canonical form |
+| [following-a-run.md](readout/following-a-run.md) | A state is named by how its run ended, and one function says what may follow it |
 | [one-result.md](readout/one-result.md) | One type of result, and each option declared once |
 
 | Speed on the cores of one host: `cores/` | |
@@ -136,6 +139,9 @@ Release 0.3 added these:
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
 | [taking-back.md](saving/taking-back.md) | Giving up forgets nothing, so a wrong verdict of loss costs only time |
+| [finished-results.md](saving/finished-results.md) | Only a newer result or a deletion takes a finished result away |
+| [adopting-leftovers.md](saving/adopting-leftovers.md) | A run adopts the work that another copy of the store has saved |
+| [last-copies.md](saving/last-copies.md) | What is urgent to copy follows from how few sound copies stay |
 | [copies-by-room.md](saving/copies-by-room.md) | A second copy avoids a disk that is short of room |
 | [third-copies.md](saving/third-copies.md) | Circuits and results get a third copy, and `verify` asks what can be fetched |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
@@ -155,6 +161,7 @@ Release 0.3 added these:
 | [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
 | [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
+| [sick-disks.md](surviving/sick-disks.md) | A sick disk is named, and never sends sites to nodes that cannot hold them |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
 | [backups.md](surviving/backups.md) | A backup holds keys, and a restore founds a new store; what we assume of etcd and SQLite |
@@ -227,6 +234,7 @@ Those that are still open say so, and are among the [known issues](../docs/known
 | [extensions/](bugs/extensions/), [upgrades/](bugs/upgrades/) | Jobs that are submitted again, or outlive a release |
 | [circuits/](bugs/circuits/), [series/](bugs/series/) | Another circuit was run, or read, than was written |
 | [results/](bugs/results/) | Results, tables and start states |
+| [states/](bugs/states/) | A job started from another state than was meant, or two series did not make one |
 | [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
 | [clients/](bugs/clients/) | Calls and their answers, between a client and the leader |
 | [operating/](bugs/operating/) | Commands and status that told the operator what was not so |
