@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, TypeVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 from typer import Argument, Option
 
@@ -35,15 +36,24 @@ def submit(
     priority: Annotated[int, Option(help="Among your own runs, higher goes first.")] = 0,
     # Off by default. `Submission.keep_state` in schemas/submission.py says why, and when to turn it on.
     keep_state: Annotated[
-        bool, Option("--keep-state", help="For `result --save-state`, or to start from: run:ID.")
-    ] = False,
+        bool | None,
+        Option(help="For `result --save-state`, or to start from: run:ID. Default: only with --after."),
+    ] = None,
 ) -> None:
     """Queue a circuit, and print the run's full id once the submission is durable."""
+    tuning = replace(tuning, priority=priority)
+    digest = "" if key is None else job_for.digest(key, name, keep_state, tuning)
     key = secrets.token_hex(12) if key is None else key
-    job, tuning = job_for(lambda: client), replace(tuning, priority=priority)
-    keep_state |= job.earlier is not None
-    submission = job.submission(key, tuning, name=name or job.name, keep_state=keep_state)
-    print(remote.submit(client, job, submission), flush=True)
+    try:
+        job = job_for(lambda: client).keeping_state(keep_state)
+        submission = job.submission(key, tuning, name=name or job.name, command_digest=digest or UNSET)
+        run = remote.submit(client, job, submission)
+    except BadInput:  # This may be a repeat, and the earlier run may have been deleted or extended since.
+        found = client.run_of_command(digest) if digest else None
+        if found is None or found.state == "failed":
+            raise
+        run = found.id
+    print(run, flush=True)
 
 
 def watch(run: RunArgument, client: Connected) -> None:
