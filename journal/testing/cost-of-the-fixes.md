@@ -57,3 +57,12 @@ In one profile, 28% of the leader's time went to [checking the bounds of the nod
 ## What was not measured
 
 Dynamic circuits, which have [more steps](../bugs/gates/cut-off-branch-is-drawn.md); lists and shots, whose members now run in turns; and separate machines.
+
+## The fixes since 7a6028b3
+
+The two commits ran in turn on 32 virtual cores of an AMD EPYC, three times each. The later one is 42caf08e. Neither difference is beyond the noise of that host.
+
+| Job | 7a6028b3 | With the fixes |
+|---|---|---|
+| `disordered`, 1,500 × 4,002, `--max-bond 96 --cutoff 1e-10` | 27.9, 32.6, 29.0 s | 33.3, 29.5, 25.2 s |
+| `lab`, 512 × 20, `--max-bond 128 --shots 100`, whose reading is now exact | 5.0, 3.7, 4.0 s | 5.2, 3.9, 3.6 s |

@@ -19,14 +19,34 @@ def wall(count):
 
 @pytest.mark.parametrize(
     "text",
-    ["n0\nn1", "c+0 c1\nc+1 c0", "S+0 S-1\r\nS+1", "Z0\rZ1", "a = Z0,b = Z1", "a=n0; b=n1", "a = Z0 b = Z1"],
+    [
+        "n0\nn1",
+        "c+0 c1\nc+1 c0",
+        "S+0 S-1\r\nS+1",
+        "Z0\rZ1",
+        "Z0 + 1\nZ1",
+        "Z0,right = Z1",
+        "a = Z0,b = Z1",
+        "a=n0; b=n1",
+        "a = Z0 b = Z1",
+    ],
 )
 def test_observables_that_were_run_together_are_refused(text):
     with pytest.raises(BadInput, match="several observables"):
         bondchain.run(wall(4), 4, text)
 
 
-@pytest.mark.parametrize("text", ["S(q=0, t=1) = n0 + n1", "O=Z0 = n0\n + n1", "n0 +\n n1"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "C(t=0, Z0 Z1) = n0 + n1",
+        "h=0.5 spin1 z = 2 n0",
+        "J=1, chain2 end = 2 n0",
+        "n0, late = 2 n0",
+        "O=Z0 = n0\n + n1",
+        "n0 +\n n1",
+    ],
+)
 def test_one_observable_may_have_a_long_name_and_several_lines(text):
     assert bondchain.run(wall(4), 4, text).values == pytest.approx([2])
 

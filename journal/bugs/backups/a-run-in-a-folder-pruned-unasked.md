@@ -4,7 +4,7 @@
 
 **Cause.** It pruned all leftovers of its job, as no leader stays for a day in such a folder.
 
-**Fix.** It erases only those that the leader would after that day.
+**Fix.** It erases only checkpoints that its job has got beyond, and never a reading or a final state.
 
 **Test.** `tests/cli/test_restored_folders.py`.
 

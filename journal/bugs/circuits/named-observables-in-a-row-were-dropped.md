@@ -4,7 +4,7 @@
 
 **Cause.** A name ends at the last `=`, so that it may be `S(q=0)`.
 
-**Fix.** A name that holds an observable and then more text is refused.
+**Fix.** A name that holds an observable and then more text is refused. The first version looked for any factor, and so refused `h=0.5 spin1 z` and `C(t=0, Z0 Z1)`, as an independent test of the fix showed.
 
 **Test.** `test_observables_that_were_run_together_are_refused` in `tests/frontend/test_nothing_is_dropped.py`.
 

@@ -360,7 +360,7 @@ class Client:
         return decode_answer(answer, answers.Pruned)
 
     def tidy_up(self, run: str | None) -> None:
-        """Erase now the leftovers that would go by themselves after a day."""
+        """Erase the leftover checkpoints that this run has got beyond. For operators."""
         self._connection.call("POST", "store", "prune", body=answers.Pruning(run=run, only_made_up_for=True))
 
     def create_token(self, user: str, operator: bool = False) -> str:

@@ -147,7 +147,7 @@ class Pruning(Struct, frozen=True, forbid_unknown_fields=True):
     strays: bool = False  # Also erase the runs that the store does not know.
     dry_run: bool = False  # Erase nothing, and only tell.
     run: RunId | None = None  # Only the files of this one.
-    only_made_up_for: bool = False  # Only the leftovers that would go by themselves after a day.
+    only_made_up_for: bool = False  # Only checkpoints that their runs have got beyond.
 
 
 class Pruned(Struct, frozen=True):

@@ -23,7 +23,7 @@ from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
-from bondchain.protocol.files import DAMAGED, UNREADABLE, folder_of, is_sound, run_of
+from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
 from bondchain.protocol.ledger import Ledger, Run, files_of
 from bondchain.protocol.names import job_of, tag_of
@@ -109,11 +109,22 @@ class Tidier:
         return {name: _paths_of(job, kept.leftovers) for name, kept in self._listed()}
 
     def made_up_for(self, job: str | None = None) -> Paths:
-        """Those of the `leftovers` that no other store can need."""
-        return {
-            name: tuple(self._due(kept, {job} if job else set(map(job_of, kept.leftovers)), False))
-            for name, kept in self._listed()
-        }
+        """Those of the `leftovers` that would go after a day.
+
+        Unless the job is from a backup, so too any checkpoint on the way to a run's finished result.
+        """
+
+        def may_go(path: str) -> bool:
+            run, folder = self._ledger.runs.get(run_of(path)), CheckpointName.parse(path)
+            if run is None or folder is None or not self._is_on_the_disks(run.id):
+                return False
+            is_passed = folder.layer is not None and folder.layer < self._ledger.saved[run.id].read_through
+            is_on_the_way = run.phase == "done" and (is_passed or folder.kind == "begun")
+            return is_made_up_for(self._ledger, path) or (
+                is_on_the_way and not self.signs.is_from_a_backup(run.id)
+            )
+
+        return {name: tuple(filter(may_go, paths)) for name, paths in self.leftovers(job).items()}
 
     def strays(self, job: str | None = None) -> Paths:
         """Likewise."""
