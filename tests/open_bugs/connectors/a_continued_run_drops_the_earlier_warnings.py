@@ -1,15 +1,18 @@
-"""P125, D136: overlaps have their true phase, or a warning that says why not.
+"""P125: overlaps have their true phase, or a warning that says why not.
 
 The scene: the first stage is composed of steps with a global phase each, so its series of overlaps has wrong
 phases, and a warning. The run `after` it has the same points. The control runs all steps as one circuit.
 The warning that a stage was a single trajectory is dropped in the same way.
+
+Found by a model, in an independent test of the clients and connectors. The cause: only the earlier result's
+series is passed on, in frontend/job.py and results/joining.py.
 """
 
 import numpy as np
-from common import CONTROL, main, refused, run
 from qiskit import QuantumCircuit
 
 from bondchain import BadInput, State
+from tests.open_bugs.scenes import CONTROL, main, refused, run
 
 
 def steps(*phases):

@@ -1,13 +1,17 @@
-"""D175, D131, P126: point k is after k × `every_layers` layers. A continued series is one, or is refused.
+"""P126: point k is after k × `every_layers` layers. A continued series is one, or is refused.
 
 The scene: a series is read every 4 layers, over two stages of 6 layers each. The documents say to go by k,
 and not by `series.layers`. The control has stages of 8 and 4 layers. A warning is a sound answer too.
+
+Found by a model, in an independent test of the clients and connectors. The cause: results/joining.py keeps
+the first stage's end, where the spacing begins anew, and frontend/going_on.py does not check that the earlier
+series ended on its grid.
 """
 
-from common import CONTROL, main, refused, run
 from qiskit import QuantumCircuit
 
 from bondchain import BadInput
+from tests.open_bugs.scenes import CONTROL, main, refused, run
 
 
 def steps(count):

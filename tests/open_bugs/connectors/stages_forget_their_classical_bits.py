@@ -2,12 +2,15 @@
 
 The scene: the first stage measures an ancilla in the middle, and resets it. The second, given `after` it,
 corrects a qubit by that very bit. The control runs both as one circuit. A warning is a sound answer too.
+
+Found by a model, in an independent test of the clients and connectors. The cause: frontend/going_on.py
+neither carries classical bits over, nor refuses a stage that reads a bit before writing it.
 """
 
-from common import CONTROL, main, refused, run
 from qiskit import QuantumCircuit
 
 from bondchain import BadInput
+from tests.open_bugs.scenes import CONTROL, main, refused, run
 
 
 def scene():

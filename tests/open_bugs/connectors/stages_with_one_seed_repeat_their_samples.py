@@ -1,14 +1,17 @@
-"""readings.md, "Samples along the way", and D131: each point of a series has its own random numbers.
+"""readings.md, "Samples along the way": each point of a series has its own random numbers.
 
 The scene: the loop of states.md, `result = run(step, after=result)`, is given a seed to make it repeatable.
 Each qubit is 0 or 1 with equal chances at each point, so two points must agree in about half of their bits.
 The control runs the same steps as one circuit, with the same seed.
+
+Found by a model, in an independent test of the clients and connectors. The cause: readout/samples.py seeds a
+unitary run's samples by the seed and its own layer only. The start state's digest enters only dynamic draws.
 """
 
-from common import CONTROL, main, refused, run
 from qiskit import QuantumCircuit
 
 from bondchain import BadInput
+from tests.open_bugs.scenes import CONTROL, main, refused, run
 
 
 def scene():

@@ -1,19 +1,22 @@
-"""D170, D129: `transpile(circuit, backend)` lowers to the noise model's basis, and a backend takes a start.
+"""Promised: `transpile(circuit, backend)` lowers to the noise model's basis, and a backend takes a start.
 
 The scene: a backend starts from 111011, and its circuit is transpiled for it, as the documents ask under a
 noise model. Qiskit takes the two idle qubits for ancillas in |0>, so the `mcx` gate no longer flips its
 target. Nothing warns, and no document names `qubits_initially_zero=False`, which the control gives.
 A warning is a sound answer too.
+
+Found by a model, in an independent test of the clients and connectors. The cause: Qiskit's default is
+`qubits_initially_zero=True`, and `Backend.target` does not warn of it.
 """
 
 import warnings
 
-from common import CONTROL, main, refused
 from qiskit import QuantumCircuit, transpile
 from qiskit_aer.noise import NoiseModel, depolarizing_error
 
 from bondchain import BadInput
 from bondchain.primitives import Backend
+from tests.open_bugs.scenes import CONTROL, main, refused
 
 
 def scene():

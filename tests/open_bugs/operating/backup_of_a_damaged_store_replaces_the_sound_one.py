@@ -1,16 +1,21 @@
-"""P73b, P73c, D36, P101: a damaged store says so, and a backup is checked before it replaces the last one.
+"""P73b, P73c, P101: a damaged store says so, and a backup is checked before it replaces the last one.
 
 A nightly backup has the finished job. Then one bit rots in the header of a page of `store.sqlite`, and hides
 rows. The census is rewritten with each commit, so it lies beside the newest rows, and goes with them. A
 backup with no census is checked against nothing, and not by SQLite's own check either. So the next nightly
 backup succeeds, and replaces the sound one. The control has the same damage, and leaves that backup out.
+
+Found by a model, in an independent test of the operator's tools. The cause: `check_census` passes if there is
+no census, and `_snapshot` in runtime/store/sqlite.py runs no `integrity_check`.
 """
 
 import sqlite3
 from contextlib import closing, suppress
 from itertools import product
 
-from common import IS_CONTROL, OneHost, circuit, no_scene, scratch, verdict
+from tests.open_bugs.circuit_files import brick_file
+from tests.open_bugs.clusters import OneHost
+from tests.open_bugs.scenes import CONTROL, no_scene, scratch, verdict
 
 PAGE_BYTES = 4096
 
@@ -32,7 +37,7 @@ with scratch() as folder:
     store = cluster.dir / "coordinator" / "store.sqlite"
     for _ in range(6):
         with cluster:
-            run, before = cluster.finish(circuit(folder / "circuit.qasm"), "--max-bond", 8)
+            run, before = cluster.finish(brick_file(folder / "circuit.qasm"), "--max-bond", 8)
         with closing(sqlite3.connect(store)) as db:
             db.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # As SQLite does by itself, from time to time.
         if damaged := with_hidden_rows(store.read_bytes(), folder / "trial"):
@@ -42,7 +47,7 @@ with scratch() as folder:
     whole = cluster.must("store", "backup", nightly)
 
     store.write_bytes(damaged)
-    short = "" if IS_CONTROL else cluster.call("store", "backup", nightly).stdout
+    short = "" if CONTROL else cluster.call("store", "backup", nightly).stdout
     cluster.must("store", "restore", nightly)
     if isinstance(after := cluster.result(run), str):
         verdict(

@@ -1,17 +1,17 @@
-"""P71, D179: `run --dir` opens every earlier release's folder with the command that made it.
+"""P71: `run --dir` opens every earlier release's folder with the command that made it.
 
 Commit b0c0a14 finishes a circuit on neighbours with one measurement and one `if`. Today the same command is
 refused, although none of the guide's three exceptions applies. Dynamic programs count as the same only if
 their digests are equal. The control leaves the measurement and the `if` out.
+
+Found by a model, in an independent test of the operator's tools. The cause: circuit/equivalence.py compares
+dynamic programs only by their digests.
 """
 
-from common import IS_CONTROL, bondchain, brickwork, must, qasm, release, said, scratch, verdict
+from tests.open_bugs.scenes import CONTROL, FOLDER, call, said, unpack, verdict
 
-with scratch() as folder:
-    dynamic = [] if IS_CONTROL else ["creg c[1];", "measure q[2] -> c[0];", "if(c==1) x q[3];"]
-    path = qasm(folder / "circuit.qasm", 6, [*brickwork(6, 3, 0.7), *dynamic, *brickwork(6, 3, 0.4)])
-    command = "run", path, "--max-bond", 8, "--seed", 5, "--nodes", 1, "--dir", folder / "run"
-    must(*command, program=release("b0c0a14"))
-    if (done := bondchain(*command)).returncode:
-        verdict(True, f"the same command is refused: {' '.join(done.stderr.split())[:200] or said(done)}")
-    verdict(False, "the same command gives the result")
+unpack("open-bugs", FOLDER)
+name = "unitary" if CONTROL else "dynamic"
+command = "run", f"{name}.qasm", "--max-bond", 8, "--seed", 5, "--nodes", 1, "--dir", name
+done = call(*command, cwd=FOLDER / "run-folders")
+verdict(done.returncode, f"the same command exits with {done.returncode}: {said(done)}")

@@ -1,27 +1,32 @@
-"""D36, P73a: `store backup` replaces only an earlier backup of the same store.
+"""P73a: `store backup` replaces only an earlier backup of the same store.
 
 A nightly backup always goes to the same file, and has the finished job r2. The coordinator's disk then comes
 back as an old snapshot, which lacks r2. The next nightly backup replaces the newer one, which was the only
 store that knew r2, since it compares only the stores' ids. The control leaves that nightly backup out.
+
+Found by a model, in an independent test of the operator's tools. The cause: `_check_may_replace` in
+launch/backups.py does not compare how far the stores have got.
 """
 
 import shutil
 
-from common import IS_CONTROL, OneHost, circuit, scratch, verdict
+from tests.open_bugs.circuit_files import brick_file
+from tests.open_bugs.clusters import OneHost
+from tests.open_bugs.scenes import CONTROL, scratch, verdict
 
 with scratch() as folder:
     cluster, nightly = OneHost(folder, "--machines", 2, "--nodes", 2), folder / "nightly"
     with cluster:
-        cluster.finish(circuit(folder / "first.qasm"), "--max-bond", 8)
+        cluster.finish(brick_file(folder / "first.qasm"), "--max-bond", 8)
     shutil.copytree(cluster.dir / "coordinator", folder / "snapshot")
     with cluster:
-        run, before = cluster.finish(circuit(folder / "second.qasm", angle=0.9), "--max-bond", 8)
+        run, before = cluster.finish(brick_file(folder / "second.qasm", angle=0.9), "--max-bond", 8)
         cluster.must("store", "backup", nightly)
 
     shutil.rmtree(cluster.dir / "coordinator")
     shutil.copytree(folder / "snapshot", cluster.dir / "coordinator")
     with cluster:
-        if not IS_CONTROL:
+        if not CONTROL:
             cluster.call("store", "backup", nightly)
     cluster.must("store", "restore", nightly)
     if isinstance(after := cluster.result(run), str):

@@ -1,39 +1,35 @@
-"""P82, P73a, D38, D41: a restore erases nothing, and an earlier release can open its restored store.
+"""P82, P73a: a restore erases nothing, and an earlier release can open its restored store.
 
-Release 0.1 finishes r1, today's `store backup` is made, and 0.1 finishes r2. Today's `store restore` puts the
-backup back, and 0.1 is started on it and asked for nothing. Then the restore is undone, and r2 must be
-served. The restore raises the last job's number by 100,000, and releases before 0.2 erase every run up to
-that number which their store lacks. The control puts back a plain copy of the same store instead.
+Releases before 0.2 erase, as they start, every run up to the store's `last_run` that the store lacks. Today's
+`store restore` raises that number by 100,000 in their backups too, so whoever goes back to such a release
+loses all later jobs. This scene shows only the cause, since the rest needs that release. The control restores
+nothing.
+
+Found by a model, in an independent test of the operator's tools. The cause: runtime/store/restored.py raises
+`last_run` also in a store of the old form.
 """
 
-import shutil
+import sqlite3
+from contextlib import closing
 
-from common import BONDCHAIN, IS_CONTROL, OneHost, circuit, release, scratch, verdict, within
+import msgspec
 
-with (
-    scratch() as folder,
-    OneHost(folder, "--machines", 2, "--nodes", 2, program=release("5b088a6")) as cluster,
-):
-    cluster.finish(circuit(folder / "first.qasm"), "--max-bond", 8)
-    cluster.down()
-    cluster.must("store", "backup", folder / "earlier", program=BONDCHAIN)
-    shutil.copytree(cluster.dir / "coordinator", folder / "copy")
-    cluster.up()
-    run, before = cluster.finish(circuit(folder / "second.qasm", angle=0.9), "--max-bond", 8)
-    cluster.down()
-    cluster.must("store", "backup", folder / "later", program=BONDCHAIN)
-    if IS_CONTROL:
-        shutil.rmtree(cluster.dir / "coordinator")
-        shutil.copytree(folder / "copy", cluster.dir / "coordinator")
-    else:
-        cluster.must("store", "restore", folder / "earlier", program=BONDCHAIN)
-    cluster.up()
-    within(5, lambda: not any(cluster.dir.glob(f"machines/*/{run}")))
-    cluster.down()
+from tests.open_bugs.clusters import OneHost
+from tests.open_bugs.scenes import CONTROL, FOLDER, unpack, verdict
 
-    cluster.program = BONDCHAIN
-    cluster.must("store", "restore", folder / "later")
-    if isinstance(after := cluster.result(run), str):
-        copy_count = len(list(cluster.dir.glob(f"machines/*/{run}")))
-        verdict(True, f"with the restore undone, {run} is on {copy_count} disks, and has no result: {after}")
-    verdict(after["observables"] != before["observables"], f"{run} is served after the restore was undone")
+
+def last_run():
+    with closing(sqlite3.connect(cluster.dir / "coordinator" / "store.sqlite")) as store:
+        entries = dict(store.execute("SELECT key, value FROM entries"))
+    return msgspec.msgpack.decode(entries[b"ledger/cluster"])["last_run"]
+
+
+unpack("open-bugs", FOLDER)
+cluster = OneHost(FOLDER / "two-runs")
+cluster.must("store", "backup", FOLDER / "backup")
+before = last_run()
+if not CONTROL:
+    cluster.must("store", "restore", FOLDER / "backup")
+verdict(
+    last_run() > before, f"the store has {before} jobs, and 0.1 would erase any other up to r{last_run()}"
+)

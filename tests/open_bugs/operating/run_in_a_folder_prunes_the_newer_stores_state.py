@@ -5,22 +5,27 @@ A folder has a finished ladder with a kept state. A backup of it is restored, an
 --dir` adds a cap. The restore is then undone, and the state that the other store has confirmed must still be
 served. But `run --dir` prunes its job unasked, although a restore has just set another store aside in that
 folder. The control adds the same cap with `cluster up` and `submit`.
+
+Found by a model, in an independent test of the operator's tools. The cause: frontend/execution.py prunes its
+job whichever store serves.
 """
 
 import time
 
-from common import IS_CONTROL, OneHost, circuit, exact_z, is_near, said, scratch, verdict, z_of_state
+from tests.open_bugs.circuit_files import brick_file, exact_z, is_near, z_of_state
+from tests.open_bugs.clusters import OneHost
+from tests.open_bugs.scenes import CONTROL, said, scratch, verdict
 
 with scratch() as folder:
-    cluster, path = OneHost(folder, "--machines", 2, "--nodes", 2), circuit(folder / "circuit.qasm")
+    cluster, path = OneHost(folder, "--machines", 2, "--nodes", 2), brick_file(folder / "circuit.qasm")
     cluster.must("run", path, "--max-bond", "4,8", "--save-state", folder / "first", *cluster.options)
     cluster.must("store", "backup", folder / "earlier")
     with cluster:
-        cluster.finish(circuit(folder / "other.qasm", angle=0.9), "--max-bond", 8)
+        cluster.finish(brick_file(folder / "other.qasm", angle=0.9), "--max-bond", 8)
     cluster.must("store", "backup", folder / "later")
 
     cluster.must("store", "restore", folder / "earlier")
-    if IS_CONTROL:
+    if CONTROL:
         with cluster:
             cluster.finish(path, "--max-bond", "4,8,16", "--keep-state", "--key", "run")
             time.sleep(3)
