@@ -40,7 +40,16 @@ def test_the_promises_name_only_checks_of_the_campaign_that_exist():
     assert [name for name in named if f"def {name}(" not in source] == []
 
 
+def known_issues():
+    return (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+
+
+def test_each_script_of_an_open_bug_has_its_line_in_the_known_issues():
+    scripts = [str(path.relative_to(ROOT)) for path in ROOT.glob("tests/open_bugs/*/*.py")]
+    assert sorted(re.findall(r"\]\((tests/open_bugs/\S+?)\)", known_issues())) == sorted(scripts)
+
+
 def test_the_known_issues_and_the_promises_agree_on_what_is_broken():
-    promises, issues = ((ROOT / "docs" / name).read_text() for name in ("promises.md", "known-issues.md"))
+    promises, issues = (ROOT / "docs" / "promises.md").read_text(), known_issues()
     marked = re.findall(r"^\| (P\w+) .*\[known issue\]", promises, re.MULTILINE)
     assert set(marked) == set(re.findall(r"\bP\d+[a-z]?\b", issues))

@@ -11,15 +11,15 @@ These were made for release 0.2, on one crowded host, while its last fixes were 
 | Commits | Check | What it held | Failures |
 |---|---|---|---|
 | `995bd89` | The audit, with a second checker | 227 faults, of all 109 kinds; 2,269 results compared | **3, since fixed:** two statuses and a confirmation |
-| `eda0e8e` to `0cf2ff3` | The audit again | 158 faults, of all 109 kinds; 1,300 results and 242 states compared | **1:** a node that was refused memory ended ([known issue](../../docs/known-issues.md#memory)) |
-| `bd1ea1b` to `0cf2ff3` | Each profile of the campaign, and 367 of the 1,227 faults of `make faults` | 493 faults; 5,370 results compared | **1, since fixed.** A further run of `large` [failed too](../../docs/known-issues.md#answers-in-time), as does `old` on two or three cores |
+| `eda0e8e` to `0cf2ff3` | The audit again | 158 faults, of all 109 kinds; 1,300 results and 242 states compared | **1:** a node that was refused memory ended ([known issue](../../README.md#known-issues)) |
+| `bd1ea1b` to `0cf2ff3` | Each profile of the campaign, and 367 of the 1,227 faults of `make faults` | 493 faults; 5,370 results compared | **1, since fixed.** A further run of `large` [failed too](../../README.md#known-issues), as does `old` on two or three cores |
 | `16f2461` and `ea5e7c6` | The simulator | 6,600 fresh seeds | **1:** two crashing runs got no verdict ([since fixed](../bugs/verdicts/two-crashing-runs-were-never-failed.md)) |
 | `eda0e8e` | `make fuzz` | 2,972 cases compared, and 1,409 refused | 0 |
 | `60ad095` | The audit, and scripts for what it cannot see | 122 faults, of all 109 kinds; 585 results and 106 states compared | **4:** one long wait, late checkpoints (partly fixed), a deleted run's files, and unequal shares |
-| `f7b687a` | The audit again | 124 faults, of all 109 kinds; 427 results and 75 states compared | **3** limits of time, on starved cores ([known issue](../../docs/known-issues.md#answers-in-time)) |
+| `f7b687a` | The audit again | 124 faults, of all 109 kinds; 427 results and 75 states compared | **3** limits of time, on starved cores ([known issue](../../README.md#known-issues)) |
 
 Independent tests also attacked the clients, the core, the operator's tools and the fixes. They found bugs in every part, and again in most fixes, some of which lost data after an operator's restore or damage to two copies.
-Those that are not fixed are the [known issues](../../docs/known-issues.md). The last few fixes were not attacked, and came after these checks. The campaign, the fresh seeds and the fuzzers did not run again after `0cf2ff3`.
+Those that are not fixed are the [known issues](../../README.md#known-issues). The last few fixes were not attacked, and came after these checks. The campaign, the fresh seeds and the fuzzers did not run again after `0cf2ff3`.
 
 ### Before that
 

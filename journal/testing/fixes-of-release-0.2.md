@@ -5,7 +5,7 @@ It describes release 0.2. *An earlier version* is 0.1, or a build between the tw
 
 ## Wrong answers that are fixed
 Release 0.1 had no warm gates, single precision, stretches, error bars, dynamic circuits, noise or lists, so only the builds since had the faults of those.
-[journal/bugs/](../bugs/) has the causes. What is still open is among the [known issues](../../docs/known-issues.md).
+[journal/bugs/](../bugs/) has the causes. What is still open is among the [known issues](../../README.md#known-issues).
 
 ### Gates and truncation
 - A warm gate could keep one Schmidt vector twice and drop another, at a fidelity of 1, where a bond's rank was deficient. At the cap it could drop

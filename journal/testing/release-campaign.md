@@ -67,5 +67,5 @@ The script of M3 passed both times by its weaker test: no node ran out of memory
 
 ## The known issues
 
-Four cases in [the list](../../docs/known-issues.md) had no expected failure, and now have one: the needless resignation, the move across two workers' broken link, the heavy point of a sweep, and the starved leader.
+Four cases in [the list](../../README.md#known-issues) had no expected failure, and now have one: the needless resignation, the move across two workers' broken link, the heavy point of a sweep, and the starved leader.
 The last shows only one of that bug's causes, since the bug itself depends on the host's load.

@@ -3,19 +3,23 @@
 A run's cuts move off a node, which then only lends. Status names it under `lenders`, and not under `nodes`.
 But it had given values to the pending checkpoint, so it is still a participant, and its death restarts the
 run. In the control a lender is killed that no checkpoint holds.
+
+Found by a model, in an independent test of the core.
 """
 
 import random
 import time
 
-from common import brick, head, need, play, text, wait_for
+from tests.open_bugs.circuit_files import head, random_gates, text_of
+from tests.open_bugs.private_hosts import need, play
+from tests.open_bugs.scenes import within
 
 
 def scene(cluster, is_control):
     cluster.up()
-    gates = brick(random.Random(3), 0, 24, 13) + brick(random.Random(4), 10, 14, 30)
-    gates += brick(random.Random(5), 24, 40, 20, 0.05)
-    (file := cluster.folder / "circuit.qasm").write_text(head(40) + text(gates))
+    gates = random_gates(random.Random(3), 0, 24, 13) + random_gates(random.Random(4), 10, 14, 30)
+    gates += random_gates(random.Random(5), 24, 40, 20, 0.05)
+    (file := cluster.folder / "circuit.qasm").write_text(head(40) + text_of(gates))
     every = f"--checkpoint-every={1000 if is_control else 5}"
     run, since = cluster.submit(file, "--max-bond=1100", "--precision=double", every), {}
 
@@ -30,7 +34,7 @@ def scene(cluster, is_control):
                 return node["name"]
         return None
 
-    if not (name := wait_for(mere_lender, 90)):
+    if not (name := within(90, mere_lender)):
         need(not is_control, "no lender was met")
         return "ok: no lender was kept in the attempt"
     before, killed_at = cluster.status(run), time.time()

@@ -6,12 +6,16 @@ after about 3 s and ordered from a further machine, while the earlier fetches go
 In the control only one machine stays, with the same links and notice, and every file is saved.
 
 The coordinator is drained only so that both copies start on the leavers.
+
+Found by a model, in an independent test of the core.
 """
 
 import random
 import time
 
-from common import brick, head, need, play, sh, text, wait_for
+from tests.open_bugs.circuit_files import head, random_gates, text_of
+from tests.open_bugs.private_hosts import need, play, sh
+from tests.open_bugs.scenes import within
 
 LEAVERS, OTHERS = ["m0", "m1"], [f"s{i}" for i in range(14)]
 NOTICE_S = 60
@@ -27,15 +31,15 @@ def scene(cluster, is_control):
         def are_up():
             return sum(each["reachable"] for each in cluster.get("/machines")) == count
 
-        need(wait_for(are_up, 90), "the machines did not start")
+        need(within(90, are_up), "the machines did not start")
 
     cluster.start("c0"), cluster.start(*LEAVERS, options=[f"--notice={NOTICE_S}"]), wait_for_machines(3)
     need(cluster.cli("machine", "drain", "c0").returncode == 0, "no drain")
     runs, file = [], cluster.folder / "circuit.qasm"
     for seed in range(16):
-        file.write_text(head(28) + text(brick(random.Random(seed), 0, 28, 10)))
+        file.write_text(head(28) + text_of(random_gates(random.Random(seed), 0, 28, 10)))
         runs.append(cluster.submit(file, "--max-bond=64", "--precision=double", "--keep-state"))
-    need(wait_for(lambda: all(each["state"] == "done" for each in cluster.get("/runs")), 60), "not done")
+    need(within(60, lambda: all(each["state"] == "done" for each in cluster.get("/runs"))), "not done")
     staying = OTHERS[:1] if is_control else OTHERS
     cluster.start(*staying), wait_for_machines(3 + len(staying)), time.sleep(4)
     size_mb = sum(shards_on(cluster, LEAVERS).values()) / 1e6
@@ -51,10 +55,10 @@ def scene(cluster, is_control):
     sent_mb = (
         sum(int(sh("tc -s qdisc show dev eth0", name).split("Sent ")[1].split()[0]) for name in LEAVERS) / 1e6
     )
-    cluster.power_cut(*LEAVERS), time.sleep(5)
+    cluster.kill(*LEAVERS), time.sleep(5)
     saved = {name.split("/")[0] for name in shards_on(cluster, ["c0", *staying])}
     story = f"they sent {sent_mb:.0f} MB in {took_s:.0f} s, for {size_mb:.0f} MB of files"
-    missing = wait_for(lambda: (said := cluster.call("/out-of-reach"))[0] == 200 and said, 20)[1]
+    missing = within(20, lambda: (said := cluster.call("/out-of-reach"))[0] == 200 and said)[1]
     if missing:
         return f"BUG: {len(missing)} of 16 kept states are gone, {len(set(runs) - saved)} wholly; {story}"
     need(saved >= set(runs), "the disks and the leader disagree")

@@ -8,10 +8,13 @@ Its notice runs out, and the whole run goes back. In the control no checkpoint i
 By the code, the default wait is up to 75 s, against a notice of 60 s.
 The settings here only make the scene short, and
 independent of the cores' speed.
+
+Found by a model, in an independent test of the core. The cause: `is_far_off` in protocol/run/haste.py lets
+that checkpoint be dropped only if one gate has run for 3 s.
 """
 
-import hot_spot
-from common import need, play
+from tests.open_bugs import hot_spot
+from tests.open_bugs.private_hosts import need, play
 
 
 def scene(cluster, is_control):

@@ -1,4 +1,4 @@
-"""P66, D17: on SIGTERM nodes suspend their runs to a checkpoint if no machine is left, at no cost of work.
+"""P66: on SIGTERM nodes suspend their runs to a checkpoint if no machine is left, at no cost of work.
 
 A run has a hot spot of short gates, and both its workers get SIGTERM. The leader does not know how long the
 notice lasts. It waits for a checkpoint that the hot spot may need a quarter of `--max-unsaved` to reach,
@@ -6,10 +6,13 @@ although values are retained at a layer a few seconds away. The notice runs out,
 In the control `--max-unsaved` is small, and the same notice is ample for the same run.
 
 By the code, the default wait is up to 75 s, against a notice of 60 s.
+
+Found by a model, in an independent test of the core. The cause: `nearer_layer` in protocol/run/run_ahead.py
+aims at the fastest site's layer, and protocol/run/chain.py hurries only an owner's suspension.
 """
 
-import hot_spot
-from common import play
+from tests.open_bugs import hot_spot
+from tests.open_bugs.private_hosts import play
 
 
 def scene(cluster, is_control):

@@ -1,5 +1,4 @@
-"""A sweep, and a list with error bars, are failed for memory, although the cluster runs each member by
-itself.
+"""P77, P23a: a list with error bars is not failed for memory if the cluster runs each member by itself.
 
 Four nodes have 384 MiB each, on which a chain of 1,500 qubits at bond 64 finishes. Two such chains are sent
 as a list with error bars. The control sends the list without bars.
