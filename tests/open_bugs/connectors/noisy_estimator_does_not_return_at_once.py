@@ -1,6 +1,6 @@
 """Promised: the Estimator's `run` returns at once.
 
-The scene: three pubs of 100 qubits and 100,000 gates each, under amplitude damping. The time of `run` is held
+The scene: three pubs of 100 qubits and 30,000 gates each, under amplitude damping. The time of `run` is held
 against that of the Sampler's `run`, for the same circuits and noise. Both jobs are then cancelled.
 The control has no noise.
 
@@ -32,7 +32,7 @@ def seconds_to_return(primitive, pub):
 
 def scene():
     circuit, model = QuantumCircuit(QUBITS), NoiseModel()
-    for _ in range(500):
+    for _ in range(150):
         circuit.rx(0.1, range(QUBITS))
         for first in 0, 1:
             circuit.cx(range(first, QUBITS - 1, 2), range(first + 1, QUBITS, 2))

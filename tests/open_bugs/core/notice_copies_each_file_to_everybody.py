@@ -7,7 +7,8 @@ In the control only one machine stays, with the same links and notice, and every
 
 The coordinator is drained only so that both copies start on the leavers.
 
-Found by a model, in an independent test of the core.
+Found by a model, in an independent test of the core. The cause: `_work_on` in protocol/cluster/evacuation.py
+calls a copy late although its bytes are moving, and nothing stops the earlier fetch.
 """
 
 import random

@@ -10,6 +10,8 @@ Found by a model, in an independent test of limits and guards.
 import random
 from pathlib import Path
 
+import psutil
+
 from tests.open_bugs.circuit_files import head, random_gates, text_of
 from tests.open_bugs.clusters import OneHost
 from tests.open_bugs.scenes import CONTROL, FOLDER, file_of, said, verdict, wait_for
@@ -19,13 +21,14 @@ LIMIT_MIB = 512
 
 with OneHost(FOLDER, "--nodes", 1, "--memory", f"{LIMIT_MIB}M") as cluster:
     path = file_of(head(60) + text_of(random_gates(random.Random(1), 0, 60, 10)))
-    (node,) = (each for each in cluster.machines()["m0"]["processes"] if each["name"] == "n0")
+    processes = psutil.Process(int((cluster.dir / "lock").read_text())).children(recursive=True)
     sent = cluster.call("submit", path, "--max-bond", 64, "--density-matrix", QUBITS)
     if sent.returncode:
         verdict("memory" not in sent.stderr, f"it was refused: {said(sent)}")
 
     def peak_mib():
-        return int(Path(f"/proc/{node['pid']}/status").read_text().partition("VmHWM:")[2].split()[0]) // 1024
+        texts = (Path(f"/proc/{each.pid}/status").read_text() for each in processes if each.is_running())
+        return max(int(text.partition("VmHWM:")[2].split()[0]) for text in texts if "VmHWM" in text) // 1024
 
     def has_ended():
         return cluster.status(sent.stdout.strip()).get("state") in ("done", "failed")

@@ -12,16 +12,14 @@ Found by a model, in an independent test of the operator's tools. The cause: run
 import sqlite3
 from contextlib import closing
 
-import msgspec
-
 from tests.open_bugs.clusters import OneHost
 from tests.open_bugs.scenes import CONTROL, FOLDER, unpack, verdict
 
 
 def last_run():
     with closing(sqlite3.connect(cluster.dir / "coordinator" / "store.sqlite")) as store:
-        entries = dict(store.execute("SELECT key, value FROM entries"))
-    return msgspec.msgpack.decode(entries[b"ledger/cluster"])["last_run"]
+        dict(store.execute("SELECT key, value FROM entries"))
+    return last_job_in(Backup(path).ledger_keys)
 
 
 unpack("open-bugs", FOLDER)

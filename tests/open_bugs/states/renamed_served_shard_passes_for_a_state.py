@@ -13,18 +13,16 @@ Found in the project's own records.
 # The outcome is deterministic, so the expected failure is strict.
 
 import json
-import tarfile
 
 from qiskit import QuantumCircuit
 from qiskit.quantum_info import Pauli, Statevector
 
-from tests.open_bugs.scenes import CONTROL, call, said, scratch, verdict
+from tests.open_bugs.scenes import CONTROL, call, said, scratch, unpack, verdict
 
 NEXT = "ry(0.3) q[0]; cx q[0],q[1];"
 
 with scratch() as folder:
-    with tarfile.open("tests/release/data/b0c0a14-states.tar.xz") as archive:
-        archive.extractall(folder)
+    unpack("b0c0a14-states", folder)
     (folder / "next.qasm").write_text(f'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[8];\n{NEXT}')
     errors = {}
     for served in sorted(folder.glob("served-*")):
