@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from bondchain.mps.tensor import Array
 
 UNMEASURED = -1
+NO_BIT = -1  # Stands for the bit of a final measurement, if that is written again later.
 SHOWN_QUBITS = 8
 
 
@@ -25,11 +26,13 @@ class Wiring(Struct, frozen=True):
     register_sizes: tuple[int, ...] = ()
     final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit. Empty if none moved.
     needs_zero_start: bool = False  # The compiler relied on the start |0...0>, as for a leading reset.
+    hides_measurements: bool | UnsetType = UNSET  # It has final measurements that no bit shows.
     # The classical bit of each final measurement under a condition. Each has two *extra bits*, which follow
     # the circuit's own in `measured_qubits`: whether it counts, and the sample of its qubit.
     overwritten_bits: tuple[int, ...] | UnsetType = UNSET
-    # The circuit has a `global_phase`, which belongs to no one place in it. This is noted only for a bra.
+    # The circuit has a `global_phase`, which belongs to no one place in it. It is noted only if it may show.
     has_global_phase: bool | UnsetType = UNSET
+    set_bits: tuple[int, ...] | UnsetType = UNSET  # Those that a circuit with no draws leaves at a known 1.
 
     @classmethod
     def of(
@@ -46,6 +49,7 @@ class Wiring(Struct, frozen=True):
             tuple(qubit_of_bit.get(bit, UNMEASURED) for bit in range(bit_count)),
             tuple(size for size in groups if size),
             tuple(final_layout) if has_moved else (),
+            hides_measurements=NO_BIT in qubit_of_bit or UNSET,
         )
 
     def with_extra_bits(self, overwritten_bits: Sequence[int], qubit_of_bit: Mapping[int, int]) -> "Wiring":
@@ -59,22 +63,27 @@ class Wiring(Struct, frozen=True):
         """The circuit's own part of bits[shot, bit], and of the qubits that they hold."""
         count, shown_count = self._own_count, sum(self.register_sizes)
         own, qubits = bits[:, :count].copy(), list(measured_qubits[:count])
+        own[:, list(self.set_bits or ())] = 1
         for at, bit in enumerate(self.overwritten_bits or ()):
             counts, samples = bits[:, count + 2 * at : count + 2 * at + 2].T
             own[:, bit], qubits[bit] = np.where(counts, samples, own[:, bit]), UNMEASURED
         return own[:, :shown_count], tuple(qubits[:shown_count])
 
     @property
+    def has_final_measurements(self) -> bool:
+        return bool(self.hides_measurements) or any(qubit != UNMEASURED for qubit in self.measured_qubits)
+
+    @property
     def _own_count(self) -> int:
         return len(self.measured_qubits) - 2 * len(self.overwritten_bits or ())
 
     def fits(self, qubit_count: int) -> bool:
-        overwritten_bits = self.overwritten_bits or ()
+        named_bits = *(self.overwritten_bits or ()), *(self.set_bits or ())
         return (
             all(UNMEASURED <= qubit < qubit_count for qubit in self.measured_qubits)
             and all(size > 0 for size in self.register_sizes)
             and sum(self.register_sizes) <= self._own_count
-            and all(0 <= bit < self._own_count for bit in overwritten_bits)
+            and all(0 <= bit < self._own_count for bit in named_bits)
             and len(self.final_layout) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
         )
@@ -144,7 +153,7 @@ def count_outcomes(bits: Array, wiring: Wiring) -> dict[str, int]:
 
 def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:
     warnings = []
-    if shots and set(wiring.measured_qubits) == {UNMEASURED}:
+    if shots and set(wiring.measured_qubits) == {UNMEASURED} and not wiring.set_bits:
         warnings.append(
             "The circuit has classical bits but measures nothing into them, so every outcome is 0. "
             "The samples hold all the qubits."

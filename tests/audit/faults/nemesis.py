@@ -75,7 +75,7 @@ class Nemesis:
         self.record.add("whole")
 
     def wait_for_copies(self, within_s: float) -> bool:
-        """Nothing mends a leftover or a stray, and a folder does not tell those from the rest.
+        """A damaged leftover or stray may stay, and a folder does not tell those from the rest.
 
         So what is still short after a while is pruned. To do so at once would hide what must go unasked.
         """
@@ -193,6 +193,11 @@ class Nemesis:
         yield
         for mend in menders:
             mend()
+
+    def drain(self, machine: str) -> None:
+        """An earlier fault may have given it a new disk, and the operator must say so first."""
+        self.declare(machine, "serving")
+        self.declare(machine, "draining")
 
     def declare(self, machine: str, state: str) -> bool:
         path, body = f"/machines/{machine}", {"state": state}

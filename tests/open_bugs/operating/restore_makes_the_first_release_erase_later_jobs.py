@@ -9,17 +9,14 @@ Found by a model, in an independent test of the operator's tools. The cause: run
 `last_run` also in a store of the old form.
 """
 
-import sqlite3
-from contextlib import closing
-
+from bondchain.launch.one_host import read_store
+from bondchain.runtime.store.restored import last_job_in
 from tests.open_bugs.clusters import OneHost
 from tests.open_bugs.scenes import CONTROL, FOLDER, unpack, verdict
 
 
 def last_run():
-    with closing(sqlite3.connect(cluster.dir / "coordinator" / "store.sqlite")) as store:
-        dict(store.execute("SELECT key, value FROM entries"))
-    return last_job_in(Backup(path).ledger_keys)
+    return last_job_in(read_store(cluster.dir, "ledger/"))
 
 
 unpack("open-bugs", FOLDER)

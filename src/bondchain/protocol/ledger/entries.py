@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from functools import cached_property
 from typing import Literal, NamedTuple
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
@@ -26,7 +26,7 @@ StatePart = Literal["start", "bra"]  # The fields of `Inputs` that are states.
 
 # Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
 # used to write. Unfinished runs that were compiled before then wait to be submitted again.
-COMPILER_EDITION = 1
+COMPILER_EDITION = 2
 KEPT_MANIFESTS = 2  # For each run: the newest checkpoint, and the one before in case that is lost.
 
 
@@ -97,6 +97,9 @@ class Spec(Struct, frozen=True):
     former_defaults: tuple[str, ...] = ()
     fill: float = 1.0  # The share of a large site that its blocks should take up. Only plans go by it.
     kept_from: dict[StatePart, str] = {}  # The jobs whose final states it copies while it is staging.
+    # The next two are left out where they say nothing, so that the seals of stored jobs stay as they are.
+    kept_ends: dict[StatePart, str] | UnsetType = UNSET  # The `End.digest` of each of those states.
+    command_digest: str | UnsetType = UNSET  # As in `Submission`.
 
     def kept_contents(self) -> dict[str, str]:
         """The inputs that come from those jobs and not from the upload, each with its job."""
