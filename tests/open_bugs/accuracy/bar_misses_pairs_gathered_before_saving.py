@@ -6,8 +6,6 @@ gate reads that qubit. The exact value is known to within 1e-4. The control has 
 Found in the project's own records.
 """
 
-# The outcome is deterministic, so the expected failure is strict.
-
 import numpy as np
 from qiskit import QuantumCircuit
 

@@ -6,8 +6,6 @@ is known to within 1e-4. The control has caps that keep the pairs.
 Found in the project's own records.
 """
 
-# The outcome is deterministic, so the expected failure is strict.
-
 from tests.open_bugs.scenes import CONTROL, run, verdict
 from tests.results.test_moving_cuts import moving_pairs
 

@@ -10,8 +10,6 @@ end.
 Found in the project's own records.
 """
 
-# The outcome is deterministic, so the expected failure is strict.
-
 from qiskit import QuantumCircuit
 from qiskit.quantum_info import DensityMatrix, Pauli
 
