@@ -2,7 +2,9 @@
 
 import io
 import threading
+import zipfile
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import IO
@@ -16,12 +18,13 @@ from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.loans import Round, run_step
 from bondchain.mps.native import kernel, watching
 from bondchain.mps.program import Program
-from bondchain.mps.site import read_sites, write_sites, zero_site
+from bondchain.mps.site import read_site_indices, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
     DAMAGED,
     UNREADABLE,
+    Label,
     Listing,
     begun_folder,
     checkpoint_folder,
@@ -39,7 +42,7 @@ from bondchain.readout import step_queue
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
-from bondchain.reference.members import BRA_FOLLOWS, MemberRunner, TurnOrder
+from bondchain.reference.members import BRA_FOLLOWS, MemberRunner, TurnOrder, with_only_ended_shots
 from bondchain.reference.start import read_bra, read_start
 from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, MemberList, Paused
@@ -94,22 +97,24 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial):
-            write = partial(_write_shard, task)
-            return disk.write(checkpoint_folder(task.run, serial, task.tag, task.layer), ".npz", write)
+            folder = checkpoint_folder(task.run, serial, task.tag, task.layer, task.lineage)
+            return disk.write(folder, ".npz", partial(_write_shard, task))
         case tasks.WritePoint(point, attempt):
-            data, suffix = packed(point), point_suffix(attempt, task.tag, "point")
+            label = Label("point", task.lineage, (point.layer, int(point.final)))
+            data, suffix = packed(point), point_suffix(attempt, task.tag, label)
             return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
-            data, suffix = packed((batch, raw)), point_suffix(attempt, task.tag, "batch")
+            label = Label("batch", task.lineage, (*batch, task.gates_left_out))
+            data, suffix = packed((batch, raw)), point_suffix(attempt, task.tag, label)
             return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
-        case tasks.WriteBegunBatch(_, results, _, serial):
+        case tasks.WriteBegunBatch(batch, results, gates_done, serial):
+            suffix = Label("begun", task.lineage, (*batch, task.member_count, gates_done)).suffix
             return disk.write(
-                begun_folder(task.run, serial, task.tag), ".begun", partial(_write_begun, results)
+                begun_folder(task.run, serial, task.tag), suffix, partial(_write_begun, results)
             )
-        case tasks.ReadBegunBatch(_, name):
-            with disk.open(name) as file:
-                return msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
+        case tasks.ReadBegunBatch():
+            return _read_begun(task, disk)
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
@@ -121,12 +126,15 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
                 disk.record_drain(drain_id)
             return disk.drain_id()
+        case tasks.ProbeDisk():
+            disk.probe()
         case tasks.EndDrain(drain_id):
             if disk.drain_id() == drain_id:
                 disk.end_drain()
             return disk.drain_id()
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
+            return _sites_in(transfer.name, disk) if transfer.must_tell_sites else None
         case tasks.WriteMark(folder):
             return disk.mark(folder)
         case tasks.DeleteFolder(folder):
@@ -159,6 +167,13 @@ def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
     write_sites(watched(file, task.watch), task.sites, is_raw=task.is_raw)
 
 
+def _sites_in(shard: str, disk: Disk) -> tuple[int, ...]:
+    """A file that fits its name, and yet is no shard, has none."""
+    with disk.open(shard) as file, suppress(ValueError, KeyError, zipfile.BadZipFile):
+        return read_site_indices(file)
+    return ()
+
+
 def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:
     """The bytes of `packed(results)`, with no copy of a large state: no memory is set aside for one."""
     file.write(packed([None] * len(results)).removesuffix(_NIL * len(results)))
@@ -170,6 +185,15 @@ def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:
             file.write(after)
         else:
             file.write(packed(each))
+
+
+def _read_begun(task: tasks.ReadBegunBatch, disk: Disk) -> list[bytes | Paused | None]:
+    with disk.open(task.file) as file:
+        results = msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
+    for at, each in enumerate(results):
+        if task.earlier_arithmetic and isinstance(each, Paused):
+            results[at] = with_only_ended_shots(each, task.members[at], task.earlier_arithmetic)
+    return results
 
 
 def _run_control(task: tasks.RunControl) -> None:

@@ -12,6 +12,7 @@ import msgspec
 
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import REPAIR_WAS_CANCELLED
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
 from bondchain.protocol.failures import classify
 from bondchain.protocol.leader.status import job_status
@@ -54,6 +55,7 @@ class Observer:
         self._ids = {}  # Of the runs, by the key that they were submitted under.
         self._plans, self._layouts = {}, {}  # All that were ever committed.
         self._written_off = set()  # Machines that an operator has declared gone, rightly or not.
+        self._forgone_states = set()  # The manifests of kept states that need not be computed again.
         self._sequence_numbers = {}  # The last that each process has given to its orders, or has echoed.
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
 
@@ -214,7 +216,10 @@ class Observer:
         runs = {member: self.ledger.runs[name] for member, name in job.runs.items()}
         results = self.workloads[job.spec.key].results
         expected, climb = results[job.spec.ladder], job.decision.climb
-        is_on_course = set(climb.rungs) <= set(expected.rungs)
+        # Until an extension's policy has been asked, the job may also show just the rungs that it had.
+        earlier = filter(None, [before, before.finished_form] if job.has_new_policy else [])
+        courses = [expected.rungs, *(each.decision.climb.rungs for each in earlier)]
+        is_on_course = any(set(climb.rungs) <= set(course) for course in courses)
         require(is_on_course, "right answer", f"{climb.rungs} are not among the reference's {expected.rungs}")
         needless = runs.keys() - {rung.max_bond for result in results.values() for rung in result.rungs}
         require(not needless, "right answer", f"the reference does not run the caps {needless}")
@@ -248,7 +253,12 @@ class Observer:
             is_lost = any(name not in copies or self._is_gone(name, copies) for name in job.input_names)
             poison = self.poisons.get(job.spec.key)
             is_harmful = poison and poison.reason and job.reason.startswith(poison.reason)
-            require(is_lost or is_harmful, "only speed may degrade", f"{job.id} failed: {job.reason}")
+            is_asked_for = before and before.held and job.reason == REPAIR_WAS_CANCELLED
+            require(
+                is_lost or is_harmful or is_asked_for,
+                "only speed may degrade",
+                f"{job.id} failed: {job.reason}",
+            )
         if job.phase == "active" and was == "staging":
             unsaved = set(job.input_names) - self.ledger.saved[job.id].copies.keys()
             require(not unsaved, "two copies", f"{job.id} was confirmed without {unsaved}")
@@ -257,7 +267,13 @@ class Observer:
             require(main.phase == "done", "right answer", f"{main.id} is {main.phase}")
             workload = self._workload_of(main)
             if job.spec.keep_state and workload.points[-1].gate_index == workload.gate_count:
-                kept = [manifest.gate_index for manifest in self.ledger.saved[main.id].manifests]
+                saved = self.ledger.saved[main.id]
+                # A state that is given up is computed again, unless that is impossible or its owner says no.
+                is_asked_for = before and (before.held or before.reason == REPAIR_WAS_CANCELLED)
+                if self.ledger.saved[job.id].given_up.inputs or is_asked_for:
+                    self._forgone_states.update(saved.given_up.manifests)
+                forgone = [each for each in saved.given_up.manifests[:1] if each in self._forgone_states]
+                kept = [manifest.gate_index for manifest in forgone or saved.manifests]
                 require(kept == [workload.gate_count], "right answer", f"the kept state is at {kept}")
 
     def _check_saved(self, run, before, saved, events):

@@ -2,13 +2,14 @@
 
 Giving up forgets nothing. What is retired moves to `Saved.given_up`, and its files stay on the disks. It is
 *taken back* once all its files are on two machines again and have been read there, unless the run has got as
-far again by then. So a wrong verdict (losses.py) costs only time.
+far again by then. So a wrong verdict (losses.py) costs only time. Work that has other bits than the run now
+computes is a fork (run/arithmetic.py), which is taken back in place of all that the run has saved.
 
 The history tells of a checkpoint or a batch that is taken back with the same event as when it was first
 saved. A reader that knows nothing of taking back therefore still knows what is saved.
 """
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -17,7 +18,16 @@ from bondchain.protocol.cluster.losses import name_sites
 from bondchain.protocol.cluster.replication import describe_checkpoint, describe_copies
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.ledger import KEPT_MANIFESTS, BegunBatch, Copies, GivenUp, Manifest, Saved, files_of
+from bondchain.protocol.ledger import (
+    KEPT_MANIFESTS,
+    BegunBatch,
+    Copies,
+    Fork,
+    GivenUp,
+    Manifest,
+    Saved,
+    files_of,
+)
 
 CIRCUIT_IS_LOST = "every copy of the submitted circuit is gone; submit it again to resume"
 # Only a run that loses checkpoints again and again, each time before it has caught up, has more than this.
@@ -71,7 +81,7 @@ def give_up(draft: Draft, lost: set[str]) -> None:
     )
     if run.phase == "done" and retired.has_work:
         given_up = replace(given_up, done_at=run.ended_at)
-        draft.reopen()
+        draft.reopen()  # If it lacks the inputs for that, `follow_inputs` ends it again in the same commit.
     draft.saved = replace(saved, copies={name: own for name, own in saved.copies.items() if name not in lost})
     draft.save(
         manifests=tuple(each for each in saved.manifests if not fault(each)),
@@ -85,6 +95,11 @@ def give_up(draft: Draft, lost: set[str]) -> None:
 def worth_taking_back(saved: Saved, is_in_reach: Callable[[str], bool]) -> GivenUp:
     """The part of what was given up that could be had now, and that would bring the run further on."""
     given_up = saved.given_up
+    for fork in given_up.forks:
+        own = worth_taking_back(Saved(given_up=GivenUp(fork.manifests, fork.points)), is_in_reach)
+        found = replace(fork, manifests=own.manifests, points=own.points)
+        if found.is_result or any(each.layer > saved.newest_layer for each in found.manifests):
+            return GivenUp(forks=(found,))
     points = tuple(takewhile(lambda point: is_in_reach(point.file), given_up.points))
     still_lost = given_up.points[len(points) :]
     usable = (
@@ -106,8 +121,12 @@ def worth_taking_back(saved: Saved, is_in_reach: Callable[[str], bool]) -> Given
     )
 
 
-def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> None:
+def take_back(
+    draft: Draft, found: GivenUp, copies: Copies, roster: Roster, event: str = "taken_back"
+) -> None:
     """Save again what `worth_taking_back` has found. Its files have been read on the machines in `copies`."""
+    if found.forks:
+        found = _turn_to(draft, found.forks[0])
     saved, finished = draft.saved, {each.batch for each in found.batches}
     draft.save(
         copies,
@@ -118,7 +137,7 @@ def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> N
             each for each in found.begun + saved.begun if each.batch not in finished
         ),
     )
-    draft.record("taken_back", file_count=len(copies), reason=f"{_name_kinds(found)} turned up, intact")
+    draft.record(event, file_count=len(copies), reason=f"{_name_kinds(found)} turned up, intact")
     for manifest in found.manifests:
         described = describe_checkpoint(roster, manifest, copies)
         draft.record("checkpoint", **described, attempt=draft.run.attempt, taken_back=True)
@@ -133,62 +152,56 @@ def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> N
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1)
     if found.has_work:
         draft.update(plan=None)  # The attempt is making again what is back now.
-    if draft.run.phase in ("active", "failed") and _is_as_when_it_was_done(draft):
-        _finish_again(draft)
+    if draft.run.phase == "done":
+        draft.drop_all_but_kept_state()
+    elif draft.run.phase != "staging" and draft.has_whole_result and not draft.lacks_state:
+        draft.finish_again()
+
+
+def _turn_to(draft: Draft, found: Fork) -> GivenUp:
+    """Make it as if the run had just given up the fork that this is a part of, and say what to take back."""
+    given_up = draft.saved.given_up
+    fork = next(each for each in given_up.forks if each.files >= found.files)
+    for manifest in draft.saved.manifests:
+        draft.record(
+            "retired", gate_index=manifest.gate_index, reason="work that was given up takes its place"
+        )
+    others = tuple(each for each in given_up.forks if each is not fork)
+    given_up = replace(given_up, manifests=fork.manifests, points=fork.points, forks=others)
+    if found.is_result:
+        given_up = replace(given_up, done_at=given_up.done_at or draft.wall_s)
+    draft.save(manifests=(), points=(), given_up=given_up)
+    draft.update(arithmetic=fork.arithmetic, earlier=fork.earlier)
+    return GivenUp(found.manifests, found.points)
 
 
 def follow_inputs(job: Draft | JobDraft) -> None:
-    """Fail a job that lacks inputs which it needs, and give it its phase back once they are taken back."""
-    entry, first = job.entry, job.runs[0]
-    if entry.phase in ("active", "done"):
-        if not _has(first, entry.input_names if entry.phase == "active" else entry.program_and_request):
-            job.end("failed", CIRCUIT_IS_LOST)
-            given_up = replace(first.saved.given_up, was_held=entry.held)
-            if job is first and entry.phase == "done":
-                given_up = replace(given_up, done_at=entry.ended_at)
-            first.save(given_up=given_up)
-            if job.entry.phase != "failed":  # Only its extension has, and the finished job may lack them too.
-                follow_inputs(job)
-    elif entry.phase == "failed" and entry.reason == CIRCUIT_IS_LOST:
-        is_finished = isinstance(job, JobDraft) and are_members_done(job)
-        if is_finished and _has(first, entry.program_and_request):
-            job.reopen()
-            job.end("done")
-        elif _has(first, entry.input_names):
+    """End a job that lacks inputs which it needs, and give it its phase back once enough is taken back.
+
+    One that needs them only to compute its kept state again is done without that.
+    """
+    first = job.runs[0]
+    # The first time round, only its extension may end. The finished job may then lack them too.
+    while (entry := job.entry).phase in ("active", "done") and not first.has_inputs(
+        entry.input_names if entry.phase == "active" else entry.program_and_request
+    ):
+        job.end("failed", CIRCUIT_IS_LOST)
+        first.save(given_up=replace(first.saved.given_up, was_held=entry.held, awaits_inputs=True))
+    can_compute = first.has_inputs(entry.input_names)
+    if entry.phase == "failed":
+        may_go_on = can_compute and entry.reason == CIRCUIT_IS_LOST
+        if job.has_whole_result and not (may_go_on and job.lacks_state):
+            job.finish_again()
+        elif may_go_on:
             for each in dict.fromkeys([job, *job.runs]):
                 if each.entry.phase == "failed":
                     each.reopen()
                     each.update(held=first.saved.given_up.was_held)
-
-
-def _has(first: Draft, inputs: Collection[str]) -> bool:
-    """A job's first run keeps the inputs for all."""
-    return first.saved.copies.keys() >= set(inputs)
-
-
-def are_members_done(job: JobDraft) -> bool:
-    decision = job.entry.decision
-    done = {member for member, each in job.members.items() if each.run.phase == "done"}
-    return decision.is_final and done.issuperset(decision.members)
-
-
-def _is_as_when_it_was_done(draft: Draft) -> bool:
-    run, saved = draft.run, draft.saved
-    if saved.given_up.done_at is None or (draft.is_whole_job and not _has(draft, run.program_and_request)):
-        return False
-    if run.spec.inputs.is_in_batches:
-        return not saved.given_up.batches
-    owes_state = run.spec.keep_state and not run.gates_left_out and saved.newest_layer < saved.read_through
-    return saved.is_read and not owes_state
-
-
-def _finish_again(draft: Draft) -> None:
-    """This needs no nodes, so it also works for a run whose arithmetic no machine has any more."""
-    done_at = draft.saved.given_up.done_at
-    draft.end("done")
-    draft.update(
-        ended_at=done_at, gates_done_at=min(filter(None, (draft.run.gates_done_at, done_at)), default=None)
-    )
+    if can_compute and first.saved.given_up.awaits_inputs:
+        first.save(given_up=replace(first.saved.given_up, awaits_inputs=False))
+        if job.entry.phase == "done" and job.lacks_state:
+            job.note_finished_form()
+            job.reopen()
 
 
 def _furthest_of_each_batch(begun: Iterable[BegunBatch]) -> tuple[BegunBatch, ...]:

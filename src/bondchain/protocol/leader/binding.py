@@ -38,14 +38,19 @@ def rebind_if_stranded(job: Draft | JobDraft, roster: Roster) -> None:
     if moved_to := job.entry.moved_to:
         # A run that has ended keeps the arithmetic that computed it, until the job needs it again.
         for each in job.runs:
-            may_move = not each.run.plan and (each.run.phase == "active" or not has_work(each.saved))
-            if may_move and each.run.arithmetic != moved_to:
+            is_needed = each.run.phase == "active" and not is_stranded
+            may_move = not each.run.plan and (is_needed or not has_work(each.saved))
+            if not may_move or each.run.arithmetic == moved_to:
+                continue
+            if each.saved.is_read and not each.lacks_state:  # As when it has only saved the inputs again.
+                each.finish_again()
+            else:
                 move_to(each, moved_to)
 
 
 def _successor(job: Draft | JobDraft, roster: Roster) -> str | None:
     entry, first, usual = job.entry, job.runs[0].run, roster.usual_arithmetic()
-    if first.is_outdated:
+    if first.needs_new_program:
         return None
     threads = Counter[str]()
     for worker in roster.workers():
@@ -70,7 +75,7 @@ def need_of(job: Job | Run, first: Run, saved: Iterable[Saved], roster: Roster) 
     """What only its owner can give an unfinished job, unless the machines that began it come back."""
     if job.phase != "active":
         return None
-    if first.is_outdated:
+    if first.needs_new_program:
         return "new_program"
     at_hand = roster.arithmetics()
     if job.wants_new_arithmetic or not at_hand or those_with_equal_bits(job, first, at_hand):

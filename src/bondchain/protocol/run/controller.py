@@ -66,6 +66,7 @@ class Controller(ABC):
         self.replicator.begin()
         self._granted = tuple(worker.name for worker in workers)
         workers = usable_workers(draft.run, workers, self.progress.held_bytes, self._roster)
+        workers = self._with_enough_memory(draft, workers)
         self._has_now = {*self._granted, *(worker.name for worker in workers)}
 
         stall = None
@@ -120,6 +121,9 @@ class Controller(ABC):
         return []
 
     # What each kind of run does in its own way.
+
+    def _with_enough_memory(self, draft: Draft, workers: list[Worker]) -> list[Worker]:
+        return workers
 
     @abstractmethod
     def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None: ...
@@ -212,7 +216,7 @@ class Controller(ABC):
             had_throughout = tuple(name for name in self._always_had if name in self._has_now)
             reached = self._layers_reached(draft.saved)
             self.failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
-            if draft.run.phase == "failed":
+            if draft.run.phase != "active":
                 self._step(RunEvent.CANNOT_GO_ON)
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
