@@ -68,14 +68,6 @@ class Reachable:
     def disk(self, machine):
         return self.disks / machine
 
-    def copies(self, pattern):
-        """For each file that matches, the machines that have it."""
-        found = {}
-        for path in sorted(self.disks.glob(f"*/{pattern}")):
-            machine, *rest = path.relative_to(self.disks).parts
-            found.setdefault("/".join(rest), []).append(machine)
-        return found
-
 
 class OneHost(Reachable):
     """It is up for the length of a `with` block."""

@@ -137,10 +137,6 @@ class Cluster:
     def history(self, run):
         return within(30, lambda: self.get(f"/runs/{run}/history", 10)) or []
 
-    def leader(self):
-        within(30, lambda: self.call("/queue")[0] == 200)
-        return self.last
-
     def up(self):
         self.start(*self.hosts)
         need(

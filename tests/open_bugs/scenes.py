@@ -171,7 +171,3 @@ def unpack(name, folder):
 def copy_of_source(name):
     """With its compiled modules, and with nothing that an earlier use has left."""
     return shutil.copytree(ROOT / "src", FOLDER / name / "src", ignore=shutil.ignore_patterns("__pycache__"))
-
-
-def warns_of_phase(*results):
-    return any("phase" in warning.lower() for result in results for warning in result.warnings)
