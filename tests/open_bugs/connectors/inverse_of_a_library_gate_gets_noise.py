@@ -5,7 +5,7 @@ second gets the noise of Qiskit's synthesis. So do the inverses of `iswap`, `dcx
 The cause: Qiskit gives a plain `Gate` called `qft_dg`, which `NoisePlaces._is_users_block` takes for the
 user's. The control writes `inverse(annotated=True)`.
 
-Found by a model, in an independent test of the readers. The cause: `_is_users_block` sees a plain `Gate`.
+Found by a model, in an independent test of the readers.
 """
 
 from qiskit import QuantumCircuit

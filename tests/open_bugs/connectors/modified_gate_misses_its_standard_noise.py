@@ -4,8 +4,7 @@ The scene: each call is a standard gate, after which the model flips qubit 0. No
 The cause: `modifiers.as_standard` knows only whole powers of rotations, and takes no gate that we supply for
 a standard one. The control writes the same gates without their modifiers.
 
-Found by a model, in an independent test of the readers. The cause is in `as_standard`, in
-circuit/readers/gates/modifiers.py.
+Found by a model, in an independent test of the readers.
 """
 
 from pathlib import Path
