@@ -4,12 +4,15 @@ The scene: `QFTGate` and then its `inverse()`, under a model that names only `h`
 second gets the noise of Qiskit's synthesis. So do the inverses of `iswap`, `dcx` and `rc3x`.
 The cause: Qiskit gives a plain `Gate` called `qft_dg`, which `NoisePlaces._is_users_block` takes for the
 user's. The control writes `inverse(annotated=True)`.
+
+Found by a model, in an independent test of the readers.
 """
 
-from common import CONTROL, main, run
 from qiskit import QuantumCircuit
 from qiskit.circuit.library import QFTGate
 from qiskit_aer.noise import NoiseModel, depolarizing_error
+
+from tests.open_bugs.scenes import CONTROL, main, run
 
 
 def scene():

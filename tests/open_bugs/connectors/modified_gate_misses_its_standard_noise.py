@@ -3,12 +3,15 @@
 The scene: each call is a standard gate, after which the model flips qubit 0. None gets that flip.
 The cause: `modifiers.as_standard` knows only whole powers of rotations, and takes no gate that we supply for
 a standard one. The control writes the same gates without their modifiers.
+
+Found by a model, in an independent test of the readers.
 """
 
 from pathlib import Path
 
-from common import CONTROL, main, run
 from qiskit_aer.noise import NoiseModel, pauli_error
+
+from tests.open_bugs.scenes import CONTROL, main, run
 
 # With a modifier and without, the model's name and error, and Z with that error.
 CALLS = [

@@ -3,15 +3,17 @@
 The scene: Aer's `reset_error` is appended to half of a Bell pair, which is saved as QPY. The mean entropy is
 then 1, not 0, with no warning. coming-from-aer-or-quimb.md admits that it may differ. But the reader knows
 such an error (`_kraus_of_saved_error`), so it could refuse the entropies. The control passes the circuit.
+
+Found by a model, in an independent test of the readers.
 """
 
 from pathlib import Path
 
-from common import CONTROL, main, refused, run
 from qiskit import QuantumCircuit, qpy
 from qiskit_aer.noise import reset_error
 
 from bondchain import BadInput
+from tests.open_bugs.scenes import CONTROL, main, refused, run
 
 
 def scene():

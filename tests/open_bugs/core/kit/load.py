@@ -15,8 +15,6 @@ from pathlib import Path
 
 import msgspec
 import psutil
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from common import Cluster, brick, go_private, head, text
 
 from bondchain.client import Client

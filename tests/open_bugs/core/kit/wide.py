@@ -11,7 +11,6 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from common import brick, head, play, text, wait_for
 
 folder, rng = Path(sys.argv[1]), random.Random(sys.argv[2])
