@@ -186,6 +186,7 @@ Release 0.3 added these:
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [fixes-of-release-0.2.md](testing/fixes-of-release-0.2.md) | The full list of what release 0.2 fixed, added and sped up |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
+| [leads.md](testing/leads.md) | What independent tests suspected, and had no time to show |
 | [earlier-checks.md](testing/earlier-checks.md) | What the other checks counted up to release 0.2, what each kind of fault cost, and the trials on separate machines |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [release-campaign.md](testing/release-campaign.md) | The fault campaign and the old reproductions before release 0.3, and what was not run |
@@ -226,7 +227,7 @@ Release 0.3 added these:
 ## Bugs
 
 `bugs/` has one file for each bug: how it showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost.
-Those that are still open say so, and are among the [known issues](../docs/known-issues.md).
+Those that are still open say so, and are among the [known issues](../README.md#known-issues).
 
 | Folder | About |
 |---|---|

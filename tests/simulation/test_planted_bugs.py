@@ -257,12 +257,17 @@ BUGS = {
         "candidate.node_count > own_count",
         "candidate.node_count >= own_count",
     ),
-    "a ladder ends before it has a verdict": ("right answer", jobs._carry_out, "decision.is_final and ", ""),
+    "a ladder ends before it has a verdict": (
+        "right answer",
+        JobDraft.are_done,
+        "decision.is_final and ",
+        "",
+    ),
     "a ladder drops the points of a rung that it gives up": (
         "nothing saved is lost",
         jobs._carry_out,
-        'each.end("cancelled")',
-        'each.end("cancelled"); each.save(points=())',
+        "each.park()",
+        "each.park(); each.save(points=())",
     ),
     "the rungs of a ladder go on after it was cancelled": (
         "cancelled for good",
