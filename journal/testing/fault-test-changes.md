@@ -1114,3 +1114,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_begun_job_pauses_with_what_it_has_saved` | The jobs of 24e3b521 need `new_program`, not `new_arithmetic` | The same | The change is right, but the test is less strict. Only the simulator still checks that a begun job needs `new_arithmetic`. Assert that after the new submission, for each kind |
 | `test_mixtures_of_unitaries_cost_no_gates` | Its `Kraus` has Paulis, and is read from QPY | [Operators are kept](../bugs/circuits/measuring-channel-became-flips.md) | The old test demanded the bug. As strict for QPY; it should compile the circuit itself as well |
 | `test_a_final_measurement_under_a_condition_leaves_the_state_alone` | A copy leaves a measurement final, and a negation does not | [A copy is no read](../bugs/circuits/copy-of-a-final-measurement.md) | The old case demanded the bug. Stricter |
+| The trap `gate` | While it is armed, only tasks take sites out of a busy loop | [It could miss its site](../bugs/tests/a-tick-hid-a-site-from-a-trap.md) | The trap was wrong. As strict: the victims, moments and assertions are the same, ticks take sites again once it has sprung, and both cases pass |
+| Scenes, and the operator's procedures | The leader uses starved machines | [Other tests decided their layouts](tests-that-fail-by-chance.md#nodes-that-the-host-starves) | As strict in what they assert. Their layouts were at the host's mercy. The campaign's `FAULT_TRAPS_ONLY` leaves this trap out, so it still requires the warning and progress on a starved machine |
+| `test_growing_draining_and_rebooting_cost_no_work` | Its grace period is 600 s, and was 5 s | The same. A step that needs the grace period now hangs the test | As strict for draining and rebooting: no assertion changed, and a step that relied on the grace period now fails. It would no longer notice a node that is silent for over 5 s and then goes on. The file's other tests keep 5 s |
+| The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | Needed, and as strict: without it seeds that read anything but local values would stop guessing. No draw or assertion changed. They now also guess under samples and long strings, which the product never does |
