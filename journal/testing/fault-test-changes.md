@@ -1106,10 +1106,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The trap `gate` | While it is armed, only tasks take sites out of a busy loop | [It could miss its site](../bugs/tests/a-tick-hid-a-site-from-a-trap.md) | PENDING |
-| Scenes, and the operator's procedures | The leader uses starved machines | [Other tests decided their layouts](tests-that-fail-by-chance.md#nodes-that-the-host-starves) | PENDING |
-| `test_growing_draining_and_rebooting_cost_no_work` | Its grace period is 600 s, and was 5 s | The same. A step that needs the grace period now hangs the test | PENDING |
-| The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | PENDING |
 | `test_a_waiting_job_runs_once_its_program_is_known_to_be_sound` | The jobs of 24e3b521 must be submitted again too | [The compiler's edition is 2](../compiler/statements-as-written.md) | As strict |
 | `test_a_begun_job_pauses_with_what_it_has_saved` | The jobs of 24e3b521 need `new_program`, not `new_arithmetic` | The same | The change is right, but the test is less strict. Only the simulator still checks that a begun job needs `new_arithmetic`. Assert that after the new submission, for each kind |
 | `test_mixtures_of_unitaries_cost_no_gates` | Its `Kraus` has Paulis, and is read from QPY | [Operators are kept](../bugs/circuits/measuring-channel-became-flips.md) | The old test demanded the bug. As strict for QPY; it should compile the circuit itself as well |

@@ -91,6 +91,7 @@ class Cluster:
     def __init__(self, folder: Path, record: Record, has_racks: bool) -> None:
         self.folder, self.record, self.config = folder, record, folder / "cluster.toml"
         self.workers, self.hosts = list(WORKERS), dict[str, str]()
+        self.wiped = set[str]()
         self._running, self._cut_count = dict[str, subprocess.Popen](), 0
         for command in "mount -t tmpfs none /run", "ip link set lo up", "ip link add switch up type bridge":
             sh(command)
@@ -300,6 +301,7 @@ class Cluster:
         return self.folder / f"{machine}.{how}"
 
     def wipe(self, machine: str) -> None:
+        self.wiped.add(machine)
         for path in self.disk(machine).iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
 

@@ -8,7 +8,9 @@ from bondchain.readout.request import OPERATOR_NAME
 
 _FACTOR = rf"(?x: I | {OPERATOR_NAME})\d++"
 # A sum may go on in the next line, after or before its sign. Anything else there is another observable.
-_SECOND_LINE = re.compile(rf"(?:{_FACTOR}|[+-]\s*+[\d.]++)[^\S\r\n]*+[\r\n]\s*+(?:[^-+*\s]|[^=\r\n]*+=)")
+_SECOND_LINE = re.compile(
+    rf"(?:{_FACTOR}|[+-]\s*+(?:[\d.]++j?+\)?+|[\d.\s*]*+I))[^\S\r\n]*+[\r\n]\s*+(?:[^-+*\s]|[^=\r\n]*+=)"
+)
 # A name ends at the last "=". It may have others, but no whole observable with another name behind it.
 _SUM = rf"(?:[-+*\s\d.]*+{_FACTOR})++"
 _SECOND_NAME = re.compile(rf"^{_SUM}[,;\t]\S|={_SUM}[\s,;]++\S")

@@ -196,7 +196,9 @@ class Nemesis:
 
     def drain(self, machine: str) -> None:
         """An earlier fault may have given it a new disk, and the operator must say so first."""
-        self.declare(machine, "serving")
+        if machine in self.cluster.wiped:
+            self.cluster.wiped.remove(machine)
+            self.declare(machine, "serving")
         self.declare(machine, "draining")
 
     def declare(self, machine: str, state: str) -> bool:
