@@ -13,7 +13,7 @@ Dialects were rewritten by patterns over the whole file, a gate's name was guess
 
 **Wrong guesses.** The first version looked up the bits to keep by their old numbers. The readers' tests passed, and so did the generator below. Only comparing 292 programs with those of the earlier compiler showed it:
 sound ones had changed their bytes. After that fix, 19 differ. Those have a final measurement that had been carried out, native gates under a noise model, which are now fused first, a channel of over 16 operators, or a condition on a known bit.
-So `equivalence.py` now compares dynamic programs step by step. Of the sound ones, it still cannot recognise two long files of Braket's, or the one with the known bit.
+So `equivalence.py` now compares dynamic programs step by step. Sound ones with native gates or known bits have other steps, and are [compiled again as they were](../bugs/circuits/known-bits-were-drawn.md).
 Mending the identity rotation was not enough either, since Qiskit builds a controlled block from the faulty definition.
 
 **Checks.** `tests/fuzz/written.py` draws files in pytket's and Braket's dialects, each statement together with its meaning as a function on state vectors. It compares the bits, the mixed state before sampling, and the phase.

@@ -1,4 +1,5 @@
 import io
+import json
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from bondchain.circuit.equivalence import Likeness, likeness_of
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.program import Program
 from bondchain.mps.writer import write_program
+from tests.circuit import programs
 
 
 def ising(kick: float = 0.4, last_bond: int = 12) -> QuantumCircuit:
@@ -76,3 +78,32 @@ def test_other_kraus_operators_of_one_channel_serve_only_for_the_mixed_state():
     assert likeness_of(old, program(given, kick=0.4 + 1e-15)) is Likeness.SAME_READINGS
     for other in program(unrelated), program(mixed, kick=0.4001):
         assert likeness_of(old, other, only_mixtures=True) is Likeness.DIFFERENT
+
+
+WITH_BITS = 'OPENQASM 3.0; include "stdgates.inc"; qubit[3] q; bit[2] c;'
+SETS_A_BIT = WITH_BITS + 'c = "01"; h q[0]; cx q[0],q[1]; c[1] = measure q[1];'
+CLEARS_A_BIT = WITH_BITS + "h q; c[0] = measure q[0]; if (c[0]) x q[1]; c[0] = 0; if (c == 0) x q[2];"
+HAS_NATIVE_GATES = (
+    "OPENQASM 3.0; qubit[3] q; prx(1,2) q; cz q[0],q[1];"
+    "xy(0.3) q[0],q[2]; ms(0.1,0.2,0.3) q[0],q[1]; cz q[1],q[2];"
+)
+
+
+@pytest.mark.parametrize(
+    ("text", "digest"),  # As commit 7a6028b3 gave them.
+    [
+        (SETS_A_BIT, "f99d05f20f76c764"),
+        (CLEARS_A_BIT, "7ef16379e1e0dd0d"),
+        (HAS_NATIVE_GATES, "c49ce850f0c666ee"),
+    ],
+    ids=["set", "cleared", "native"],
+)
+def test_the_search_for_a_saved_run_makes_its_dynamic_program_again(text, digest):
+    flips = [[{"name": name, "qubits": [0]}] for name in ("id", "x")]
+    error = {"type": "qerror", "operations": ["cz"], "instructions": flips, "probabilities": [0.9, 0.1]}
+    options = {"noise": json.dumps({"errors": [error]}), "reads_only_means": True, "max_bond": 8}
+    assert programs.compiled(text, weaves=False, **options).header.digest.startswith(digest)
+
+
+def test_that_search_draws_no_known_bit_where_a_phase_may_be_read():
+    assert not programs.compiled(SETS_A_BIT, weaves=False, max_bond=8).is_dynamic

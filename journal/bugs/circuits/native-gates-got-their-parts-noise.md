@@ -11,3 +11,5 @@
 **Test.** `test_the_parts_of_a_native_gate_get_no_noise`, in `tests/circuit/readers/test_noise_places.py`.
 
 **Cost.** A model that counted on the parts must name the gate. `ZZ` no longer gets the noise of `rzz`.
+
+**A regression.** An independent test of this fix, by a model, found that a sound folder of 7a6028b3 with `xy` and `ms` under noise was refused, since those gates are now fused first. The search for a saved run leaves them unfused. It shares its way and its test with [the known bits](known-bits-were-drawn.md).

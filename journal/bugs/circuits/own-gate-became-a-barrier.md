@@ -11,3 +11,5 @@
 **Test.** `test_a_files_own_gate_wins_over_the_librarys`, in `tests/circuit/readers/dialects/test_version_2.py`.
 
 **Cost.** `group1` and `order1` are refused unless the file defines them.
+
+**A regression.** An independent test of this fix, by a model, found that `opaque sleep(t) a;` got a file refused, as that declaration won over the library too. An `opaque` declaration of any of the library's gates is now dropped. See `test_the_librarys_gates_may_be_declared_as_opaque`.

@@ -11,3 +11,5 @@
 **Test.** `test_a_controlled_block_that_was_reversed_runs_backwards`, in `tests/circuit/readers/gates/test_definitions.py`.
 
 **Cost.** Qiskit builds each such gate once more. A file is refused if the two disagree, which on over 12 qubits may also be for another processor's synthesis.
+
+**A regression.** An independent test of this fix, by a model, found that a file was refused if such a block on over 12 qubits had got its controls one by one. The gate is now rebuilt in up to 16 ways of adding them, the fewest steps first. See `test_a_wide_block_in_a_file_may_have_got_its_controls_in_steps`.

@@ -11,3 +11,5 @@
 **Test.** `test_the_synthesis_of_a_modified_gate_gets_no_noise`, in `tests/circuit/readers/test_noise_places.py`.
 
 **Cost.** Under a noise model, Qiskit builds each controlled block once more, to check its base.
+
+**A regression.** An independent test of this fix, by a model, found that a controlled block lost all its noise if its base could not be confirmed: after `reverse_ops()`, or on over 12 qubits with a parameter in its phase. "Not known" had been taken for "no noise". The base now gets its controls before its values, as the gate did, and is also tried backwards. If neither fits and its parts would get noise, the gate is refused. `test_a_controlled_block_keeps_its_noise_when_it_is_bound_or_reversed` and the test after it show this.

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from bondchain.mps.basis import StartOutline
 from bondchain.mps.program import Header
@@ -17,10 +17,12 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     # Off by default, as is `cone_of`. For their gains and uses, see `keep_order` and `light_cone` in
     # frontend/options.py. Journal: journal/compiler/ordering.md and journal/compiler/light-cone.md.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
-    # Whole layers may be routed at once or as fans, terms may have cones of their own, and idle sites may be
-    # left out. It is turned off only to find a saved run again whose program has none of those.
+    # Whole layers may be routed at once or as fans, terms may have cones of their own, idle sites may be
+    # left out, known bits are worked out, and native gates are fused under a noise model too.
+    # It is turned off only to find a saved run again whose program has none of those.
     weaves: bool = True
     reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
+    reads_entanglement: bool | UnsetType = UNSET  # Entropies or spectra, whoever has asked for the order.
     names_a_shot: bool = False  # The run must be one shot of a larger job, whatever either of them reads.
     has_many_shots: bool = False  # If they are trajectories, their cuts are read in any order of the qubits.
     reads_only_means: bool = False  # And samples. See `Request.reads_only_means`.
@@ -46,6 +48,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             may_stop=may_stop,
             keep_order=request.needs_given_order or others.get("bra") is not None,
             reads_cuts=request.needs_given_order and not request.keep_order,
+            reads_entanglement=bool(request.entropies or request.spectra) or UNSET,
             names_a_shot=names_a_shot or request.trajectory != 0,
             has_many_shots=request.shots > 1,
             reads_only_means=request.reads_only_means,

@@ -2,7 +2,7 @@ import json
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit, qasm2, qasm3
+from qiskit import QuantumCircuit, qasm2, qasm3, qpy
 from qiskit.circuit import Delay, Measure, Reset
 from qiskit.circuit import library as gates
 from qiskit.circuit.library import PauliEvolutionGate, PauliGate, XXPlusYYGate
@@ -138,9 +138,23 @@ def test_mixtures_of_unitaries_cost_no_gates():
     circuit = entangled(8).compose(entangled(8))
     written_as_kraus = circuit.copy()
     written_as_kraus.append(Kraus([pauli.to_matrix() / 4 for pauli in pauli_basis(2)]), [6, 7])
-    written_as_kraus.append(ERRORS["depolarizing"], [6, 7])  # In QPY, its operators are not unitary.
-    for noisy in compiled(circuit, noise=as_json(model)), compiled(as_qpy(written_as_kraus)):
+    saved = written_as_kraus.copy()
+    saved.append(ERRORS["depolarizing"], [6, 7])  # In QPY, its operators are not unitary.
+    for noisy in compiled(circuit, noise=as_json(model)), compiled(written_as_kraus), compiled(as_qpy(saved)):
         assert noisy.is_dynamic and noisy.header.gate_count == compiled(circuit).header.gate_count
+
+
+@pytest.mark.parametrize("keep_order", [False, True])
+def test_an_error_that_was_saved_as_qpy_gives_means_but_no_entropies(tmp_path, keep_order):
+    circuit = QuantumCircuit(2)
+    circuit.x(0)
+    circuit.append(aer.reset_error(0.5, 0.5), [1])
+    with (path := tmp_path / "circuit.qpy").open("wb") as file:
+        qpy.dump(circuit, file)
+    options = {"shots": 4, "seed": 1, "keep_order": keep_order, "progress": False}
+    assert bondchain.run(path, 4, "Z0", **options).values == pytest.approx([-1])
+    with pytest.raises(bondchain.BadInput, match="own operators"):
+        bondchain.run(path, 4, entropies=True, **options)
 
 
 def error_on_x(*instructions, chances=(1,)):

@@ -131,3 +131,77 @@ def test_a_high_power_of_a_block_is_written_out_only_if_its_parts_have_noise():
     np.testing.assert_allclose(found, state(start + "own q[0]; x q[0];" * 7), atol=1e-12)
     text = start + "pow(1000000000) @ own q[0];"
     np.testing.assert_allclose(state(text, flips(["unitary"])), state(text), atol=1e-12)
+
+
+@pytest.mark.parametrize(("width", "is_reversed"), [(12, False), (2, True)])
+def test_a_controlled_block_keeps_its_noise_when_it_is_bound_or_reversed(width, is_reversed):
+    body = QuantumCircuit(width, global_phase=-(angle := Parameter("a")))
+    body.x(0)
+    body.ry(angle, 0)
+    gate = body.to_gate().control(1, annotated=False)
+    annotated = (body.reverse_ops() if is_reversed else body).assign_parameters([0.7]).to_gate()
+    states = []
+    for each in gate.reverse_ops() if is_reversed else gate, annotated.control(1, annotated=True):
+        circuit = QuantumCircuit(width + 1)
+        circuit.ry(1, 0)
+        circuit.append(each, circuit.qubits)
+        states.append(state(circuit.assign_parameters([0.7] * circuit.num_parameters), flips(on_two=["cx"])))
+    np.testing.assert_allclose(*map(abs, states), atol=1e-12)
+
+
+def test_a_controlled_block_that_is_no_longer_its_parts_is_refused_if_those_have_noise():
+    gate = block().control(1, annotated=False)
+    gate.definition.h(0)
+    with pytest.raises(bondchain.BadInput, match="annotated=True"):
+        state(after_sx(gate), flips(on_two=["cry"]))
+    np.testing.assert_allclose(state(after_sx(gate), flips(["t"])), state(after_sx(gate)), atol=1e-12)
+
+
+@pytest.mark.parametrize(
+    "gate",
+    [
+        gates.QFTGate(3),
+        gates.QFTGate(3).inverse(),
+        gates.iSwapGate(),
+        gates.DCXGate(),
+        gates.RC3XGate(),
+        gates.UCRYGate([0.1, 0.2]),
+        gates.MSGate(3, 0.4),
+        gates.InnerProductGate(2),
+        gates.AndGate(1),
+        gates.OrGate(2),
+        gates.ModularAdderGate(2),
+        gates.HalfAdderGate(1),
+        gates.FullAdderGate(1),
+        gates.MultiplierGate(1),
+    ],
+    ids=lambda gate: gate.name,
+)
+def test_the_inverse_of_a_library_gate_is_one_gate(gate):
+    assert_is_ideal(after_sx(gate.inverse()))
+
+
+def test_a_block_with_the_name_of_such_an_inverse_is_opened():
+    body = QuantumCircuit(2, name="qft")
+    body.h(0)
+    found = state(after_sx(body.to_gate().inverse()), flips(["h"]))
+    np.testing.assert_allclose(found, state(QASM3 + "sx q; h q[0]; x q[0];"), atol=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("call", "name"),
+    [
+        ("inv @ ecr q[0],q[1];", "ecr"),
+        ("inv @ prx(1,2) q[0];", "r"),
+        ("inv @ prx(1,2) q[0];", "prx"),
+        ("pow(-1) @ s q[0];", "sdg"),
+        ("pow(3) @ x q[0];", "x"),
+        ("pow(2) @ t q[0];", "s"),
+        ("pow(0.5) @ x q[0];", "sx"),
+        ("ctrl @ pow(1) @ x q[0],q[1];", "cx"),
+    ],
+)
+def test_a_modified_gate_has_the_noise_of_the_standard_gate_that_it_is(call, name):
+    start, is_pair = BRAKET + "ry(1) q;" + call, "q[1]" in call
+    found = state(start, flips(on_two=[name]) if is_pair else flips([name]))
+    np.testing.assert_allclose(found, state(start + "x q[0];" + "x q[1];" * is_pair), atol=1e-12)

@@ -52,9 +52,18 @@ _BLANK_GATES = {size: operations.matrix_gate(0, size, lambda: np.zeros(())) for 
 def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
     if inputs := [variable.name for variable in circuit.iter_input_vars()]:
         raise refusals.unbound("input", inputs)
-    collector = _EventCollector(circuit, converter, set())
+    options, parsed = converter.options, _read(circuit, converter, folds_known_bits=True)
+    if options.weaves:
+        return parsed
+    # A saved run's program may draw its known bits. That is sound unless it hides a phase or error bars.
+    may_be_dynamic = options.reads_only_means and options.max_bond is not None and not options.bra
+    return _read(circuit, converter, folds_known_bits=False) if parsed.events or may_be_dynamic else parsed
+
+
+def _read(circuit: QuantumCircuit, converter: GateConverter, folds_known_bits: bool) -> Parsed:
+    collector = _EventCollector(circuit, converter, set(), folds_known_bits)
     if finals := collector.finals_for_a_second_reading():
-        collector = _EventCollector(circuit, converter, finals)
+        collector = _EventCollector(circuit, converter, finals, folds_known_bits)
     joined, events, repeats = collector.finish()
     wiring = wiring_of(circuit, collector, converter.options)
     wiring = wiring.with_extra_bits(collector.cells.overwritten_bits, collector.qubit_of_bit)
@@ -78,7 +87,13 @@ def _kraus_of_saved_error(operation: Any) -> Any:
 
 
 class _EventCollector(CallCollector):
-    def __init__(self, circuit: QuantumCircuit, converter: GateConverter, finals: Set[Measurement]) -> None:
+    def __init__(
+        self,
+        circuit: QuantumCircuit,
+        converter: GateConverter,
+        finals: Set[Measurement],
+        folds_known_bits: bool,
+    ) -> None:
         """Reads the circuit. `finals` are the measurements that are known to be final."""
         super().__init__(converter, circuit.num_qubits, converter.options.starts_from_zero)
         self._keeps_steps = True
@@ -86,7 +101,7 @@ class _EventCollector(CallCollector):
         self._matrices = Matrices()
         measuring = self._matrices.numbers(on_left(MEASURE))
         self._resetting = self._matrices.numbers(on_left(RESET))
-        self.cells = CellWriter(self._append, measuring, circuit.num_clbits, finals)
+        self.cells = CellWriter(self._append, measuring, circuit.num_clbits, finals, folds_known_bits)
         self._memory = self.cells.memory
         self._noise = noise.read_model(converter.options.noise)
         self._noise_places = NoisePlaces(circuit, self._noise.names, converter)
@@ -240,7 +255,10 @@ class _EventCollector(CallCollector):
         if name and is_measurement:
             self._add_noise(name, qubits)
         self._adds_noise, earlier_noise_count = is_block, self._noise_count
-        super()._add_item(item, qubits, bit_of, repeats)
+        if self._converter.options.weaves or name or not self._noise_places.is_native(operation):
+            super()._add_item(item, qubits, bit_of, repeats)
+        else:  # A saved run's program may have its parts one by one.
+            self.add(definition_of(operation), qubits, [], repeats)
         self._adds_noise = True
         if self._noise_count > earlier_noise_count and is_too_wide_to_tell(operation):
             raise Refusal(
@@ -266,6 +284,12 @@ class _EventCollector(CallCollector):
             readout = noise.readout_of([np.asarray(row, float).tolist() for row in operation.params])
             self.cells.add_readout_error(bits[0], readout)
             return
+        if are_arbitrary and self._converter.options.reads_entanglement and len(operation.params) > 1:
+            raise Refusal(
+                "QPY keeps only the mixed state that one of Aer's errors makes. Entropies and spectra "
+                "also depend on the error's own operators, which are not in the file.",
+                "pass the QuantumCircuit itself, append a `Kraus` in its place, or give a noise model.",
+            )
         error = getattr(operation, "_quantum_error", None)
         numbers = (np.asarray(each).tobytes() for each in operation.params)
         key = id(error) if error is not None else (are_arbitrary, *numbers)

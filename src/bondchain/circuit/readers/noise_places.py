@@ -8,17 +8,28 @@ integer. The parts that we or Qiskit make of any other gate were never written, 
 
 import re
 from collections.abc import Hashable, Mapping, Set
+from functools import reduce
 from typing import Any, NamedTuple
 
+import numpy as np
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
-from qiskit.circuit.library import DiagonalGate, Initialize, PauliGate, UCGate, UnitaryGate
+from qiskit.circuit.library import (
+    DiagonalGate,
+    Initialize,
+    PauliGate,
+    UCGate,
+    UnitaryGate,
+    get_standard_gate_name_mapping,
+)
 
 from bondchain.circuit.readers.calls import GateConverter
 from bondchain.circuit.readers.dialects.definitions import WrittenGate
-from bondchain.circuit.readers.gates import kinds, modifiers
-from bondchain.circuit.readers.gates.definitions import as_annotated, definition_of, has_vector
-from bondchain.circuit.readers.gates.exported import qiskits_name
+from bondchain.circuit.readers.gates import algebra, inverses, kinds, modifiers
+from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.definitions import as_annotated, definition_of, has_vector, matrix_of
+from bondchain.circuit.readers.gates.exported import gate_called, has_standard_name, qiskits_name
+from bondchain.circuit.refusals import Refusal
 
 # Qiskit gives these gates a label of its own, for drawing.
 _SELF_LABELLED = {
@@ -31,6 +42,9 @@ _SELF_LABELLED = {
 _KNOWN_BY_NAME = qk.Measure, qk.Reset, qk.Delay, DiagonalGate, Initialize, UCGate  # Aer ignores their labels.
 # Aer runs these gates with open controls as x on each such control, the closed gate, and x again.
 _OPENED_BY_AER = re.compile(r"(?:c(?:[xyzpu]|c[xz]|r[xyz]|u[13]|sx|swap)|mc(?:x|x_gray|phase|u1))_o[0-9]+")
+_FIXED_GATES = [
+    gate for gate in get_standard_gate_name_mapping().values() if kinds.is_standard(gate) and not gate.params
+]
 _WRITTEN_GATES = "bondchain: written gates"  # A key of a circuit's metadata, which its copies keep.
 
 
@@ -69,6 +83,12 @@ class NoisePlaces:
             return Place(parts=self._without_modifiers(operation))
         return Place(is_block=operation is not None and self._is_users_block(operation))
 
+    def is_native(self, operation: Any) -> bool:
+        """Is it a gate that we have supplied to the file, and that Qiskit does not have by that name?"""
+        if not kinds.is_from_file(operation) or (written := self._as_written(operation)).is_block:
+            return False
+        return not has_standard_name(written.name) and operation.name in self._written
+
     def _names_of(self, item: qk.CircuitInstruction, operation: Any) -> tuple[str | None, ...]:
         """The first that the model has counts. A label hides a name: so Aer's users keep a gate ideal."""
         if kinds.is_from_file(operation):
@@ -99,19 +119,48 @@ class NoisePlaces:
             return not is_root and self._is_users_block(base)
         kind = getattr(operation, "base_class", type(operation))
         has_matrix = hasattr(operation, "__array__") or kinds.has_users_matrix(operation)
-        return not (has_matrix or kind.__module__.startswith("qiskit.circuit.library"))
+        has_library_class = kind.__module__.startswith("qiskit.circuit.library")
+        return not (has_matrix or has_library_class or inverses.is_from_library(operation))
 
     def _without_modifiers(self, operation: Any) -> QuantumCircuit | None:
         """The standard gate that a modified one is, or a block's modified parts if any of them has noise."""
         is_annotated = isinstance(operation, qk.AnnotatedOperation)
         if not self._is_users_block(operation):
-            return _as_one_gate(operation) if is_annotated else None
+            return self._as_one_gate(operation) if is_annotated else None
         parts = (
             definition_of(modifiers.without_repeats(operation)) if is_annotated else as_annotated(operation)
         )
+        if parts is None and self._has_noise(_parts_at_any_angles(operation)):
+            raise Refusal(
+                f"the parts of `{operation.name}` get noise, but its definition is not that of those parts.",
+                "make it with control(annotated=True), or bind its parameters and make any other change "
+                "before adding the control.",
+            )
         if parts is None or not self._has_noise(parts):
             return None
         return definition_of(operation, keeps_parts=True) if is_annotated else parts
+
+    def _as_one_gate(self, operation: qk.AnnotatedOperation) -> QuantumCircuit | None:
+        """`ctrl @ x` is `cx`, and the inverse of a `unitary` is another. None if it needs no such name."""
+        base, given = modifiers.flattened(operation)
+        if isinstance(base, UnitaryGate) and not any(isinstance(each, qk.ControlModifier) for each in given):
+            return definition_of(operation)
+        if (gate := reduce(modifiers.as_standard, given, base)) is not None:
+            return kinds.circuit_of(gate)
+        is_defined = kinds.is_from_file(base)
+        gate = reduce(_standard_after, given, self._as_qiskits(base) if is_defined else base)
+        if gate is None or not self._has_noise(circuit := kinds.circuit_of(gate)):
+            return None
+        return _with_phase_of(operation, circuit) if is_defined else circuit
+
+    def _as_qiskits(self, operation: Any) -> Any:
+        """Qiskit's gate for one that the text defines, with the written name as its label. Or else None."""
+        written = self._as_written(operation)
+        name = written.qiskits_name or written.name
+        gate = None if written.is_block else gate_called(name, None, operation.params, operation.num_qubits)
+        if gate is not None:
+            (gate := gate.to_mutable()).label = written.name
+        return gate
 
     def _has_noise(self, circuit: QuantumCircuit) -> bool:
         for item in circuit.data:
@@ -131,14 +180,38 @@ def _base_of(operation: Any) -> Any:
     return operation.base_gate if type(operation) is qk.ControlledGate else None
 
 
-def _as_one_gate(operation: qk.AnnotatedOperation) -> QuantumCircuit | None:
-    """`ctrl @ x` is `cx`, and the inverse of a `unitary` is another. None if no gate has a name for it."""
-    gate, given = modifiers.flattened(operation)
-    if isinstance(gate, UnitaryGate) and not any(isinstance(each, qk.ControlModifier) for each in given):
-        return definition_of(operation)
-    for modifier in given:
-        gate = modifiers.as_standard(gate, modifier)
-    return None if gate is None else kinds.circuit_of(gate)
+def _parts_at_any_angles(gate: qk.ControlledGate) -> QuantumCircuit:
+    """Those of its base, under its controls. Their names do not depend on the values of parameters."""
+    body = definition_of(gate.base_gate)
+    base = qk.Gate(gate.base_gate.name, body.num_qubits, [])
+    base.definition = with_values(body, [1.0] * body.num_parameters) if body.num_parameters else body
+    return definition_of(
+        qk.AnnotatedOperation(base, qk.ControlModifier(gate.num_ctrl_qubits, gate.ctrl_state))
+    )
+
+
+def _standard_after(gate: Any, modifier: Any) -> Any:
+    """As `modifiers.as_standard`, but also for powers that are no rotations: `pow(2) @ t` is `s`."""
+    found = modifiers.as_standard(gate, modifier)
+    if found is not None or not (kinds.is_standard(gate) and isinstance(modifier, qk.PowerModifier)):
+        return found
+    if modifier.power in (1, -1):
+        return gate if modifier.power == 1 else modifiers.as_standard(gate, qk.InverseModifier())
+    if gate.params or not isinstance(modifier.power, int | float):
+        return None
+    matrix = matrix_of(qk.AnnotatedOperation(gate, modifier))
+    as_wide = (each for each in (gate, *_FIXED_GATES) if each.num_qubits == gate.num_qubits)
+    return next((each for each in as_wide if abs(matrix_of(each) - matrix).max() < 1e-12), None)
+
+
+def _with_phase_of(operation: Any, circuit: QuantumCircuit) -> QuantumCircuit | None:
+    """An export drops a gate's phase. None if a control or a root has made more of that than a phase."""
+    if operation.num_qubits > modifiers.MOST_DENSE_QUBITS:
+        return None
+    wanted, found = matrix_of(operation), matrix_of(circuit.data[0].operation)
+    factor = np.round(np.sum(found.conj() * wanted, keepdims=True) / len(found), 14) + 0
+    circuit.global_phase = algebra.angles(factor).item()
+    return circuit if abs(wanted - factor * found).max() < kinds.ROUNDED_DIGITS else None
 
 
 def _as_aer_rewrites(operation: Any, name: str | None) -> QuantumCircuit | None:

@@ -39,9 +39,11 @@ class CellWriter:
         measuring: tuple[int, ...],
         bit_count: int,
         finals: Set[Measurement],
+        folds_known_bits: bool,
     ) -> None:
         """`append` adds an event, and gives its number. `measuring` numbers a measurement's matrices."""
         self._append, self._measuring, self._finals = append, measuring, finals
+        self._folds_known_bits = folds_known_bits
         self.memory, self.search = Memory(), FinalitySearch()
         self.guard: Expression = 1  # The condition on all that is added now.
         self.bit_count = bit_count  # The circuit's bits, and the extra ones so far.
@@ -184,7 +186,7 @@ class CellWriter:
             copy = self._toss(_SURELY_ONE, value, value)
         if isinstance(copy, Register):
             self._hold(cell, copy.bits[0])
-            if isinstance(value, int):
+            if isinstance(value, int) and self._folds_known_bits:
                 self.memory.constants[copy.bits[0]] = value
 
     def _hold(self, cell: Cell, bit: int) -> None:

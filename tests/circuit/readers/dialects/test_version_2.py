@@ -61,3 +61,10 @@ def test_pennylanes_identity_has_any_number_of_qubits(tmp_path, call, beginning)
 
 def test_each_statement_stays_on_its_line():
     assert "job:7: " in refusal(f"{HQSLIB}{REGISTERS}if(c==1)\nid q[0],\nq[1]; barrier\nc; group1 q[0];")
+
+
+@pytest.mark.parametrize("beginning", BEGINNINGS)
+def test_the_librarys_gates_may_be_declared_as_opaque(tmp_path, beginning):
+    declarations = "opaque sleep(t) a; opaque order2\na,b; opaque U1q(a,b) q;"
+    calls = "sleep(1) q[0]; order2 q[0],q[1]; U1q(pi,0) q[1]; measure q -> c;"
+    assert outcome(tmp_path, HQSLIB + declarations + REGISTERS + beginning + calls) == "10"

@@ -12,6 +12,7 @@ from qiskit.quantum_info import Pauli, SparsePauliOp, random_clifford, random_st
 from threadpoolctl import threadpool_limits
 
 from bondchain.circuit.readers import sweep
+from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import assert_same_state, compiled, refusal, state_of
 from tests.fuzz.meanings import X, assert_makes, controlled, generic_start, on_qubits, rotation
 
@@ -207,3 +208,16 @@ def test_a_controlled_block_that_was_reversed_runs_backwards(kind):
         outer = after_hadamards(each).to_gate() if kind == "inside" else each
         circuit = after_hadamards(outer.control(1, annotated=False) if kind in ("twice", "inside") else outer)
         assert_same_state(compiled(circuit), circuit)
+
+
+@pytest.mark.parametrize("steps", [(1, 1), (2, 1), (1, 2)])
+def test_a_wide_block_in_a_file_may_have_got_its_controls_in_steps(steps):
+    block = QuantumCircuit(13 - sum(steps))
+    block.unitary(np.array([[0.8, -0.6], [0.6, 0.8]]), [0])
+    gate, circuit = block.to_gate(), QuantumCircuit(13)
+    for count in steps:
+        gate = gate.control(count, annotated=False)
+    circuit.x(range(sum(steps)))
+    wanted = circuit.compose(block, range(sum(steps), 13))
+    circuit.append(gate, circuit.qubits)
+    assert_same_state(compiled(as_qpy(circuit)), wanted)

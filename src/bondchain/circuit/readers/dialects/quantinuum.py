@@ -10,7 +10,7 @@ With `qelib1.inc`, PennyLane writes the first of them too.
 import re
 from collections.abc import Mapping
 
-from bondchain.circuit.readers.dialects.definitions import Supplied
+from bondchain.circuit.readers.dialects.definitions import Supplied, word
 from bondchain.circuit.refusals import Refusal
 
 INCLUDE = re.compile(rb'"hqslib1(?:_dev)?\.inc"')
@@ -27,8 +27,19 @@ NATIVE_GATES = (
     ),
 )
 NATIVE_BARRIER = re.compile(rb"sleep|(?:order|group)(?:[2-9]|[1-9]\d+)")
+_OPAQUE = re.compile(word(b"opaque") + rb"\s+(\w++)[^;{}]*+;?")
 _WHOLE_NUMBER = re.compile(rb"(?<![\w.])(?<![\d.][eE][-+])\d+(?![\w.])")
 _WHOLE_REGISTER = re.compile(rb"\b[a-zA-Z]\w*\b(?!\s*[\[(])")
+
+
+def without_native_declarations(text: bytes) -> bytes:
+    """To declare one of the library's gates as `opaque` gives it no other meaning."""
+
+    def kept(found: re.Match[bytes]) -> bytes:
+        is_native = NATIVE_BARRIER.fullmatch(found[1]) or any(found[1] == gate.name for gate in NATIVE_GATES)
+        return b"\n" * found[0].count(b"\n") if is_native and found[0].endswith(b";") else found[0]
+
+    return _OPAQUE.sub(kept, text)
 
 
 def with_real_numbers(angles: bytes) -> bytes:

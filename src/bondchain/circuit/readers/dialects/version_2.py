@@ -45,6 +45,7 @@ def may_need_rewriting(text: bytes) -> bool:
 class Rewriter:
     def __init__(self, text: bytes) -> None:
         text, self._has_hqslib = quantinuum.INCLUDE.subn(b'"qelib1.inc"', text)
+        text = quantinuum.without_native_declarations(text) if self._has_hqslib else text
         self._text, self._own_gates = text, declared_gates(text)
         self._version = 3 if self._needs_version_3() else 2
         offered = quantinuum.NATIVE_GATES if self._has_hqslib else ()

@@ -9,6 +9,7 @@
     matrices.py     the matrices that Qiskit would compute, with the same bits on every processor
     modifiers.py    inverses, controls and powers
     exported.py     recognises Qiskit's gates among the definitions of a file
+    inverses.py     recognises their inverses, which Qiskit makes plain blocks
     binding.py      gives values to a circuit's parameters
     draws.py        keeps the draws of random product formulas, also in our copies of a circuit
     formulas.py     those of their expressions that Qiskit must not work out

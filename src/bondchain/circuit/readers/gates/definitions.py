@@ -6,7 +6,9 @@ part of it, Qiskit's choice of the rest is kept if its synthesis proves right on
 gate is refused: see choices.py.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, islice
 from typing import Any
 
 import numpy as np
@@ -25,6 +27,7 @@ from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.tensor import Array
 
 MOST_CHECKED_QUBITS = 12  # To check a synthesis of Qiskit's takes 2^n gates on 2^n amplitudes.
+_MOST_REBUILDS = 16  # There are so many ways to add five controls in steps.
 _GIVEN_BY_NUMBERS = (
     gates.UnitaryGate,
     gates.HamiltonianGate,
@@ -290,8 +293,14 @@ def as_annotated(gate: Any) -> QuantumCircuit | None:
         if base._definition.num_parameters != len(base.params):
             return None
         (base := base.copy()).definition = with_values(gate.base_gate._definition, gate.params)
-    if _has_ancillas(gate) or not _is_defined_by(base, gate):
+    if _has_ancillas(gate):
         return None
+    is_bound_later = base is not gate.base_gate and _is_built_from(gate.base_gate, gate)
+    if not (is_bound_later or _is_defined_by(base, gate)):
+        base = base.reverse_ops()
+        # Reversing a synthesis makes another gate than its numbers say.
+        if any(_given_by_numbers(base, {})) or not _is_defined_by(base, gate):
+            return None
     circuit, targets = QuantumCircuit(gate.num_qubits), range(len(controls), gate.num_qubits)
     controlled = qk.AnnotatedOperation(base, qk.ControlModifier(len(controls), gate.ctrl_state))
     for first in range(0, len(targets), base.num_qubits):
@@ -312,25 +321,46 @@ def _has_unbound_base(gate: Any) -> bool:
 
 def _is_defined_by(base: Any, gate: Any) -> bool:
     """Is its definition the one that Qiskit makes of its base? `reverse_ops` changes only the definition."""
-    count = gate.num_ctrl_qubits
-    if (definition := gate._definition) is None:  # With closed controls.
-        return True
-    if isinstance(gate, gates.MCMTGate):
-        anew = gates.MCMTGate(base, count, gate.num_target_qubits, ctrl_state=gate.ctrl_state)
-        anew._define()
-    else:
-        anew = base.copy().control(count, annotated=False)
-    if (expected := anew._definition or anew.definition) == definition:
+    if _is_built_from(base, gate):
         return True
     if gate.num_qubits > MOST_CHECKED_QUBITS:
         return False
-    # Its controls may have been added one by one, or on another processor.
-    exact = circuit_of(qk.AnnotatedOperation(base, qk.ControlModifier(count)))
-    found, others = (
-        _probe_after(definition),
-        (each for each in (expected, exact) if each.num_qubits == gate.num_qubits),
+    # Its controls may have been added on another processor.
+    exact = circuit_of(qk.AnnotatedOperation(base, qk.ControlModifier(gate.num_ctrl_qubits)))
+    found, others = _probe_after(gate._definition), chain([exact], islice(_rebuilt(base, gate), 1))
+    return any(
+        synthesis.is_close(found, _probe_after(each)) for each in others if each.num_qubits == gate.num_qubits
     )
-    return any(synthesis.is_close(found, _probe_after(each)) for each in others)
+
+
+def _is_built_from(base: Any, gate: Any) -> bool:
+    """Gate by gate. An unbound base gets its controls first and its values then, as the gate's did."""
+    return gate._definition is None or any(
+        (with_values(each, gate.params) if 0 < each.num_parameters == len(gate.params) else each)
+        == gate._definition
+        for each in islice(_rebuilt(base, gate), _MOST_REBUILDS)
+    )
+
+
+def _rebuilt(base: Any, gate: Any) -> Iterator[QuantumCircuit]:
+    """The definitions, with closed controls, that Qiskit may have given the gate if this is its base."""
+    count, definition = gate.num_ctrl_qubits, gate._definition
+    if isinstance(gate, gates.MCMTGate):
+        anew = gates.MCMTGate(base, count, gate.num_target_qubits, ctrl_state=gate.ctrl_state)
+        anew._define()
+        yield anew._definition or anew.definition
+        return
+    # Controls may be added in several steps. Those of the last step are the definition's first register.
+    has_steps = bool(definition.qregs) and len(definition.qregs[0]) != count
+    waiting = deque([(base, count)])
+    while waiting:
+        inner, missing = waiting.popleft()
+        anew = inner.copy().control(missing, annotated=False)
+        yield anew._definition or anew.definition
+        for step in range(1, missing if has_steps else 0):
+            partly = inner.copy().control(step, annotated=False)
+            if len(partly._definition or ()) <= len(definition):  # Each step makes it longer.
+                waiting.append((partly, missing - step))
 
 
 def _given_by_numbers(operation: Any, seen: dict[int, object]) -> Iterator[Any]:

@@ -28,7 +28,8 @@ def qiskits_name(operation: Any, written: str) -> str | None:
         return "unitary"  # Any matrix is one.
     if not (parts := _EXPORTED_NAME.fullmatch(written)) or operation.num_qubits > MOST_CHECKED_QUBITS:
         return None
-    if (gate := _gate_called(parts["kind"], parts["state"], operation)) is None:
+    angles = kinds.angles(parts["kind"], operation.params)
+    if (gate := gate_called(parts["kind"], parts["state"], angles, operation.num_qubits)) is None:
         return None
     probe = synthesis.generic_state(2**operation.num_qubits)
     found, wanted = applied_to(operation, probe), applied_to(gate, probe)
@@ -47,8 +48,8 @@ def has_standard_name(name: str) -> bool:
     return bool((parts := _EXPORTED_NAME.fullmatch(name)) and parts["kind"] in _KINDS)
 
 
-def _gate_called(name: str, state: str | None, operation: Any) -> Any:
-    angles, count = kinds.angles(name, operation.params), operation.num_qubits
+def gate_called(name: str, state: str | None, angles: list[Any], count: int) -> Any:
+    """Qiskit's gate on so many qubits, with this state of its controls. None if it has none."""
     if name in ("mcx", "mcx_gray") and count > 1 and not angles:
         gate = gates.MCXGate(count - 1)
     elif name in ("mcphase", "mcu1") and count > 1 and len(angles) == 1:

@@ -1,0 +1,56 @@
+"""Recognise the inverses of Qiskit's gates.
+
+If an inverse has no class of its own, Qiskit makes a plain `Gate` of it, like a block of the user's. Such a
+gate counts as the library's if it has both the name and the definition that Qiskit would give it.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from qiskit import circuit as qk
+from qiskit.circuit import library as gates
+
+from bondchain.circuit.readers.gates import kinds
+from bondchain.circuit.readers.gates.definitions import parts_of
+from bondchain.circuit.refusals import Refusal
+
+_STANDARD = {name: kind for kind, name in kinds.STANDARD_NAMES.items()}
+# By a gate's name: how to make it from its number of qubits and its parameters.
+_MAKERS: dict[str, Callable[[int, list[Any]], Any]] = {
+    "qft": lambda count, _: gates.QFTGate(count),
+    "ucrx": lambda _, angles: gates.UCRXGate(angles),
+    "ucry": lambda _, angles: gates.UCRYGate(angles),
+    "ucrz": lambda _, angles: gates.UCRZGate(angles),
+    "ms": lambda count, angles: gates.MSGate(count, *angles),
+    "and": lambda count, _: gates.AndGate(count - 1),
+    "or": lambda count, _: gates.OrGate(count - 1),
+    "inner_product": lambda count, _: gates.InnerProductGate(count // 2),
+    "ModularAdder": lambda count, _: gates.ModularAdderGate(count // 2),
+    "HalfAdder": lambda count, _: gates.HalfAdderGate(count // 2),
+    "FullAdder": lambda count, _: gates.FullAdderGate(count // 2 - 1),
+    "Multiplier": lambda count, _: gates.MultiplierGate(count // 4),
+}
+
+
+def is_from_library(operation: Any) -> bool:
+    """Has `inverse()` made it of a gate of the library, in one call or in two?"""
+    name = operation.name.removesuffix("_dg")
+    if type(operation) is not qk.Gate or not (name in _STANDARD or name in _MAKERS):
+        return False
+
+    def has_same_definition() -> bool:
+        count, given = operation.num_qubits, list(operation.params)
+        inverse = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
+        own = inverse.inverse() if name == operation.name else inverse
+        return list(_unfolded(own, range(own.num_qubits))) == list(_unfolded(operation, range(count)))
+
+    try:
+        return bool(kinds.guarded(has_same_definition, ""))
+    except Refusal:  # The library has no gate of this size, or with such parameters.
+        return False
+
+
+def _unfolded(operation: Any, wires: Sequence[int]) -> Iterator[tuple[Any, list[int]]]:
+    """Without inner blocks, as Qiskit numbers those anew each time."""
+    for part, qubits in parts_of(operation.definition, wires):
+        yield from _unfolded(part, qubits) if type(part) in (qk.Gate, qk.Instruction) else [(part, qubits)]
