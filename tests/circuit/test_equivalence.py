@@ -107,3 +107,16 @@ def test_the_search_for_a_saved_run_makes_its_dynamic_program_again(text, digest
 
 def test_that_search_draws_no_known_bit_where_a_phase_may_be_read():
     assert not programs.compiled(SETS_A_BIT, weaves=False, max_bond=8).is_dynamic
+
+
+def test_idle_sites_may_be_left_out_but_the_others_keep_their_places():
+    def program(first, weaves):
+        circuit = QuantumCircuit(6)
+        circuit.rxx(1, first, first + 1)
+        circuit.reset(first)
+        return compiled(circuit, weaves=weaves, has_many_shots=True, reads_only_means=True)
+
+    assert (old := program(2, weaves=True)).header.places
+    assert likeness_of(old, program(2, weaves=False)) is Likeness.SAME_READINGS
+    assert likeness_of(old, program(3, weaves=False)) is Likeness.DIFFERENT
+    assert likeness_of(old, program(3, weaves=True)) is Likeness.DIFFERENT

@@ -83,8 +83,8 @@ def _has_same_wiring(old: Header, new: Header) -> bool:
 
 
 def _have_same_steps(old: Program, new: Program, only_mixtures: bool) -> bool:
-    """Do two dynamic programs agree step by step, but for rounding?"""
-    outlines = {(each.gate_count, each.barrier_layers, each.places) for each in (old.header, new.header)}
+    """Do two dynamic programs agree step by step, but for rounding and sites that have no gate?"""
+    outlines = {(each.gate_count, each.barrier_layers) for each in (old.header, new.header)}
     return len(outlines) == 1 and all(
         facts == other_facts and np.allclose(numbers, other_numbers, rtol=0, atol=GATE_ROUNDING)
         for (facts, numbers), (other_facts, other_numbers) in zip(
@@ -95,9 +95,10 @@ def _have_same_steps(old: Program, new: Program, only_mixtures: bool) -> bool:
 
 def _contents(program: Program, only_mixtures: bool) -> Iterator[tuple[object, Array]]:
     """All that its pages say, in parts. Each has facts, which fix the shape of its numbers."""
-    for site in range(program.site_count):
+    places = np.array(program.header.places or range(program.site_count))
+    for site in np.flatnonzero(program.step_counts).tolist():
         for _, page in program.pages_of(site):
-            steps = site, page.layers.tobytes(), page.bonds.tobytes(), page.axes is None
+            steps = places.item(site), page.layers.tobytes(), places[page.bonds].tobytes(), page.axes is None
             yield steps, np.empty(0) if page.axes is None else page.axes
             for step in np.flatnonzero(page.bonds == site).tolist():
                 yield "gate", page.matrices[page.slots[step]]
