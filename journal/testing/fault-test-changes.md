@@ -822,6 +822,21 @@ The designs are in [taking-back.md](../saving/taking-back.md) and [third-copies.
 | The campaign's profile `false-losses` | Two new faults take three machines where the old ones, which stay, take two | Two no longer take every copy of a result | Stricter |
 | The audit's `gentle_faults_cost_no_rollback` | `taken_back` ends an attempt in an orderly way, as `lost` and `retired` do | It can only follow one of those. "Destroy both copies" needed no change, as it takes the file from every disk | As strict. It excuses the same attempt's end as `lost` does, and no other |
 
+### Adoption
+
+[A run adopts what another store has saved](../saving/adopting-leftovers.md). These rows were added by the independent check, from a reading of the changes.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_a_run_that_has_gone_on_since_the_backup_is_told_how_to_go_on` | Now `…_keeps_its_work`, for a finished and an unfinished run | It required the bug | Stricter. It no longer tries `resume --recompute` |
+| `test_a_full_disk_loses_only_the_leftovers_that_the_run_has_overtaken` | It plants four folders, of which three must stay | A real checkpoint would be adopted | Stricter about what goes. The seeds with swapped stores still have real files |
+| The stories of `test_recomputing.py`, `test_draining.py` and `Story.let_it_finish_again` under a backup | Adoption is switched off | They need a run that has nothing to adopt | As strict for such a run. Only `test_adoption.py` and the seeds have the usual case |
+| `test_a_full_disk_that_is_ahead_can_still_be_freed` | The deletion must erase nothing, and `prune --strays` frees the disk | It required the bug | Stricter about loss. The owner alone can no longer free that disk |
+| `test_a_torn_checkpoint_looks_the_same_…` | Its job keeps no state, and saves every second | A final state is no longer erased unasked | As strict for other checkpoints. A torn final state now stays until it is pruned |
+| The planted bugs of `test_swapped_stores.py`, and the excuses in `promises/other_stores.py` | One bug is written for the new code, and two are new. No reading and no kept state may go | The rule is narrower | Stricter |
+| `harm/backups.py` | Half of the swaps leave a restore's note, and adoptions are checked at the end | Both kinds of store must adopt | Stricter. The same random numbers are drawn |
+| `tests/release/test_jobs_of_every_kind.py` | Only the jobs of b0c0a14 must be submitted again | [Those of 0.2 go on](../compiler/editions.md) | The old test was not wrong: the rule has changed. Nothing now stops a misread job of 0.2 from ending with its wrong program |
+
 ### Last copies
 
 [An unexpected folder is not drained before `machine serve`](../bugs/operating/a-bare-mount-point-was-drained.md). These tests required the opposite, or relied on it.
