@@ -205,11 +205,16 @@ def test_a_second_restore_skips_the_numbers_of_the_first_though_its_store_is_los
     assert restore(config, file).first_job == first_job + 100_000
 
 
-def test_a_backup_of_release_0_1_is_replaced_only_by_one_of_the_same_store(config, tmp_path) -> None:
+def store_of_release_0_1(folder: Path) -> Config:
     with tarfile.open(Path(__file__).parents[1] / "release/data/0.1-sqlite.tar.xz") as archive:
-        archive.extractall(tmp_path / "unpacked", filter="data")
-    old = sqlite_config(tmp_path / "old")
-    next((tmp_path / "unpacked").rglob("store.sqlite")).parent.rename(old.sqlite_path.parent)
+        archive.extractall(folder / "unpacked", filter="data")
+    old = sqlite_config(folder / "old")
+    next((folder / "unpacked").rglob("store.sqlite")).parent.rename(old.sqlite_path.parent)
+    return old
+
+
+def test_a_backup_of_release_0_1_is_replaced_only_by_one_of_the_same_store(config, tmp_path) -> None:
+    old = store_of_release_0_1(tmp_path)
     keys = backups.back_up(old, file := tmp_path / "old.backup").ledger_keys
     assert Ledger.STORE_KEY not in keys
     with pytest.raises(BadInput, match="backup of another store"):
@@ -220,14 +225,31 @@ def test_a_backup_of_release_0_1_is_replaced_only_by_one_of_the_same_store(confi
 
 def test_a_store_of_release_0_1_skips_its_numbers_only_when_it_is_migrated(tmp_path) -> None:
     """That release would take the skipped numbers for deleted jobs, and erase their files."""
-    with tarfile.open(Path(__file__).parents[1] / "release/data/0.1-sqlite.tar.xz") as archive:
-        archive.extractall(tmp_path / "unpacked", filter="data")
-    old = sqlite_config(tmp_path / "old")
-    next((tmp_path / "unpacked").rglob("store.sqlite")).parent.rename(old.sqlite_path.parent)
+    old = store_of_release_0_1(tmp_path)
     last_job = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys)
     assert restore(old, file).first_job == last_job + 100_001
     assert last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) == last_job
     assert last_job_in(migration.upgraded(keys, lambda prefix: {})) == last_job + 100_000
+
+
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError)
+def test_release_0_1_would_not_give_its_next_job_the_folder_of_a_later_one(tmp_path) -> None:
+    old = store_of_release_0_1(tmp_path)
+    last_job = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys)
+    (later := old.machine("m0").data_dir / f"r{last_job + 1}").mkdir(parents=True)
+    restore(old, file)
+    assert not later.with_name(f"r{last_job_in(peek(old.sqlite_path, Ledger.PREFIX)) + 1}").exists()
+
+
+def test_a_later_backup_of_an_older_store_does_not_make_that_the_newer_one(tmp_path) -> None:
+    old = store_of_release_0_1(tmp_path)
+    commit(old, migration.changes_for(peek(old.sqlite_path, Ledger.PREFIX), lambda prefix: {}))
+    keys = backups.back_up(old, nightly := tmp_path / "nightly").ledger_keys
+    commit(older := sqlite_config(tmp_path / "older"), KEYS | {Ledger.STORE_KEY: keys[Ledger.STORE_KEY]})
+    backups.back_up(older, tmp_path / "later")
+    restore(older, tmp_path / "later")
+    with pytest.raises(BadInput, match="has work that this store lacks"):
+        backups.back_up(older, nightly)
 
 
 def test_a_table_whose_damage_hides_rows_replaces_no_backup(config, file) -> None:

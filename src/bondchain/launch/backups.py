@@ -122,8 +122,11 @@ def _knows_more(earlier: Backup, backup: Backup) -> bool:
     except migration.NewerStore:
         return earlier.head.revision > backup.head.revision
     if (restored := last_restoration(now)) != last_restoration(before):
-        return restored is None or restored.backup_made_at < earlier.head.made_at
-    if earlier.head.revision > backup.head.revision or before.cluster.last_run > now.cluster.last_run:
+        if restored is None or restored.backup_made_at < earlier.head.made_at:
+            return True
+        if restored.backup_made_at > earlier.head.made_at and not before.runs.keys() <= now.runs.keys():
+            return True  # A later backup may be of an older store.
+    elif earlier.head.revision > backup.head.revision or before.cluster.last_run > now.cluster.last_run:
         return True
     ids = {job_number(name): job_of(name) for name in now.runs}
     return any(

@@ -1,9 +1,9 @@
 """What work a leftover holds, as its name says, and how that compares with what its run has saved.
 
 Two copies of a store compute the same bits for a run as long as it has the same *lineage* in both: the same
-arithmetics from the same gates on, and the same shots set apart. The name of all saved work has a digest of
-that. So a store can tell which leftovers its run may adopt (leader/adoption.py), and which of them the other
-store could do without, by adopting what this one has saved.
+inputs, the same arithmetics from the same gates on, and the same shots set apart. The name of all saved
+work has a digest of that. So a store can tell which leftovers its run may adopt (leader/adoption.py), and
+which of them the other store could do without, by adopting what this one has saved.
 """
 
 from collections.abc import Iterable, Iterator
@@ -24,6 +24,14 @@ def lineage_of(run: Run) -> str:
         [(each.fingerprint, each.gate_index, list(map(tuple, each.batches))) for each in run.earlier],
         [(each.member, each.shot) for each in (outline.shots_apart if outline else ())],
         (inputs.member, inputs.shot),  # Each store numbers the runs of such shots in its own order.
+        # A release before 0.2 may give one id to two jobs, if its store is put back.
+        (
+            run.spec.owner,
+            run.spec.key,
+            inputs.contents(),
+            inputs.truncation.max_bond,
+            inputs.truncation.cutoff,
+        ),
     )
     return xxh3_64_hexdigest(repr(facts).encode())[:12]
 
