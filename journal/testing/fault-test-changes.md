@@ -834,6 +834,20 @@ The designs are in [taking-back.md](../saving/taking-back.md) and [third-copies.
 | `test_a_drain_that_moves_only_what_the_store_knows_is_caught` | The repair of strays is switched off | It made up for the planted bug | To come |
 | The audit's drains that wait for `DRAINED` | The operator says `machine serve` first | An earlier fault may have emptied that disk | To come |
 
+### Finished results, and sick disks
+
+The designs are in [finished-results.md](../saving/finished-results.md) and [sick-disks.md](../surviving/sick-disks.md).
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_what_was_read_beyond_the_checkpoint_is_read_again_…` | Given-up work comes back, but only as a whole | It required that work to be forgotten | The old test was wrong. Stricter |
+| `test_a_repeated_cancellation_spares_a_ladder_…` | The job ends `failed` with its checkpoints, and not `cancelled` | It required the loss of a finished job's state | The old test was wrong. Stricter |
+| `test_no_portion_is_large` | It takes the store's version from the code | That has risen | As strict |
+| The simulator's `check_given_up` | A fork's files may also be saved, and its checkpoints count as kept | A fork shares its beginning with the run | As strict without forks. With them it excuses all their files, and not only the shared ones |
+| The observer's check of a climb | It may show its earlier rungs until the new policy is asked | An extension keeps its rungs | As strict once the policy is asked |
+| The observer's checks of failed jobs and kept states | A cancelled repair may fail a job, or leave it without its state. So may lost inputs | These ends are new | As strict otherwise: each needs a suspension or inputs that were given up |
+| `test_a_leader_stays_once_all_disks_have_healed_…` | It is no longer expected to fail | Its bug is fixed | Stricter |
+
 ### The file `DRAINED`, and notice
 
 [Only a disk in sight is drained, and says so itself](../saving/drained-disks.md). Unless a row names another file, the test is in `tests/simulation/files/test_draining.py`.
