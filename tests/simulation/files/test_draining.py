@@ -3,15 +3,18 @@
 from contextlib import nullcontext
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
+from bondchain.protocol import restoration
 from bondchain.protocol.cluster.evacuation import Evacuation
 from bondchain.protocol.files import DRAINED, is_sound
 from bondchain.protocol.leader.commands import Declare, Put
 from bondchain.protocol.leader.safekeeping import Safekeeping
-from bondchain.protocol.ledger import Saved
+from bondchain.protocol.ledger import Saved, note_key
 from bondchain.protocol.tasks import RecordDrain
 from bondchain.schemas.shards import content_of
+from bondchain.schemas.status import Restoration
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_recomputing import recompute
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
@@ -99,13 +102,15 @@ def test_a_drain_that_leaves_too_few_machines_says_so_until_one_is_added():
         assert listed(cluster, "m1").drained
 
 
-def put_back_what_lacks_a_run(cluster, fault, knows_holders):
+def put_back_what_lacks_a_run(cluster, fault, knows_holders, is_restored=False):
     """The run is on m1 and m2 alone, and nothing else shows it. Returns what their disks hold."""
     holders, m0 = ["m1", "m2"], cluster.machines["m0"]
     switch_off(cluster, [] if knows_holders else holders)
     cluster.world.run_for(10)
     command(cluster, Put("note", b"1"))  # The ledger learns of machines along with other changes.
     backup, image = dict(cluster.store.keys), m0.volume.image()
+    if is_restored:
+        backup[note_key(restoration.NOTE)] = msgspec.json.encode(Restoration(0.0, 0.0, first_job=1))
     switch_on(cluster, [] if knows_holders else holders)
     command(cluster, Declare("m0", "draining"))
     save(cluster, "done")
@@ -147,6 +152,14 @@ def test_a_bare_mount_point_is_not_drained_however_long_it_waits(sign, monkeypat
         drain(cluster, "m1")
         command(cluster, Put("note", b"2"))  # A folder that has served for a day is noted with any commit.
         assert "not mounted" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
+
+
+def test_a_restored_store_drains_a_blank_folder_only_at_the_operators_word():
+    with scene(machine_count=3) as cluster:
+        put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=False, is_restored=True)
+        assert "machine serve" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
+        declare(cluster, "serving", "m1")
+        assert drain(cluster, "m1").drained
 
 
 def test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone():

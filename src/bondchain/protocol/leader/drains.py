@@ -25,6 +25,7 @@ from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, run_of
 from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.protocol.restoration import last_restoration
 from bondchain.schemas.status import MachineState, MachineStatus
 
 PATIENCE_GRACE_PERIODS = 2  # An obstacle is told of after so long. Repairs begin only after the first.
@@ -75,15 +76,16 @@ class Drain:
     def why_it_may_hide_files(self) -> str:
         """Empty unless its folder may be a bare mount point, whose disk may have a copy that is needed.
 
-        A machine that a backup does not know is expected to have whatever folder it first shows. So while
-        there are strays, a folder without the store's mark needs the operator's word too.
+        A machine that a backup does not know is expected to have whatever folder it first shows. So after a
+        restore, or while there are strays, a folder without the store's mark needs the operator's word too.
         """
         machine, cluster = self._roster.machines[self._name], self._ledger.cluster
         is_expected = cluster.marks.get(self._name) in (None, *machine.marks)
         if machine.guest or (is_expected and (machine.stores or machine.drain_id)):
             return ""
         if is_expected:
-            is_a_disk = not self._roster.strays.holders or self._name in cluster.taken_back
+            may_be_a_backup = self._roster.strays.holders or last_restoration(self._ledger)
+            is_a_disk = not may_be_a_backup or self._name in cluster.taken_back
         else:
             is_renamed = not machine.marks.isdisjoint(cluster.marks.values())
             is_a_disk = is_renamed or bool(machine.stores and machine.drain_id)
