@@ -111,11 +111,11 @@ class Fixed(Reachable):
         self.config.write_text("\n".join(lines) + "\n")
         self.must("keys")
 
-    def start(self, *names):
+    def start(self, *names, options=()):
         for name in names:
             role = ["coordinator", "--name", name] if name in self.heads else ["node", "--machine", name]
             with (self.folder / f"{name}.log").open("ab") as log:
-                command = [BONDCHAIN, *role, *map(str, self.where)]
+                command = [BONDCHAIN, *role, *map(str, (*self.where, *options))]
                 self.groups[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def up(self, *names):
@@ -154,6 +154,16 @@ class Fixed(Reachable):
         for group in groups:
             group.wait()
         time.sleep(0.3)
+
+    def copy_head(self, name):
+        """A plain copy of the disk of head1, which must be stopped: its store and its data folder."""
+        for each in "coordinator-head1", "head1":
+            shutil.copytree(self.disk(each), self.folder / name / each)
+
+    def put_head_back(self, name):
+        for each in "coordinator-head1", "head1":
+            shutil.rmtree(self.disk(each))
+            shutil.copytree(self.folder / name / each, self.disk(each))
 
     def log(self, name):
         return (self.folder / f"{name}.log").read_text(errors="replace")
