@@ -828,11 +828,13 @@ The designs are in [taking-back.md](../saving/taking-back.md) and [third-copies.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `test_so_may_a_new_disk_once_every_saved_file_has_its_copies` | Now `…_once_the_operator_has_said_that_it_is_new`. It first requires a refusal | It required the bug | To come |
-| `test_a_disk_that_may_hide_missing_files_…` and `test_a_copy_on_another_drained_machine_…`, where the disk is not mounted | Once the holders are back, the folder must still not be drained. It must be after `machine serve` | Likewise | To come |
-| `test_a_disk_that_is_mounted_in_the_last_moment_…` | The operator says `machine serve` first | Otherwise that moment never comes | To come |
-| `test_a_drain_that_moves_only_what_the_store_knows_is_caught` | The repair of strays is switched off | It made up for the planted bug | To come |
-| The audit's drains that wait for `DRAINED` | The operator says `machine serve` first | An earlier fault may have emptied that disk | To come |
+| `test_so_may_a_new_disk_once_every_saved_file_has_its_copies` | Now `…_once_the_operator_has_said_that_it_is_new`. It first requires a refusal | It required the bug | The old test was wrong. Stricter |
+| `test_a_disk_that_may_hide_missing_files_…` and `test_a_copy_on_another_drained_machine_…`, where the disk is not mounted | Once the holders are back, the folder must still not be drained. It must be after `machine serve` | Likewise | Stricter: the old assertions stay, and a refusal is added |
+| `test_a_disk_that_is_mounted_in_the_last_moment_…` | The operator says `machine serve` first | Otherwise that moment never comes | As strict. It still needs all three holders, which the repair of strays alone does not give |
+| `test_a_drain_that_moves_only_what_the_store_knows_is_caught` | The repair of strays is switched off | It made up for the planted bug | As strict. Both cases run without that repair |
+| The audit's drains that wait for `DRAINED` | The operator says `machine serve` first | An earlier fault may have emptied that disk | Needed after a disk was emptied, but weaker elsewhere. `serve` drops the machine's mark before every such drain, so the audit would miss a wrong refusal of an unchanged disk. Say it only for a disk that was emptied |
+| `test_files_that_were_handed_over_are_not_given_up_…` | It is no longer expected to fail, and asserts the same count | Its bug is fixed | Stricter |
+| `test_a_drained_disk_that_is_put_back_after_another_has_served_…` | Only its docstring. In the case of 30 s, the new disk is no longer drained under the old id | An unexpected folder is now refused | The same steps and assertions |
 
 ### The file `DRAINED`, and notice
 
