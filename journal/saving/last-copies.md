@@ -41,6 +41,20 @@ Those without numbers were judged from the code.
 
 We first blamed the slow link on second copies alone. The repeated fetches grow with the number of machines, and are the larger part.
 
+## Two regressions
+
+An independent test of this change, by a model, found both on real processes. Release 0.2 had neither.
+
+**A receiver whose disk stalled was waited for.** With two such disks among four, a kept state of 2 MB left with its holders after 60 s. Races had been made rare for the sake of slow links, and the leader could not tell a stalled disk from one.
+Now a node notes whether any fetch waits for its source. If none has done so or has ended for 1.5 s, and the time to check and sync their bytes, its file keeper reports that they are *stalled*. A late file then goes to another machine without a race. The same state is saved in 6 s, and 37 MB on slow links take 41 MB of traffic.
+We did not use `hung_write_s`, which misses a disk that hangs in a read. A late file also prefers a receiver that has been prompt, so that the rare race is not spent on a second slow link.
+The tests are `test_receivers_whose_disks_stall_are_passed_over_within_a_short_notice` and the one before it.
+
+**Old states crowded out the last checkpoint.** When all workers stopped, 96 MB of kept states filled a link of 8 Mbit/s and every receiver's places, and the running job went back to gate 0.
+Ranking the checkpoint first is not enough, as the states' fetches have begun before it is written. Holding them back altogether, as 0.2 did, loses them to a long gate.
+So while runs are being suspended, each disk sends one large shard at a time, last in each order. That ends after 30 s, since a kept state was confirmed and the newest work was not.
+The test is `test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop`.
+
 ## How it is tested
 
 `tests/simulation/files/test_last_copies.py` draws clusters with every kind of file, lets all but one copy of a third of them rot, narrows the link, and has machines leave or die. It goes by the disks' bytes.
@@ -58,5 +72,6 @@ The times are of one run each, on four cores of a busy host.
 
 - At that rate, a machine with over about 27,000 files uses up 60 s of notice, and logs that its disk must be kept. Its last copies have gone first, but rot among the unread files is not found.
 - Stopping all workers puts every state on the coordinators' disks, up to their reserves.
+- A receiver whose own link crawls still looks like a slow source. If no file has arrived in time, it costs 17 s, and two of them in a row can use up the notice.
 - Leftovers and strays with one copy get a second.
 - A new disk that is given a stray gets no mark of the store until that is pruned, as after a drain.

@@ -91,7 +91,8 @@ class NodeProcess:
         self._slow_link = slow_link = self._deliver if isinstance(self._deliver, SlowLink) else None
         self._peers = peers.Peers(trust, self._is_due, wire=slow_link.outward if slow_link else None)
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
-        self._disk = Disk(self._file_system, partial(copying.fetch_file, trust))
+        self._fetches = copying.WatchedFetches(partial(copying.fetch_file, trust))
+        self._disk = Disk(self._file_system, self._fetches.fetch)
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(
@@ -244,6 +245,7 @@ class NodeProcess:
             is_low_on_memory=self._is_low_on_memory,
             slow_sync_s=self._file_system.syncs.slow_sync_s(),
             hung_write_s=self._file_system.changes.hung_write_s(),
+            is_receiving=self._fetches.is_receiving(),
             link=self._link_meter.link,
             moving_backlogs=self._moving_backlogs,
             awaiting_memory=frozenset(self._awaiting_memory),

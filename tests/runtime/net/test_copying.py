@@ -11,7 +11,7 @@ from bondchain.protocol.files import FetchError, Transfer
 from bondchain.protocol.permits import permit_for
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net import copying
-from bondchain.runtime.net.copying import Fetcher, fetch_file, file_service
+from bondchain.runtime.net.copying import Fetcher, WatchedFetches, fetch_file, file_service
 from bondchain.runtime.net.stream import Stream, StreamListener
 from tests.trusts import trust_of
 
@@ -35,6 +35,25 @@ def test_files_are_copied_whole_and_only_from_the_folder(tmp_path):
     assert (tmp_path / "here" / transfer.name).read_bytes() == DATA
     with pytest.raises(FetchError):
         here.obtain(Transfer(transfer.name.replace("r1", "r2"), f"../here/{transfer.name}", transfer.address))
+
+
+def test_a_fetch_counts_as_receiving_while_it_waits_for_its_source_and_not_while_it_writes():
+    while_waiting = []
+
+    def source(*_):
+        for chunk in b"a", b"b":
+            while_waiting.extend([fetches.is_receiving(), fetches.is_receiving()])
+            yield chunk
+        raise TimeoutError
+
+    fetches = WatchedFetches(source)
+    chunks = fetches.fetch("m:1", "name", "")
+    for expected in b"a", b"b":
+        assert next(chunks) == expected
+        assert [fetches.is_receiving(), fetches.is_receiving()] == [True, False]
+    with pytest.raises(TimeoutError):
+        next(chunks)
+    assert while_waiting == [True] * 4 and not fetches.is_receiving()
 
 
 @pytest.mark.parametrize("role", ["guest", "node"])

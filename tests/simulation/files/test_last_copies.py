@@ -8,6 +8,7 @@ from random import Random
 import pytest
 
 from bondchain.protocol.files import is_sound, size_of
+from bondchain.protocol.leader import departures
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.ledger import files_of
 from bondchain.protocol.node.file_keeper import FileKeeper
@@ -21,6 +22,7 @@ from tests.simulation.files.test_taking_back import have_given_up
 from tests.simulation.harm.narrow_link import NarrowLink
 from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.volume import CHANGES
 from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
 from tests.simulation.promises.wiping import confirmed_files
 from tests.simulation.test_lists import SHORT_LIST
@@ -222,6 +224,55 @@ def test_one_receiver_in_trouble_does_not_use_up_the_notice(trouble, monkeypatch
         were_let_go = give_notice(cluster, ["m1", "m2"])
         cluster.world.run_for(30)
         assert len(were_let_go) == 2 and all("m0" in sound_holders(cluster, file) for file in files)
+
+
+def test_a_file_that_is_late_on_a_slow_link_goes_next_to_a_receiver_that_has_been_prompt(monkeypatch):
+    with scene(machine_count=3) as cluster:
+        cluster.world.run_for(5)
+        files, volume = finished_runs(cluster, 12), cluster.machines["m0"].volume
+        for _ in range(4):
+            NarrowLink(cluster, monkeypatch, bytes_per_s=1, only_to=cluster.add_machine().name)
+        cluster.world.run_for(5)
+        for file in filter(volume.holds, files):
+            volume.take_away(file)
+        give_notice(cluster, ["m1", "m2"])
+        cluster.world.run_for(25)
+        assert all(map(volume.holds, files))
+
+
+@pytest.mark.parametrize("hanging", ["all calls", "changes"])
+def test_receivers_whose_disks_stall_are_passed_over_within_a_short_notice(hanging):
+    with scene(machine_count=6) as cluster:
+        files = last_copies_on_m1_and_m2(cluster)
+        for name in sorted(cluster.machines)[3:]:
+            if hanging == "changes":
+                cluster.machines[name].volume.hanging_calls = CHANGES
+            else:
+                cluster.machines[name].volume.lasting = "hung"
+        give_notice(cluster, ["m1", "m2"])
+        cluster.world.run_for(11)
+        assert files and all("m0" in sound_holders(cluster, file) for file in files)
+
+
+def test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop(monkeypatch):
+    monkeypatch.setattr(departures, "GIVING_WAY_WINDOW_BYTES", 1, raising=False)  # These shards are tiny.
+    with scene(machine_count=3) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        volume, ledger = cluster.machines["m0"].volume, cluster.observer.ledger
+        states = [file for file in finished_runs(cluster, 16) if "/checkpoint-" in file]
+        job = submit(cluster, Workload(4, brickwork(4, 2000), Request()))
+        cluster.until(lambda: ledger.saved[job].manifests)
+        link = NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / 40)
+        for file in filter(volume.holds, states):
+            volume.take_away(file)
+        give_notice(cluster, ["m1", "m2"])
+        while ledger.runs[job].plan:
+            assert len(link.crossing_files().intersection(states)) <= 2  # One of each disk.
+            assert sum(map(volume.holds, states)) < len(states) / 2
+            cluster.world.run_for(0.1)
+        cluster.until(lambda: all(map(volume.holds, states)))
+        cluster.until(lambda: all(map(volume.holds, states)))
 
 
 @pytest.mark.parametrize("kind", UNFINISHED)

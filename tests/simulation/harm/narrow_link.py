@@ -18,12 +18,16 @@ class NarrowLink:
             is_fetch = isinstance(task, FetchFile) and task.transfer.address
             crosses = is_fetch and only_to in (None, process.machine.name)
             if crosses and self._left_bytes.setdefault((process, task), size_of(task.transfer.name)) > 0:
+                process.wait_for_source(STEP_S)
                 process.after(STEP_S, process._do_task, task)
             else:
                 do_task(process, task)
 
         monkeypatch.setattr(Process, "_do_task", once_it_has_crossed)
         cluster.world.spawn(self._carry())
+
+    def crossing_files(self):
+        return {task.transfer.name for (_, task), left in self._left_bytes.items() if left > 0}
 
     def _carry(self):
         while True:

@@ -55,6 +55,7 @@ class Process:
         self.pauses = 0  # How many faults hold it frozen just now.
         self.clock_offset_s = self.world.between(1, 1e6)
         self.fuse = None
+        self.receiving_until_s = 0.0
         self.hung_since_s = None  # When one of its calls began to hang.
         self._backlog = []  # What fell due while it was paused.
         on_removal = partial(cluster.observer.see_removal, machine)
@@ -135,7 +136,12 @@ class Process:
             if isinstance(task, RecordDrain) and result == task.drain_id:
                 self.cluster.observer.see_drained(self.machine)
             timed_out = isinstance(result, OSError) and isinstance(result.__cause__, TimeoutError)
+            if timed_out:
+                self.wait_for_source(FETCH_TIMEOUT_S)
             self.after(FETCH_TIMEOUT_S if timed_out else self._disk_s(), self.feed, TaskDone(task, result))
+
+    def wait_for_source(self, for_s):
+        self.receiving_until_s = max(self.receiving_until_s, self.world.now_s + for_s)
 
     def note_hang(self):
         if self.hung_since_s is None:
@@ -238,7 +244,8 @@ class NodeProcess(Process):
         self._was_refused_memory &= self.machine.sickness == "finds no memory"
         now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self._memory_bytes
         measured = self._task_cpu_s, memory_bytes, self._was_refused_memory, self._slow_sync_s(), self._link
-        self.feed(Tick(now_s, 0.0, *measured, hung_write_s=self._hung_write_s()))
+        is_receiving = self.receiving_until_s > self.world.now_s - step_s
+        self.feed(Tick(now_s, 0.0, *measured, hung_write_s=self._hung_write_s(), is_receiving=is_receiving))
 
     @property
     def _memory_bytes(self):

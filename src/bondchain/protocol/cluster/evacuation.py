@@ -61,6 +61,7 @@ class Evacuation:
         self._machine, self._clock = roster.machines[name], roster.clock
         self._replicator = Replicator(roster)
         self.transfers: list[tuple[Need, str, Transfer]] = []  # With the machine that is to make each.
+        self.state_window_bytes = math.inf  # No shard's copy is begun while so many bytes of them move.
         self.needs: dict[str, Need] = {}  # By file.
         self.unreadable: set[str] = set()  # Those of these files that no machine in reach can read.
         self.unnamed: set[str] = set()  # Saved files that are safe, but on no target that the ledger names.
@@ -111,9 +112,15 @@ class Evacuation:
             # Until all needs are known, only those of the most urgent kind are sure to come first.
             if not self._is_surveyed and (self._waiting[0].listed_count or self._waiting[0].is_checkpoint):
                 break
+            if self._waiting[0].is_checkpoint and self._is_state_window_full():
+                break
             need = heapq.heappop(self._waiting)
             if self.needs.get(need.file) == need and need not in self._under_way and is_due(need):
                 self._work_on(need, Try(self._clock.now_s, self._clock.now_s))
+
+    def _is_state_window_full(self) -> bool:
+        moving = (need.size_bytes for need, _, each in self.transfers if need.is_checkpoint and each.address)
+        return self.state_window_bytes < math.inf and sum(moving) >= self.state_window_bytes
 
     def _keep_needs_current(self, copy_count: int, step_count: int) -> None:
         machine, machines = self._machine, self._roster.machines

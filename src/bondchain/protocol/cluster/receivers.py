@@ -2,9 +2,10 @@
 
 A fetch cannot be called off, so one that is asked of a second machine shares the source's link with the
 first. If that link is what is slow, every copy is late, and each further receiver makes it later still. So a
-receiver is passed over at once only if something is known against it. Otherwise one file at a time is
-*raced*, ever more seldom, and a receiver that loses a race is passed over for its other files too. The
-first race comes soon only if a like file has arrived in time, which shows that the source can do better.
+receiver is passed over at once only if something is known against it, as when it reports that its fetches
+wait for its own disk. That leaves those that wait for a link, which may be theirs or the source's. Of these,
+one file at a time is *raced*, ever more seldom, and a receiver that loses a race is passed over for its other
+files too. The first race comes soon only if a like file has arrived in time, which clears the source.
 """
 
 import math
@@ -14,7 +15,7 @@ from typing import NamedTuple
 from xxhash import xxh3_64_intdigest
 
 from bondchain.protocol.cluster.racks import share_a_rack
-from bondchain.protocol.cluster.room import Reserves, free_bytes
+from bondchain.protocol.cluster.room import Reserves, free_bytes, keeper_report
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import run_of, size_of
 
@@ -33,11 +34,17 @@ class Try(NamedTuple):
     passed_over: tuple[str, ...] = ()  # Those that were late to fetch it or to read it, once for each time.
 
 
+def is_stalled(roster: Roster, machine: str) -> bool:
+    report = keeper_report(roster, machine)
+    return report is not None and report.are_fetches_stalled
+
+
 class Receivers:
     def __init__(self, roster: Roster) -> None:
         self._roster, self._reserves = roster, Reserves(roster)
         self.with_reserve: Collection[str] = ()  # The machines whose disks must not be filled.
         self._outrun: set[str] = set()  # They have lost a race, and have delivered nothing since.
+        self._prompt: set[str] = set()  # They have fetched a file in time.
         self._next_race_s = -math.inf
         self._prompt_bytes = 0  # The size of the largest file that has arrived in time.
 
@@ -48,11 +55,12 @@ class Receivers:
         """
         roster = self._roster
 
-        def drawbacks(target: str) -> tuple[int, bool, bool, bool, int]:
+        def drawbacks(target: str) -> tuple[int, bool, bool, bool, bool, int]:
             return (
                 tried.passed_over.count(target),
                 free_bytes(roster, target) < size_of(file),
-                target in self._outrun or roster.is_backed_off(target),
+                target in self._outrun or roster.is_backed_off(target) or is_stalled(roster, target),
+                bool(tried.passed_over) and target not in self._prompt,  # Races are too few to waste.
                 share_a_rack(roster, [*safe, target]),
                 xxh3_64_intdigest((target + file).encode()),
             )
@@ -78,6 +86,7 @@ class Receivers:
     def note_success(self, file: str, tried: Try, successful: Collection[str]) -> None:
         """These machines have now fetched the file, or have read it."""
         if tried.target in successful and self._late_s([tried.target], tried) <= 0:
+            self._prompt.add(tried.target)
             self._prompt_bytes = max(self._prompt_bytes, size_of(file))
         if losers := set(tried.passed_over).difference(successful, self._outrun):
             self._outrun |= losers
@@ -89,7 +98,7 @@ class Receivers:
         return self._roster.clock.now_s - tried.since_s - patience_s
 
     def _is_failing(self, target: str, file: str) -> bool:
-        keeper = self._roster.machines[target].keeper
-        node = self._roster.nodes.get(keeper.name) if keeper else None
-        has_failed_to_fetch = node is None or run_of(file) in node.report.runs_that_lack_files
-        return has_failed_to_fetch or target in self._outrun or self._roster.is_excluded(target)
+        report = keeper_report(self._roster, target)
+        has_failed_to_fetch = report is None or run_of(file) in report.runs_that_lack_files
+        has_bad_disk = is_stalled(self._roster, target) or self._roster.is_excluded(target)
+        return has_failed_to_fetch or has_bad_disk or target in self._outrun

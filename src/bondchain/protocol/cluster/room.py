@@ -13,16 +13,22 @@ from collections.abc import Callable, Iterable, Mapping
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import Transfer, is_sound, size_of
 from bondchain.protocol.ledger import KEPT_MANIFESTS
+from bondchain.protocol.messages import Report
 
 # A reserve is the lesser of these. The share is of all that the data folder holds and could still take.
 DISK_RESERVE_BYTES, DISK_RESERVE_SHARE = 2**30, 0.25
 
 
-def free_bytes(roster: Roster, machine: str) -> float:
-    """As its file keeper last found. Infinite if that is not known."""
+def keeper_report(roster: Roster, machine: str) -> Report | None:
     keeper = roster.machines[machine].keeper
     node = roster.nodes.get(keeper.name) if keeper else None
-    return math.inf if node is None or node.report.free_disk_bytes is None else node.report.free_disk_bytes
+    return node.report if node else None
+
+
+def free_bytes(roster: Roster, machine: str) -> float:
+    """As its file keeper last found. Infinite if that is not known."""
+    report = keeper_report(roster, machine)
+    return math.inf if report is None or report.free_disk_bytes is None else report.free_disk_bytes
 
 
 class Reserves:

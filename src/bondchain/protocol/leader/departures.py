@@ -14,7 +14,12 @@ before its machine may go. Otherwise it would be judged lost once its old holder
 When all machines that compute are stopped, their files pile up on the coordinators' disks, and a full disk
 stops the store. So a machine that computes nothing keeps a reserve (cluster/room.py). A file that finds no
 room is waited for like any other, so its machine logs that the notice did not suffice.
+
+The runs are then suspended, and their last checkpoints must cross the same links. A fetch cannot be called
+off, so older states *give way* from the first moment: few move at once, and they come last in each order.
 """
+
+import math
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.evacuation import Evacuation
@@ -24,6 +29,8 @@ from bondchain.protocol.files import Transfer
 from bondchain.protocol.ledger import Ledger
 
 SPARE_TIME_S = 5.0  # From when the machine has handed over its work. It bounds what a reboot is slowed by.
+GIVE_WAY_S = 30.0  # At most. States were confirmed as saved, so they get the rest of the notice.
+GIVING_WAY_WINDOW_BYTES = 2**19  # Of each disk. A larger shard moves alone.
 
 
 class Departure:
@@ -59,6 +66,8 @@ class Departures:
         self._roster, self._ledger = roster, ledger
         self.by_machine: dict[str, Departure] = {}
         self._receivers = Receivers(roster)  # For all that leave together.
+        self._suspending_since_s: float | None = None
+        self._do_states_give_way = False
 
     def tick(self) -> None:
         """Also notes, for each machine's orders, whether it may go."""
@@ -71,7 +80,7 @@ class Departures:
             machine.is_leaving = name in leaving
             machine.may_leave = machine.is_leaving and (machine.guest or roster.closing)
         if leaving and not self.by_machine:
-            self._receivers = Receivers(roster)
+            self._receivers, self._suspending_since_s = Receivers(roster), None
         machines.are_last_copies_moving = False
         self.by_machine = {
             name: self.by_machine.get(name) or Departure(name, roster, self._ledger, self._receivers)
@@ -84,23 +93,33 @@ class Departures:
         staying, computing = self._staying_machines(), self._machines_that_go_on_computing()
         self._receivers.with_reserve = machines.keys() - computing
         count, is_any_unsafe = len(self.by_machine), bool(self._last_copies_under_way())
+        self._note_suspension(is_under_way=bool(busy) and not computing)
+        window_bytes = GIVING_WAY_WINDOW_BYTES if self._do_states_give_way else math.inf
         for name, departure in self.by_machine.items():
+            departure.evacuation.state_window_bytes = window_bytes
             machines[name].may_leave = departure.tick(staying, name not in busy, is_any_unsafe, count)
             if computing:  # Otherwise the runs' last checkpoints are saved soonest by all disks.
                 roster.backoff.add(name, Why.LEAVING, SILENT_AFTER_S)
         machines.are_last_copies_moving = any(each.address for each in self._last_copies_under_way())
 
     def transfers(self) -> tuple[list[tuple[str, Transfer]], list[tuple[str, Transfer]]]:
-        """With receivers, most urgent first: of files that are safe on no staying machine, and the rest."""
+        """With receivers, most urgent first: those that come before what runs wait for, and the rest."""
         every = (each for departure in self.by_machine.values() for each in departure.evacuation.transfers)
         first: dict[tuple[str, str], Transfer] = {}
         further: dict[tuple[str, str], Transfer] = {}
         for need, target, transfer in sorted(every, key=lambda each: each[:2]):
-            (further if need.safe_count else first).setdefault((target, need.file), transfer)
+            can_wait = need.safe_count or (need.is_checkpoint and self._do_states_give_way)
+            (further if can_wait else first).setdefault((target, need.file), transfer)
         return (
             [(target, transfer) for (target, _), transfer in first.items()],
             [(target, transfer) for (target, _), transfer in further.items()],
         )
+
+    def _note_suspension(self, is_under_way: bool) -> None:
+        now_s = self._roster.clock.now_s
+        since_s = now_s if self._suspending_since_s is None else self._suspending_since_s
+        self._suspending_since_s = since_s if is_under_way else None
+        self._do_states_give_way = is_under_way and now_s - since_s < GIVE_WAY_S
 
     def _last_copies_under_way(self) -> list[Transfer]:
         """But for those that are asked of a failing disk, which must not hold up all other copies."""

@@ -24,6 +24,7 @@ from bondchain.protocol.files import (
     PARALLEL_GUEST_TRANSFERS,
     PARALLEL_TRANSFERS,
     UNREADABLE,
+    WHOLE_NAME,
     FetchError,
     Listing,
     Transfer,
@@ -52,6 +53,7 @@ RETRY_S = 0.5
 # A source that failed is avoided for as long as it kept us waiting, up to this. By then the leader, which
 # takes the sources in turns of a second, has offered another.
 LONGEST_SOURCE_BACKOFF_S = 2.0
+STALLED_AFTER_S, PROMPT_DISK_BYTES_PER_S = 1.5, 20e6  # For checking and syncing what has been fetched.
 SCAN_EVERY_S = 1.0  # And a further second for each thousand files.
 HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but not for this long.
 SLOW_SCAN_FACTOR = 4  # While the disk finishes other tasks it is only slow, and a scan gets this much longer.
@@ -103,6 +105,7 @@ class FileKeeper:
         self._under_way: dict[Task, _UnderWay] = {}
         self._not_before_s: dict[str, float] = {}  # By key. "page" and the sources that failed have one too.
         self._failed_fetches: set[str] = set()  # The files whose last fetch failed, while they are wanted.
+        self._fetches_moved_s = 0.0  # When one last ended, or waited for its source.
 
     def follow(self, file_orders: FileOrders) -> None:
         is_appointed_anew = self.is_dismissed or file_orders.keeper_epoch != self._orders.keeper_epoch
@@ -149,6 +152,19 @@ class FileKeeper:
         """Those with a file that is wanted here, and that could not be fetched at the last try."""
         return tuple(sorted(set(map(run_of, self._failed_fetches)))) if not self.is_dismissed else ()
 
+    def note_receiving(self) -> None:
+        self._fetches_moved_s = self._clock.now_s
+
+    @property
+    def are_fetches_stalled(self) -> bool:
+        """Do they all wait for this machine's disk? However slow a link is, it never makes this true."""
+        fetches = [each for task, each in self._under_way.items() if isinstance(task, FetchFile)]
+        if not fetches:
+            return False
+        still_s = self._clock.now_s - max(self._fetches_moved_s, min(each.began_s for each in fetches))
+        size_bytes = sum(size_of(each.key) for each in fetches if WHOLE_NAME.fullmatch(each.key))
+        return still_s > STALLED_AFTER_S + size_bytes / PROMPT_DISK_BYTES_PER_S
+
     def work(self) -> None:
         """Start whatever is due."""
         if self.is_dismissed:
@@ -191,6 +207,8 @@ class FileKeeper:
         if not has_failed:  # The disk does answer, so a scan that is under way gets more time.
             latest_s = self._scan_began_s + SLOW_SCAN_FACTOR * HUNG_AFTER_S
             self._scan_overdue_s = max(self._scan_overdue_s, min(now_s + HUNG_AFTER_S, latest_s))
+        if isinstance(task, FetchFile):
+            self._fetches_moved_s = now_s
         match task, result:
             case ScanFiles(keeper_epoch=keeper_epoch), Scanned() as scanned:
                 self._take_scan(scanned, keeper_epoch)

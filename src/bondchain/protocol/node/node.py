@@ -395,6 +395,8 @@ class Node:
             elif self.identity.name in share.assignment.hurried and not share.attempt.owned_sites:
                 self._tasks.hurry(share)
         if self._keeper:
+            if tick.is_receiving:
+                self._keeper.note_receiving()
             self._keeper.work()
         self._open_early()
         # A report of a stuck task makes the leader end its attempt. Only a restart then frees its thread.
@@ -458,6 +460,7 @@ class Node:
             moving_backlogs=tick.moving_backlogs,
             revocation_count=self.orders.revocation_count,
             runs_that_lack_files=self._keeper.runs_that_lack_files if self._keeper else (),
+            are_fetches_stalled=bool(self._keeper and self._keeper.are_fetches_stalled),
             is_short_of_room=self._context.is_short_of_room,
             free_disk_bytes=free_bytes and min(free_bytes, MOST_BYTES),
         )

@@ -9,7 +9,7 @@ from functools import partial
 
 from bondchain.protocol.files import WHOLE_NAME, size_of
 from bondchain.protocol.permits import permit_for
-from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
+from bondchain.runtime.disk import CHUNK_BYTES, Disk, Fetch, FileSystem
 from bondchain.runtime.net.stream import RECORD_BYTES, GuestLimit, Service, Stream, Trust, call, has_hung_up
 from bondchain.schemas.shards import content_of, digest_like
 
@@ -70,6 +70,31 @@ def fetch_file(trust: Trust, address: str, name: str, permit: str = "") -> Itera
     stream = call(trust, address, SERVICE, PATIENCE_S)
     with stream.socket:
         yield from _ask_for(stream, address, name, permit)
+
+
+class WatchedFetches:
+    """Fetches files, and tells whether any waits for its source. The rest of their time is the disk's."""
+
+    def __init__(self, fetch: Fetch) -> None:
+        self._fetch = fetch
+        self._waiting: set[int] = set()  # Threads.
+        self._has_received = False
+
+    def fetch(self, address: str, name: str, permit: str) -> Iterator[bytes]:
+        self._waiting.add(thread := threading.get_ident())
+        try:
+            for chunk in self._fetch(address, name, permit):
+                self._has_received = True
+                self._waiting.discard(thread)
+                yield chunk
+                self._waiting.add(thread)
+        finally:
+            self._waiting.discard(thread)
+
+    def is_receiving(self) -> bool:
+        """Now, or at any time since the last call."""
+        has_received, self._has_received = self._has_received, False
+        return has_received or bool(self._waiting)
 
 
 class Fetcher:
