@@ -24,6 +24,9 @@ The digests must be equal only where they decide something: in the draws of a se
 ## Measurements at the end of a stage
 They could be carried out at the start of the next. But the earlier result has already reported samples of them, and new draws would contradict those. So they are refused, and the message says where to put them.
 
+## What else a stage leaves
+Warnings, used seeds and classical bits must reach every later stage, so they cannot be in an `End`, which a leader makes from one run's last point. They are a `Past` (`results/past.py`), which the client sends. Its refusals hold only for new jobs, since refusing in the client had stranded stored ones.
+
 ## What is left
 - A state that was saved without an end can be held only against the result, by the client. Over bare HTTP, only the columns and the size of a series are checked for it.
 - A result file that lacks `bond_limit` goes on with the default limit.

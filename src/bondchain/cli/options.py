@@ -95,11 +95,16 @@ class JobAsGiven:
         return self.make(connect)
 
     def digest(self, *more: object) -> str:
-        """Of all arguments, and of what their files hold. Empty unless one of them names a run."""
-        if not any(isinstance(each, Path) and names_a_run(each) for each in self.arguments):
+        """Of all arguments, and of what their files hold. Empty unless one of them names a run.
+
+        It is empty too if one is a pipe, which can be read only once, and whose name says nothing.
+        """
+        paths = [each for each in self.arguments if isinstance(each, Path)]
+        there = filter(os.path.exists, paths)
+        if not (any(map(names_a_run, paths)) and all(path.is_file() or path.is_dir() for path in there)):
             return ""
         whole = blake3(repr([*self.arguments, *more]).encode())
-        for path in (each for each in self.arguments if isinstance(each, Path)):
+        for path in paths:
             with suppress(OSError):  # Whoever uses the file says what is wrong with it.
                 for file in filter(Path.is_file, [path, *sorted(path.glob("*.npz"))]):
                     whole.update(blake3().update_mmap(file).digest())

@@ -49,7 +49,6 @@ from bondchain.reference.members import BRA_FOLLOWS, MemberRunner
 from bondchain.reference.start import StateNote
 from bondchain.reference.state import StateLabel, save_state
 from bondchain.results.arithmetic import Scope
-from bondchain.results.joining import continued
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList, shown_name
 from bondchain.results.mixture import average
@@ -267,14 +266,16 @@ class Execution:
             if checkpoint:
                 go_on = partial(self._go_on_from, checkpoint, is_seed_given, until)
                 return self._finished(self._with_either_route(go_on))
-            return self._finished(continued(self._job.earlier_series, self._run_here(math.inf, until)))
+            return self._finished(self._job.after_earlier(self._run_here(math.inf, until)))
 
     def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
+        if host.folder:
+            self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and (ladder := self._job.ladder) and (keys := keys_of_rungs(host.folder, key, ladder)):
             return self._rung_by_rung(host, keys)
         if host.folder and self._job.ladder and not host.new_arithmetic:
-            check_can_be_extended(host.folder, key, self._job.ladder)
+            check_can_be_extended(host.folder, key, self._job.ladder, self._job.inherits_limit)
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
             pool.start_ahead()
@@ -287,7 +288,7 @@ class Execution:
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S)
-                    return self._finished(continued(self._job.earlier_series, own))
+                    return self._finished(self._job.after_earlier(own))
                 cluster = stack.enter_context(HostCluster(host))
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
@@ -541,7 +542,7 @@ class Execution:
             self._display.tell_of_climb("", self._job.ladder, decision.climb)
             # A ladder's largest cap goes first here, so its points would have no bars yet.
             if not asked.ladder and self._feed.is_due:
-                self._feed.fetch(lambda: continued(asked.earlier_series, so_far()))
+                self._feed.fetch(lambda: asked.after_earlier(so_far()))
 
         self._check_cancelled()
         start = asked.start_state.start_sites(program.header) if asked.start_state else None

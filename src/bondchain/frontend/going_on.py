@@ -1,9 +1,10 @@
 """Giving a finished run more steps: finding it and its state, and what the next run takes over from it.
 
-Whether that run may follow it is decided in results/following.py.
+Whether that run may follow it is decided in results/following.py and results/past.py.
 """
 
 import os
+import warnings
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -13,17 +14,25 @@ from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from bondchain.client.connection import NotThere
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Unreachable
+from bondchain.frontend.overlap import overlap
 from bondchain.frontend.state import Connect, KeptState, State, names_a_run, state_named
 from bondchain.readout.request import Request
 from bondchain.results.following import OF_ONE_RUN, End
+from bondchain.results.past import Past
 from bondchain.results.result import Result, load
 
 READING_ROUNDING = 1e-5  # A state that is read again agrees with its result so far, even in single precision.
+_NAME_OF_BITS = "state_digest", "final_axes", "qubit_order"
+NEGLIGIBLE_LOSS = 1e-12
+LOSSES_NOT_CARRIED = (
+    "Its state was truncated, and has come back without the record of that. So the truncation errors, "
+    "fidelities and error bars of later points leave those losses out."
+)
 
 
-def earlier_run(after: Any, start_state: Any, connect: Connect) -> tuple[Result, State]:
-    """Its result and its final state. That need only be given if the result does not know where it is."""
+def earlier_run(after: Any, start_state: Any, connect: Connect) -> tuple[Result, State, Past]:
+    """The state need only be given if the result does not know where it is."""
     if names_a_run(after):
         state = state_named(after, connect)
         assert isinstance(state, KeptState)
@@ -35,29 +44,57 @@ def earlier_run(after: Any, start_state: Any, connect: Connect) -> tuple[Result,
             "only the result of one circuit can be given more steps.",
             "give a result, its JSON file, or a name such as run:r12. For a state alone, use start_state.",
         )
-    End.of(after)  # This refuses a partial result.
+    past = Past.of(after)  # This refuses a partial result.
     if names_a_run(start_state):  # The name only says where to look.
-        return after, KeptState(os.fspath(start_state), connect, after)
+        return after, KeptState(os.fspath(start_state), connect, after), past
     state = state_named(after if start_state is None else start_state, connect)
-    if start_state is not None and not _may_be_final_state(state, after):
-        raise BadInput("the start state is not the one that the earlier run ended in.", "leave out either.")
-    return after, state
-
-
-def _may_be_final_state(state: State, result: Result) -> bool:
-    """A state that does not name its run, as none did before release 0.3, must read as the series ends."""
+    if start_state is None:
+        return after, state, past
     if state.label.made_by:
-        return state.label.is_of(result)
-    if not result.plain_series:  # Nothing is joined, so the result only lends its options.
-        return True
-    if result.has_state or result.origin.final_state:  # The state of such a result would name its run.
-        return False
-    if state.bond_dimensions != result.plain_bond_dimensions or state.label.parent != result.start_digest:
-        return False
+        _check_is_final_state(state.label.is_of(after))
+    elif after.plain_series:  # Otherwise nothing is joined, and the result only lends its options.
+        past = _past_of_nameless(state, after, connect)
+    return after, state, past
+
+
+def _check_is_final_state(is_so: bool) -> None:
+    if not is_so:
+        raise BadInput("the start state is not the one that the earlier run ended in.", "leave out either.")
+
+
+def _past_of_nameless(state: State, result: Result, connect: Connect) -> Past:
+    """For a state that does not name its run: an imported one, or one from before release 0.3."""
+    _check_is_final_state(state.qubit_count == result.qubit_count)
+    asked, is_in_doubt = result.settings.request, False
+    try:
+        own = state_named(result, connect)
+        own = State(own.sites, own.label)
+    except (BadInput, Unreachable):
+        again = _read_again(state, result)
+        has_its_bits = all(getattr(again, each) == getattr(result, each) for each in _NAME_OF_BITS)
+        # Before release 0.3 no state named its run, so readings are all that its results can ask for.
+        is_named_since = not result.origin.versions.get("bondchain", "0.2.").startswith(("0.1.", "0.2."))
+        is_in_doubt = is_named_since and not has_its_bits
+    else:
+        with warnings.catch_warnings(action="ignore"):  # Of a trajectory's phase.
+            found = overlap(own, state)
+        shows_phase = (asked.amplitudes or asked.bra_digest) and not own.lacks_phase
+        _check_is_final_state(abs((found if shows_phase else abs(found)) - 1) < READING_ROUNDING)
+    if sum(site.discarded for site in state.sites) < result.truncation_error / 2 - NEGLIGIBLE_LOSS:
+        result = replace(result, warnings=[*result.warnings, LOSSES_NOT_CARRIED])
+    return replace(Past.of(result), is_state_in_doubt=is_in_doubt)
+
+
+def _read_again(state: State, result: Result) -> Result:
+    """Raises BadInput unless the state reads as the series ends."""
+    _check_is_final_state(state.bond_dimensions == result.plain_bond_dimensions)
+    _check_is_final_state(state.label.parent == result.start_digest)
     asked = result.settings.request
     again = state.read(asked.observables or None, exact_readout=asked.exact_readout)
     found, wanted = ([*each.values, each.truncation_error] for each in (again, result))
-    return np.allclose(found, wanted, rtol=READING_ROUNDING, atol=READING_ROUNDING + result.readout_mismatch)
+    slack = READING_ROUNDING + result.readout_mismatch
+    _check_is_final_state(np.allclose(found, wanted, rtol=READING_ROUNDING, atol=slack))
+    return again
 
 
 def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[Any, dict[str, Any]]:

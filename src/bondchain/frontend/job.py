@@ -27,6 +27,7 @@ from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.start import starting_from
 from bondchain.reference.state import StateSurvey, check_destination, check_needs_no_state
 from bondchain.results.following import End, check_may_follow
+from bondchain.results.joining import continued
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import (
     MOST_MEMBERS,
@@ -36,6 +37,7 @@ from bondchain.results.members import (
     list_shots,
     write_list,
 )
+from bondchain.results.past import Past
 from bondchain.results.result import Result, Series
 from bondchain.schemas.submission import Submission, Tuning
 
@@ -62,6 +64,9 @@ class JobDescription:
     weaves: bool = True  # As in `CompileOptions`.
     keep_state: bool | None = False  # The result is to hold the final state. None: if there is just one.
     earlier: Result | None = None  # Of the run that this one gives more steps.
+    past: Past | UnsetType = UNSET  # This and the next are as in `Submission`.
+    inherits_limit: bool = False
+    may_be_stored: bool = False  # In a folder. Its cluster then decides whether it may follow `earlier`.
     bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
 
@@ -153,6 +158,11 @@ class JobDescription:
     def earlier_series(self) -> Series | None:
         return self.earlier.plain_series if self.earlier else None
 
+    def after_earlier(self, own: Result) -> Result:
+        """Its result, with what that takes over from the earlier run."""
+        whole = continued(self.earlier_series, own)
+        return self.past.passed_on(whole) if self.past else whole
+
     @property
     def is_large(self) -> bool:
         """So large that it is not worth a try without a cluster."""
@@ -168,6 +178,7 @@ class JobDescription:
     def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
         keep_state = self.wants_state or self.keep_state
         fields = {"name": self.name, "keep_state": keep_state, "ladder": self.ladder, **overrides}
+        fields |= {"past": self.past, "inherits_limit": self.inherits_limit or UNSET}
         if self.names_a_shot:
             fields["names_a_shot"] = True
         tuning = structs.replace(tuning, lend=tuning.lend and self.lend)
@@ -322,8 +333,11 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
         job.start_state.check_suits(header)
     else:
         check_needs_no_state(header)
+    if job.past and not job.may_be_stored:
+        job.past.check_may_begin(request, header)
     if job.earlier:
-        check_may_follow(End.of(job.earlier), job.earlier_series, request, header)
+        end = None if job.may_be_stored else End.of(job.earlier)
+        check_may_follow(end, job.earlier_series, request, header)
     if job.wants_state:
         check_has_one_state(job.request, header)
     return written

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, get_args
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from bondchain.circuit.dynamic.noise import FIX_OF_MODELS, as_json
 from bondchain.client import Client
@@ -24,6 +24,7 @@ from bondchain.frontend.state import Connect, KeptState, State, state_named
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.ladder import choose_ladder
+from bondchain.results.past import Past
 from bondchain.schemas.submission import MAX_NOISE_TEXT
 
 DEFAULT_LARGEST_CAP = 1024  # Of a tolerance. A site then takes up to 32 MiB, so going further is a choice.
@@ -176,8 +177,10 @@ def make_job(
     given = {name: value for name, value in given.items() if value is not None}
     earlier, start = None, given.pop("start_state", None)
     bra = given.pop("bra", None)
+    past: Past | UnsetType = UNSET
+    names_no_cap = max_bond is None
     if "after" in given:
-        earlier, start = going_on.earlier_run(given.pop("after"), start, connect)
+        earlier, start, past = going_on.earlier_run(given.pop("after"), start, connect)
         observables = list(observables) or earlier.settings.request.observables
         max_bond, given = going_on.taken_over(earlier, max_bond, given)
     noise = noise_text(given.pop("noise_model", None))
@@ -210,6 +213,7 @@ def make_job(
     if bra is not None:
         others["bra"] = bra = in_order_of_run(state_named(start if is_echo else bra, connect), start, request)
     if earlier:
+        others |= {"past": past, "inherits_limit": names_no_cap and values["tolerance"] is not None}
         going_on.check_goes_on(earlier, request, bool(noise), bra)
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
 

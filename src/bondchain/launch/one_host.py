@@ -205,7 +205,7 @@ def keys_of_rungs(folder: Path, key: str, ladder: Ladder) -> dict[int, str]:
     return {}
 
 
-def check_can_be_extended(folder: Path, key: str, ladder: Ladder) -> None:
+def check_can_be_extended(folder: Path, key: str, ladder: Ladder, inherits_limit: bool = False) -> None:
     """Refuse to extend a finished ladder whose arithmetic this host lacks.
 
     The extension would only pause, and the folder would give no result until that was cancelled.
@@ -216,6 +216,12 @@ def check_can_be_extended(folder: Path, key: str, ladder: Ladder) -> None:
         return
     job = ledger.job(name) if (name := ledger.find(OPERATOR_NAME, key)) else None
     if job is None or job.phase != "done" or job.spec.ladder in (None, ladder):
+        return
+    if (
+        inherits_limit
+        and (own := job.spec.ladder)
+        and own == Ladder(max(own.caps, ladder.caps), ladder.tolerance, ladder.trust)
+    ):
         return
     if not those_with_equal_bits(job, ledger.runs[job.id], [own_arithmetic(Scope.COMPILER)]):
         raise BadInput(

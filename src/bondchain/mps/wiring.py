@@ -33,6 +33,9 @@ class Wiring(Struct, frozen=True):
     # The circuit has a `global_phase`, which belongs to no one place in it. It is noted only if it may show.
     has_global_phase: bool | UnsetType = UNSET
     set_bits: tuple[int, ...] | UnsetType = UNSET  # Those that a circuit with no draws leaves at a known 1.
+    # These two only decide whether the circuit may follow another, or be followed: see results/past.py.
+    bits_read_first: tuple[int, ...] | UnsetType = UNSET  # It may read them before it has written them.
+    ends_between_points: bool | UnsetType = UNSET  # Its layers are no multiple of `every_layers`.
 
     @classmethod
     def of(

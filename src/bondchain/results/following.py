@@ -32,7 +32,7 @@ OF_ONE_RUN = {"start_bits", "start_digest", "seed", "trajectory", "probes"}
 # These too may differ between the parts of a series. The number of shots counts only by the samples' shape.
 _FREE = OF_ONE_RUN | {"shots", "every_layers", "at_barriers", "stop_below_fidelity"}
 _FREE |= {"exact_readout", "keep_order"}
-_NEW_SERIES = "For a new series, use start_state."
+NEW_SERIES = "For a new series, use start_state."
 
 Shape = tuple[int | None, ...]  # Of a column's entry for one point. None stands for any length.
 
@@ -63,12 +63,6 @@ class End(Struct, frozen=True):
 
     def check_may_be_followed(self, series: Series | None, request: Request, qubit_count: int) -> None:
         """The part of `check_may_follow` that needs no compiled circuit."""
-        if self.has_final_measurements:
-            raise BadInput(
-                "the earlier circuit ends in measurements, which were only sampled and are not in its state.",
-                "move them to the start of the next circuit. To go on from the state before them, leave them "
-                "out, or use start_state.",
-            )
         if not series:
             return
         now = _readings(request, qubit_count)
@@ -76,7 +70,7 @@ class End(Struct, frozen=True):
         if "bra_digest" in changed:
             raise BadInput(
                 "the series cannot go on as one, since the two runs do not have the same bra.",
-                f"give the earlier run's bra again, as a result holds none. {_NEW_SERIES}",
+                f"give the earlier run's bra again, as a result holds none. {NEW_SERIES}",
             )
         if changed or not request.wants_series:
             raise _other_readings((*changed, "times of reading")[0])
@@ -84,20 +78,30 @@ class End(Struct, frozen=True):
         if self.last_values not in ("", _digest(last_values)):
             raise BadInput(
                 "the earlier series does not end in the start state.",
-                f"give the whole series of the run and the bond cap that made that state. {_NEW_SERIES}",
+                f"give the whole series of the run and the bond cap that made that state. {NEW_SERIES}",
             )
 
 
 def check_may_follow(end: End | None, series: Series | None, request: Request, header: Header) -> None:
     """Raises BadInput unless this job goes on where the earlier run ended, and the two series make one.
 
-    `end` is None for a state that does not tell of its run.
+    `end` is None for a state that does not tell of its run, and for a job that may be stored already.
     """
+    if end and end.has_final_measurements:
+        raise ends_in_measurements()
     if end:
         end.check_may_be_followed(series, request, header.qubit_count)
     if series is not None and columns_of(series):
         _check_size(len(series), request, header)
         _check_columns(series, _shapes(request, header))
+
+
+def ends_in_measurements() -> BadInput:
+    return BadInput(
+        "the earlier circuit ends in measurements, which were only sampled and are not in its state.",
+        "move them to the start of the next circuit. To go on from the state before them, leave them "
+        "out, or use start_state.",
+    )
 
 
 def not_its_state(run: str) -> BadInput:
@@ -125,7 +129,7 @@ def _readings(request: Request, qubit_count: int) -> dict[str, str]:
 def _other_readings(name: str) -> BadInput:
     return BadInput(
         f"the series cannot go on as one, since this run has other {name}.",
-        f"leave those out, and they are taken over. {_NEW_SERIES}",
+        f"leave those out, and they are taken over. {NEW_SERIES}",
     )
 
 

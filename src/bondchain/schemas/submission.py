@@ -8,6 +8,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request, check_truncation
 from bondchain.results.ladder import Ladder
+from bondchain.results.past import Past
 
 MAX_UNSAVED_S = 300.0  # By default, the most computing that a crash should cost.
 MAX_NOISE_TEXT = 12 * 2**20  # Characters. With its quotes escaped, it still fits a submission.
@@ -62,6 +63,10 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # Any digest of what the sender was asked for. By this it finds the job again if it can no longer make the
     # same submission, because the run whose settings it took over is deleted or extended.
     command_digest: Label | UnsetType = UNSET
+    past: Past | UnsetType = UNSET  # If it gives an earlier run more steps.
+    inherits_limit: bool | UnsetType = (
+        UNSET  # Its user named no limit for its tolerance, so it has that run's.
+    )
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)

@@ -135,6 +135,8 @@ class Assembly:
         for name in self._series_names:
             with open_file(name) as file:
                 whole = continued(read_series(file.read(), shrink), whole)
+        if past := self._job.spec.past:
+            whole = past.passed_on(whole)
         if self._series_names != self._job.series_files:
             whole = replace(whole, warnings=[*whole.warnings, EARLIER_SERIES_LOST])
         own = (within(scope, run.arithmetic or "") for run in self._needed_runs())

@@ -59,6 +59,18 @@ class Preparation:
     submission: Submission
     identity: str  # The job's seeds follow from it.
     limits: options.CompileLimits
+    stored: Spec | None  # Of the job that has the submission's key. No new job can then come of it.
+
+    def __post_init__(self) -> None:
+        """A job that was stored without a past got the default limit, and not the earlier run's."""
+        asked, stored = self.submission, self.stored
+        if asked.inherits_limit and asked.ladder and stored and stored.ladder and not stored.past:
+            limit = max(stored.ladder.max_bond, asked.ladder.max_bond)
+            self.submission = replace(
+                asked,
+                ladder=replace(asked.ladder, caps=(limit,)),
+                truncation=replace(asked.truncation, max_bond=limit),
+            )
 
     def spec(self, weaves: bool) -> Spec:
         began_s, parts = time.monotonic(), self.upload.parts
@@ -80,6 +92,7 @@ class Preparation:
             kept_from={part: each.source for part, each in kept.items()},
             kept_ends=ends or msgspec.UNSET,
             command_digest=self.submission.command_digest,
+            past=self.submission.past,
         )
 
     @property
@@ -97,6 +110,8 @@ class Preparation:
             bra.survey.check_suits_as_bra(header)
         if not given:
             check_needs_no_state(header)
+        if submission.past and not self.stored:
+            submission.past.check_may_begin(request, header)
         series = self._earlier_series(given, request, header) if given else ""
         start = self._shards_of(given, header)
         if submission.keep_state:
@@ -132,7 +147,7 @@ class Preparation:
         self.upload.check([path := self.upload.only("series"), *start.paths[:1]])
         end = start.kept.end if start.kept else start.paths[0].absolute()
         request = replace(request, probes=True) if self.submission.ladder else request
-        rewrite_series(path, end, request, header, self.limits)
+        rewrite_series(path, None if self.stored else end, request, header, self.limits)
         return self._keep(path, ".series")
 
     def _of_list(self, given: GivenState | None, bra: GivenState | None) -> Spec:

@@ -288,7 +288,11 @@ class Submissions:
             folder=bytes(upload.folder.absolute()),
         )
         services = self._process.disk, self._compilers, self._kept_states
-        spec = Preparation(*services, caller, upload, folder, submission, identity, limits).spec(weaves)
+        with self._process.leading() as term:
+            name = term.ledger.find(caller.user, submission.key)
+            stored = term.ledger.job(name).spec if name else None
+        preparation = Preparation(*services, caller, upload, folder, submission, identity, limits, stored)
+        spec = preparation.spec(weaves)
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )

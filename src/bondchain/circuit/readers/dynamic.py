@@ -58,6 +58,9 @@ def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
     joined, events, repeats = collector.finish()
     wiring = wiring_of(circuit, collector, converter.options)
     wiring = wiring.with_extra_bits(collector.cells.overwritten_bits, collector.qubit_of_bit)
+    if not converter.options.starts_from_zero:
+        read_first = sorted(cell for cell in collector.cells.memory.read_first if isinstance(cell, int))
+        wiring = replace(wiring, bits_read_first=tuple(read_first) or UNSET)
     if not events.actions:
         set_bits = tuple(bit for bit in range(sum(wiring.register_sizes)) if collector.is_set(bit))
         wiring = replace(wiring, set_bits=set_bits or UNSET)

@@ -25,6 +25,9 @@ def add_steps(
     if options.counts_layers:
         points, every_layers, every_barriers = _points(steps, marks.barriers, options)
         marks = marks._replace(points=points, every_layers=every_layers, every_barriers=every_barriers)
+        if options.every_layers and len(gates.rows):
+            is_between = steps.layer_count % options.every_layers or not steps.layer_count
+            marks = marks._replace(ends_between_points=bool(is_between))
     return marks._replace(step_ends=steps.all_ends() if events else marks.points)
 
 

@@ -21,6 +21,7 @@ class Marks(NamedTuple):
     # These two say what the points stand for, as in the program's header.
     every_layers: int | None = None
     every_barriers: int = 1
+    ends_between_points: bool = False
 
 
 def take_marks(operations: Operations, repeats: Sequence[Repeat]) -> tuple[Operations, Marks]:

@@ -17,6 +17,7 @@ from bondchain.protocol.layout import Layout
 from bondchain.protocol.names import job_number
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
+from bondchain.results.past import Past
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState
@@ -102,6 +103,7 @@ class Spec(Struct, frozen=True):
     # The next two are left out where they say nothing, so that the seals of stored jobs stay as they are.
     kept_ends: dict[StatePart, str] | UnsetType = UNSET  # The `End.digest` of each of those states.
     command_digest: str | UnsetType = UNSET  # As in `Submission`.
+    past: Past | UnsetType = UNSET  # Likewise.
 
     def kept_contents(self) -> dict[str, str]:
         """The inputs that come from those jobs and not from the upload, each with its job."""

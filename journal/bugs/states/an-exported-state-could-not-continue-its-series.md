@@ -1,0 +1,11 @@
+# An exported state could not continue its series
+
+**Found by.** An independent test of the fixes to start states, by a model.
+
+**How it showed.** `after=first, start_state=first.state.to_arrays()` was refused. Yet after a result that kept no state, an orthogonal state with equal readings was accepted.
+
+**The cause.** A state that names no run was refused unread in the first case, and judged by its readings in the second.
+
+**The fix.** If the result's own state is at hand, their overlap decides, for which both are loaded. Otherwise the state must have the result's digest. Only results from before release 0.3 still go by readings. Arrays hold no record of truncation, and a warning says if one was lost.
+
+**The test.** `tests/results/test_past.py`.

@@ -1,0 +1,102 @@
+"""What the earlier stages of a run leave behind, apart from their state and their series.
+
+A job that follows them passes it on to its own result, so it reaches every later stage.
+"""
+
+import re
+from typing import Annotated, Self
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.mps.program import Header
+from bondchain.readout.request import MAX_POINTS, Request
+from bondchain.results.assembly import truncation_warning
+from bondchain.results.following import NEW_SERIES, End, ends_in_measurements
+from bondchain.results.result import Result
+
+OF_EARLIER = "In an earlier run: "
+# A cluster keeps a job's past in its store. There are fewer kinds of warning, and each is shorter.
+MOST_WARNINGS, LONGEST_WARNING, MOST_BITS = 24, 800, 2**16
+SEED_RANGE = 2**62  # Seeds are compared modulo this, which every encoding can hold.
+
+_Warning = Annotated[str, Meta(max_length=LONGEST_WARNING, pattern=r"^[^\x00-\x09\x0b-\x1f\x7f-\x9f]*$")]
+_Number = Annotated[int, Meta(ge=0, lt=SEED_RANGE)]
+
+
+class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """What a job has to know of the runs that it gives more steps."""
+
+    warnings: Annotated[tuple[_Warning, ...], Meta(max_length=MOST_WARNINGS)] = ()
+    # Those with which circuits without draws have sampled the series.
+    seeds: Annotated[tuple[_Number, ...], Meta(max_length=MAX_POINTS)] = ()
+    set_bits: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()  # Any stage has left them at 1.
+    broken_spacing: int | None = None  # The last stage's `every_layers`, if it ended between two such points.
+    has_final_measurements: bool = False  # As in `End`, which not every state has.
+    is_state_in_doubt: bool = False  # Only its readings say that the start state is the last stage's.
+
+    @classmethod
+    def of(cls, result: Result) -> Self:
+        """For a job that follows this result."""
+        asked = result.settings.request
+        # The state carries its losses, so the next run tells of those by itself.
+        texts = (each for each in result.warnings if each != truncation_warning(result))
+        by_kind = {_kind_of(each): each.removeprefix(OF_EARLIER)[:LONGEST_WARNING] for each in texts}
+        has_sampled = asked.sample_series and result.plain_series and not result.trajectory_count
+        seeds = {(asked.seed or 0) % SEED_RANGE} if has_sampled else set()
+        ones = {at for bits in result.plain_classical_bits[:1] for at, bit in enumerate(bits) if bit == "1"}
+        return cls(
+            tuple(by_kind.values())[:MOST_WARNINGS],
+            tuple(sorted(seeds.union(result.earlier_seeds))),
+            tuple(sorted(ones.union(result.earlier_set_bits))),
+            asked.every_layers if result.ends_between_points else None,
+            End.of(result).has_final_measurements,
+        )
+
+    def check_may_begin(self, request: Request, header: Header) -> None:
+        """Only for a new job. One that an earlier release has stored must open, whatever it follows."""
+        if self.has_final_measurements:
+            raise ends_in_measurements()
+        if self.is_state_in_doubt:
+            raise BadInput(
+                "nothing shows that the start state is the one that the earlier run ended in: it does not "
+                "name its run, and that run's own state is not at hand.",
+                f"give the state as the run kept or saved it. {NEW_SERIES}",
+            )
+        if self.broken_spacing and self.broken_spacing == request.every_layers:
+            raise BadInput(
+                f"the series cannot go on every {self.broken_spacing:,} layers, since the earlier circuit "
+                "ends between two such points.",
+                f"give each stage but the last a multiple of {self.broken_spacing:,} layers, or go on with "
+                f"another every_layers. {NEW_SERIES}",
+            )
+        is_seed_used = request.seed is not None and request.seed % SEED_RANGE in self.seeds
+        if is_seed_used and not header.is_dynamic:  # The start state enters a dynamic circuit's draws.
+            raise BadInput(
+                f"the series already has samples of the seed {request.seed}, so its new points would repeat "
+                "their random numbers.",
+                "give each stage a seed of its own, or none.",
+            )
+        if bits := set(self.set_bits).intersection(header.wiring.bits_read_first or ()):
+            raise BadInput(
+                f"the circuit reads the classical bit {min(bits)} before it writes it. An earlier circuit "
+                "left that at 1, but bits begin at 0 in each.",
+                "put a measurement into the same circuit as all that depends on it, or use start_state.",
+            )
+
+    def passed_on(self, result: Result) -> Result:
+        """The result of the job that has this past."""
+        told = set(map(_kind_of, result.warnings))
+        earlier = [OF_EARLIER + each for each in self.warnings if _kind_of(each) not in told]
+        return replace(
+            result,
+            warnings=[*earlier, *result.warnings],
+            earlier_seeds=self.seeds,
+            earlier_set_bits=self.set_bits,
+        )
+
+
+def _kind_of(warning: str) -> str:
+    """Its words without their numbers, so that a thousand stages do not give a thousand warnings."""
+    return re.sub(r"\d[\d.,e+-]*", "", warning.removeprefix(OF_EARLIER))
