@@ -6,6 +6,6 @@
 
 **The cause.** A state that names no run was refused unread in the first case, and judged by its readings in the second.
 
-**The fix.** If the result's own state is at hand, their overlap decides, for which both are loaded. Otherwise the state must have the result's digest. Only results from before release 0.3 still go by readings. Arrays hold no record of truncation, and a warning says if one was lost.
+**The fix.** If the result's own state is at hand, their overlap decides, for which both are loaded. Otherwise an imported state is refused. Comparing digests failed, since a result's covers the clocks of its run. Only results and states from before release 0.3 still go by readings. Arrays hold no record of truncation, and a warning says if one was lost.
 
 **The test.** `tests/results/test_past.py`.

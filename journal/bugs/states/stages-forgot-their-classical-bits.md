@@ -6,6 +6,6 @@
 
 **The cause.** Bits begin at 0 in each circuit.
 
-**The fix.** The compiler notes the bits that a circuit may read first, and a result passes on those that any stage has left at 1. If they meet, the job is refused. That is cautious: a write under a condition does not count, nor does a stage between that clears the bit. Carrying values over was not tried, as nothing says that two circuits mean the same by a bit.
+**The fix.** The compiler notes the bits that a circuit may read first, and a result passes on those that any stage may have left at 1. A trajectory without shots reports no bits, so all of its bits count. If they meet, the job is refused. That is cautious: a write under a condition does not count, nor does a stage between that clears the bit. Carrying values over was not tried, as nothing says that two circuits mean the same by a bit.
 
 **The test.** `tests/results/test_past.py`.

@@ -23,7 +23,6 @@ from bondchain.results.past import Past
 from bondchain.results.result import Result, load
 
 READING_ROUNDING = 1e-5  # A state that is read again agrees with its result so far, even in single precision.
-_NAME_OF_BITS = "state_digest", "final_axes", "qubit_order"
 NEGLIGIBLE_LOSS = 1e-12
 LOSSES_NOT_CARRIED = (
     "Its state was truncated, and has come back without the record of that. So the truncation errors, "
@@ -70,11 +69,11 @@ def _past_of_nameless(state: State, result: Result, connect: Connect) -> Past:
         own = state_named(result, connect)
         own = State(own.sites, own.label)
     except (BadInput, Unreachable):
-        again = _read_again(state, result)
-        has_its_bits = all(getattr(again, each) == getattr(result, each) for each in _NAME_OF_BITS)
+        _check_reads_alike(state, result)
+        is_imported = not any(site.earlier_gates for site in state.sites)
         # Before release 0.3 no state named its run, so readings are all that its results can ask for.
         is_named_since = not result.origin.versions.get("bondchain", "0.2.").startswith(("0.1.", "0.2."))
-        is_in_doubt = is_named_since and not has_its_bits
+        is_in_doubt = is_named_since and is_imported
     else:
         with warnings.catch_warnings(action="ignore"):  # Of a trajectory's phase.
             found = overlap(own, state)
@@ -85,7 +84,7 @@ def _past_of_nameless(state: State, result: Result, connect: Connect) -> Past:
     return replace(Past.of(result), is_state_in_doubt=is_in_doubt)
 
 
-def _read_again(state: State, result: Result) -> Result:
+def _check_reads_alike(state: State, result: Result) -> None:
     """Raises BadInput unless the state reads as the series ends."""
     _check_is_final_state(state.bond_dimensions == result.plain_bond_dimensions)
     _check_is_final_state(state.label.parent == result.start_digest)
@@ -94,7 +93,6 @@ def _read_again(state: State, result: Result) -> Result:
     found, wanted = ([*each.values, each.truncation_error] for each in (again, result))
     slack = READING_ROUNDING + result.readout_mismatch
     _check_is_final_state(np.allclose(found, wanted, rtol=READING_ROUNDING, atol=slack))
-    return again
 
 
 def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[Any, dict[str, Any]]:

@@ -31,7 +31,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     warnings: Annotated[tuple[_Warning, ...], Meta(max_length=MOST_WARNINGS)] = ()
     # Those with which circuits without draws have sampled the series.
     seeds: Annotated[tuple[_Number, ...], Meta(max_length=MAX_POINTS)] = ()
-    set_bits: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()  # Any stage has left them at 1.
+    set_bits: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()  # A stage may have left a 1.
     broken_spacing: int | None = None  # The last stage's `every_layers`, if it ended between two such points.
     has_final_measurements: bool = False  # As in `End`, which not every state has.
     is_state_in_doubt: bool = False  # Only its readings say that the start state is the last stage's.
@@ -46,6 +46,8 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         has_sampled = asked.sample_series and result.plain_series and not result.trajectory_count
         seeds = {(asked.seed or 0) % SEED_RANGE} if has_sampled else set()
         ones = {at for bits in result.plain_classical_bits[:1] for at, bit in enumerate(bits) if bit == "1"}
+        if result.trajectory_count and not result.plain_classical_bits:  # Without shots it does not tell.
+            ones = set(range(len(result.measured_qubits)))
         return cls(
             tuple(by_kind.values())[:MOST_WARNINGS],
             tuple(sorted(seeds.union(result.earlier_seeds))),
@@ -81,7 +83,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         if bits := set(self.set_bits).intersection(header.wiring.bits_read_first or ()):
             raise BadInput(
                 f"the circuit reads the classical bit {min(bits)} before it writes it. An earlier circuit "
-                "left that at 1, but bits begin at 0 in each.",
+                "may have left that at 1, but bits begin at 0 in each.",
                 "put a measurement into the same circuit as all that depends on it, or use start_state.",
             )
 
