@@ -29,6 +29,10 @@ def wall(count):
         "a = Z0,b = Z1",
         "a=n0; b=n1",
         "a = Z0 b = Z1",
+        "Z0,zz = Z0 Z1",
+        "a=1e-3 Z0, b=Z1",
+        "a=0.5j Z0, b=Z1",
+        "a=Z0+1,b=Z1",
     ],
 )
 def test_observables_that_were_run_together_are_refused(text):
@@ -49,6 +53,15 @@ def test_observables_that_were_run_together_are_refused(text):
 )
 def test_one_observable_may_have_a_long_name_and_several_lines(text):
     assert bondchain.run(wall(4), 4, text).values == pytest.approx([2])
+
+
+@pytest.mark.parametrize(
+    "named", [{"n0,up": "n1"}, {"a=Z0, b": "n0"}, "n0,up = n0", "Z0,Z1 = Z0 Z1", "Z0,1 = Z0 Z1"]
+)
+def test_a_name_may_have_a_comma_in_every_stage(named):
+    first = bondchain.run(wall(4), 4, named, keep_state=True)
+    for result in first, bondchain.run(QuantumCircuit(4), after=first):
+        assert result.values == pytest.approx([1])
 
 
 def test_values_keep_their_order_in_a_file_whose_keys_were_sorted(tmp_path):

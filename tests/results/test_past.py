@@ -47,6 +47,55 @@ def test_no_stage_reads_an_earlier_one_as_zero():
         assert run(measured_first(correct), after=earlier).values == pytest.approx([1])
 
 
+HEAD = 'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q; bit[2] c;'
+LOW, HIGH, FLIP = "c[0] = measure q[0];", "c[1] = measure q[0];", "if (c[1]) x q[1];"
+
+
+@pytest.fixture
+def run_text(tmp_path):
+    def run_text(text, *given, **options):
+        (path := tmp_path / "stage.qasm").write_text(HEAD + text)
+        return run(path, *given, **options)
+
+    return run_text
+
+
+def after_writing(run_text, writing, more):
+    first = run_text(f"x q[0]; {writing} cz q[0], q[1];", 4, "Z1", keep_state=True)
+    return run_text(LOW + more, after=first)
+
+
+@pytest.mark.parametrize(
+    ("writing", "more"),
+    [
+        (HIGH, f"if (c[0]) {{ {HIGH} }} else {{ {HIGH} }} {FLIP}"),
+        (HIGH, f"if (c[0]) {{ {HIGH} {FLIP} }}"),
+        (LOW, "if (c == 1) x q[1];"),
+    ],
+)
+def test_a_stage_that_can_read_no_earlier_one_goes_on(run_text, writing, more):
+    assert after_writing(run_text, writing, more).values == pytest.approx([-1])
+
+
+@pytest.mark.parametrize(
+    ("writing", "more"),
+    [
+        (HIGH, f"if (c[0]) {{ {HIGH} }} {FLIP}"),
+        (HIGH, f"if (c[0]) {{ {HIGH} }} else {{ {FLIP} }}"),
+        (HIGH, f"if (c[0]) {{ z q[0]; }} else {{ {HIGH} }} {FLIP}"),
+        ('c = "11";', FLIP),
+    ],
+)
+def test_a_stage_that_may_read_an_earlier_one_is_refused(run_text, writing, more):
+    with pytest.raises(BadInput, match="classical bit 1"):
+        after_writing(run_text, writing, more)
+
+
+def test_a_series_goes_on_after_a_stage_without_layers(run_text):
+    first = run_text("x q[0];", 4, "Z1", every_layers=1, keep_state=True)
+    assert run_text("cx q[0], q[1];", after=first).series.values[:, 0] == pytest.approx([1, 1, -1])
+
+
 def test_a_warning_reaches_every_later_stage_once(where):
     first = run(measured_first(kicks(1)).compose(kicks(1), front=True), 16, **KEPT)
     second = run(kicks(1), after=first, **where)

@@ -11,3 +11,5 @@
 **Test.** `test_the_inverse_of_a_library_gate_is_one_gate`, in `tests/circuit/readers/test_noise_places.py`.
 
 **Cost.** Under a noise model, Qiskit builds such a gate once more. An inverse that has lost its gate's arguments, as that of an `AndGate` with flags has, still counts as a block.
+
+**What failed on the way.** The first version also took names without `_dg`, for an inverse of an inverse. An independent test by a model showed that a `qft` written by hand then lost its noise. Now the name must end in `_dg`, so a gate that was inverted twice counts as a block. The inverse of a user's `qft` is known by the name that `to_gate()` gives its definition. See `test_a_fourier_transform_by_hand_has_the_noise_of_its_parts`.

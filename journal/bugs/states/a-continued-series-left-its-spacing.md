@@ -9,3 +9,5 @@
 **The fix.** The compiler notes that a circuit ends between two points, and the same spacing is then refused. Carrying an offset into the next circuit was not tried. Results and programs of earlier releases lack the note, and are followed as before.
 
 **The test.** `tests/results/test_past.py`.
+
+**What failed on the way.** At first a circuit of only one-qubit gates counted as ending between two points, so not even `every_layers=1` could follow it. An independent test by a model found that. Its 0 layers are a multiple of any spacing.

@@ -6,6 +6,8 @@
 
 **The cause.** Bits begin at 0 in each circuit.
 
-**The fix.** The compiler notes the bits that a circuit may read first, and a result passes on those that any stage may have left at 1. A trajectory without shots reports no bits, so all of its bits count. If they meet, the job is refused. That is cautious: a write under a condition does not count, nor does a stage between that clears the bit. Carrying values over was not tried, as nothing says that two circuits mean the same by a bit.
+**The fix.** The compiler notes the bits that a circuit may read first, and a result passes on those that any stage may have left at 1. A result without shots has them in `set_bits`. If they meet, the job is refused. That is cautious: a write under a condition counts only in its branch, unless every branch has it, and a stage between that clears the bit does not count. Carrying values over was not tried, as nothing says that two circuits mean the same by a bit.
 
 **The test.** `tests/results/test_past.py`.
+
+**What failed on the way.** The first version counted no write under a condition, all bits of a trajectory without shots, and none that a circuit without draws or shots had assigned. An independent test by a model showed sound stages refused, and an assigned 1 read as 0. Bits still go by number, so a register that has moved is missed.

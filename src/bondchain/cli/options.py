@@ -31,6 +31,7 @@ from bondchain.frontend.options import (
     JobOption,
     make_job,
 )
+from bondchain.frontend.run_together import check_each_is_one
 from bondchain.frontend.state import Connect, names_a_run
 from bondchain.frontend.text_files import read_observables, read_parameters
 from bondchain.launch.one_host import HostOptions
@@ -153,7 +154,8 @@ def _read_job(
         raise BadInput("a sweep has one circuit.", "run one for each.")
 
     def job_for(connect: Connect) -> JobDescription:
-        job = make_job(circuits[0], caps, [*(observe or ()), *listed], connect, **options | files)
+        check_each_is_one(texts := [*(observe or ()), *listed])
+        job = make_job(circuits[0], caps, texts, connect, **options | files)
         if table := _only("--parameters", parameters):
             return job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
         return job.for_each(circuits) if len(circuits) > 1 else job

@@ -89,7 +89,8 @@ def _check_reads_alike(state: State, result: Result) -> None:
     _check_is_final_state(state.bond_dimensions == result.plain_bond_dimensions)
     _check_is_final_state(state.label.parent == result.start_digest)
     asked = result.settings.request
-    again = state.read(asked.observables or None, exact_readout=asked.exact_readout)
+    by_number = dict(enumerate(text.rpartition("=")[2] for text in asked.observables))
+    again = state.read(by_number or None, exact_readout=asked.exact_readout)
     found, wanted = ([*each.values, each.truncation_error] for each in (again, result))
     slack = READING_ROUNDING + result.readout_mismatch
     _check_is_final_state(np.allclose(found, wanted, rtol=READING_ROUNDING, atol=slack))

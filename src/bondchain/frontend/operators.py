@@ -5,6 +5,7 @@ from itertools import starmap
 from typing import Any
 
 from bondchain.errors import BadInput
+from bondchain.frontend.run_together import check_each_is_one
 from bondchain.readout.request import MAX_TERMS
 
 _FIX = 'give a string such as "X10 Y11", a Pauli, a SparsePauliOp or a SparseObservable.'
@@ -24,6 +25,7 @@ def observable_texts(observables: Any, qubit_count: int | None) -> tuple[str, ..
 
 def _text(operator: Any, qubit_count: int | None) -> str:
     if isinstance(operator, str):
+        check_each_is_one([operator])
         return operator
     from qiskit.quantum_info import Pauli, SparseObservable, SparsePauliOp
 

@@ -19,7 +19,6 @@ from bondchain.errors import BadInput
 from bondchain.frontend import going_on
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.overlap import in_order_of_run
-from bondchain.frontend.run_together import check_each_is_one
 from bondchain.frontend.state import Connect, KeptState, State, state_named
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
@@ -202,7 +201,6 @@ def make_job(
         name: each for name, each in of_request.items() if each or getattr(Request(), name) is not UNSET
     }
     request = Request(tuple(observables), **of_request)
-    check_each_is_one(request.observables)
     trust: Any = "bars" if values["trust"] is None else values["trust"]
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}

@@ -13,15 +13,25 @@ _SECOND_LINE = re.compile(
 )
 # A name ends at the last "=". It may have others, but no whole observable with another name behind it.
 _SUM = rf"(?:[-+*\s\d.]*+{_FACTOR})++"
-_SECOND_NAME = re.compile(rf"^{_SUM}[,;\t]\S|={_SUM}[\s,;]++\S")
+_NUMBER = r"[\d.]++(?:[eE][+-]?+\d++)?+j?+"
+_ANY_SUM = rf"(?:(?:[-+*\s]|{_NUMBER})*+{_FACTOR})++(?:\s*+[+-]\s*+{_NUMBER})*+"
+_SECOND_NAME = re.compile(rf"={_SUM}[\s,;]++\S|={_ANY_SUM} *+[,;\t]\s*+\S")
+_NAME_BEHIND_SUM = re.compile(rf"{_SUM}[,;\t](?![\d,]++\s*+$)\S")  # But "X1,2" has only indices there.
 _BRACKETS = re.compile(r"[(\[{<][^()\[\]{}<>]*+[)\]}>]")
 
 
 def check_each_is_one(observables: Iterable[str]) -> None:
     for text in observables:
-        name = _BRACKETS.sub("()", text.rpartition("=")[0])
-        if _SECOND_LINE.search(text) or _SECOND_NAME.search(name):
+        name, _, observable = text.rpartition("=")
+        name = _BRACKETS.sub("()", name)
+        # "n0,up = n0" loses nothing, as its name only repeats the observable.
+        hides_a_sum = _NAME_BEHIND_SUM.match(name) and _factors(name) != observable.split()
+        if hides_a_sum or _SECOND_LINE.search(text) or _SECOND_NAME.search(name):
             raise BadInput(
                 f"{text[:60]!r} seems to be several observables.",
                 "give each by itself. To go on with one in the next line, break it at a + or a *.",
             )
+
+
+def _factors(name: str) -> list[str]:
+    return [found[0] for found in re.finditer(_FACTOR, name)]

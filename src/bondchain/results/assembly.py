@@ -54,6 +54,7 @@ def assemble(
     copied["qubit_order"] = order = header.order_read_at(last.layer)
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
+    copied["set_bits"] = _bits_set_without_shots(header, last, measured_qubits)
     bits = classical_bits(last.samples, header.qubit_count, measured_qubits, last.bits)
     bits, measured_qubits = header.wiring.without_extra_bits(bits, measured_qubits)
     return Result(
@@ -85,6 +86,14 @@ def assemble(
             warm_gates=last.warm_gates,
         ),
     )
+
+
+def _bits_set_without_shots(header: Header, last: Point, measured_qubits: Sequence[int]) -> tuple[int, ...]:
+    if last.samples or not (last.bits or header.wiring.set_bits):
+        return ()
+    bits = classical_bits(["0" * header.qubit_count], header.qubit_count, measured_qubits, last.bits)
+    bits, _ = header.wiring.without_extra_bits(bits, measured_qubits)
+    return tuple(bits[0].nonzero()[0].tolist())
 
 
 def _settings(truncation: Truncation, request: Request) -> Settings:

@@ -408,6 +408,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     plain_classical_bits: list[str] = []  # Of each shot of a dynamic circuit. Character i is bit i.
     plain_series: Series | None
     ends_between_points: bool = False  # The circuit's layers are no multiple of `every_layers`.
+    set_bits: tuple[int, ...] = ()  # Without shots: the classical bits that the circuit has left at 1.
     earlier_seeds: tuple[int, ...] = ()  # These two are of the runs that it follows: see past.py.
     earlier_set_bits: tuple[int, ...] = ()
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.

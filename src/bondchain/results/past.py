@@ -46,12 +46,10 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         has_sampled = asked.sample_series and result.plain_series and not result.trajectory_count
         seeds = {(asked.seed or 0) % SEED_RANGE} if has_sampled else set()
         ones = {at for bits in result.plain_classical_bits[:1] for at, bit in enumerate(bits) if bit == "1"}
-        if result.trajectory_count and not result.plain_classical_bits:  # Without shots it does not tell.
-            ones = set(range(len(result.measured_qubits)))
         return cls(
             tuple(by_kind.values())[:MOST_WARNINGS],
             tuple(sorted(seeds.union(result.earlier_seeds))),
-            tuple(sorted(ones.union(result.earlier_set_bits))),
+            tuple(sorted(ones.union(result.set_bits, result.earlier_set_bits))),
             asked.every_layers if result.ends_between_points else None,
             End.of(result).has_final_measurements,
         )

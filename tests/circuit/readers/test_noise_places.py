@@ -161,7 +161,6 @@ def test_a_controlled_block_that_is_no_longer_its_parts_is_refused_if_those_have
     "gate",
     [
         gates.QFTGate(3),
-        gates.QFTGate(3).inverse(),
         gates.iSwapGate(),
         gates.DCXGate(),
         gates.RC3XGate(),
@@ -179,6 +178,19 @@ def test_a_controlled_block_that_is_no_longer_its_parts_is_refused_if_those_have
 )
 def test_the_inverse_of_a_library_gate_is_one_gate(gate):
     assert_is_ideal(after_sx(gate.inverse()))
+
+
+@pytest.mark.parametrize(
+    "made",
+    [QuantumCircuit.to_gate, lambda body: body.to_gate().inverse(), lambda body: body.inverse().to_gate()],
+)
+def test_a_fourier_transform_by_hand_has_the_noise_of_its_parts(made):
+    def noisy(name):
+        body = QuantumCircuit(2, name=name)
+        body.h(1), body.cp(np.pi / 2, 1, 0), body.h(0), body.swap(0, 1)
+        return state(after_sx(made(body)), flips(["h"]))
+
+    np.testing.assert_allclose(noisy("qft"), noisy("fourier"), atol=1e-12)
 
 
 def test_a_block_with_the_name_of_such_an_inverse_is_opened():

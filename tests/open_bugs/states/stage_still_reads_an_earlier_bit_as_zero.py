@@ -1,11 +1,9 @@
 """Promised: a stage is refused if it reads a bit that an earlier one has left at 1 (docs/states.md, P20a).
 
-The scene: the first stage leaves `c[0]` at 1, and the second reads it as 0. Once the second declares another
-register before `c`, and once the first has assigned the bit. In the control that register comes last, and
-the assigning stage has a shot.
+The scene: the first stage leaves `c[0]` at 1, and the second reads it as 0. The second declares another
+register before `c`. In the control that register comes last.
 
-Found by a model, in an independent test of the fixes. The cause: `Past` knows bits only by their numbers,
-and `Past.of` finds none in a result that has neither shots nor a trajectory.
+Found by a model, in an independent test of the fixes. The cause: `Past` knows bits only by their numbers.
 """
 
 # The outcome is deterministic, so the expected failure is strict.
@@ -16,8 +14,8 @@ from tests.open_bugs.scenes import CONTROL, conclude, differs, run_small
 HEAD = 'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q;'
 
 
-def check(what, setting, registers, **options):
-    first = run_small(f"{HEAD} bit[1] c; x q[0]; {setting} x q[0];", "Z1", keep_state=True, **options)
+def check(what, setting, registers):
+    first = run_small(f"{HEAD} bit[1] c; x q[0]; {setting} x q[0];", "Z1", keep_state=True)
     try:
         return differs(what, run_small(f"{HEAD} {registers} if (c[0]) x q[1];", after=first).values, [-1])
     except BadInput as refusal:
@@ -30,7 +28,6 @@ two_registers = "bit[1] c; bit[1] d;" if CONTROL else "bit[1] d; bit[1] c;"
 conclude(
     [
         check("behind another register", "c[0] = measure q[0];", two_registers),
-        check("after an assignment", 'c = "1";', "bit[1] c;", shots=int(CONTROL)),
     ],
     "no stage reads the bit as 0",
 )

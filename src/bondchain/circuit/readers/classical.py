@@ -75,7 +75,7 @@ class Memory:
         self.bits: dict[Cell, int] = {}
         self.constants = {NEVER_WRITTEN: 0}  # The bits whose values are known beforehand.
         self.sampled_qubits: dict[int, int] = {}  # By the bit of a measurement that is known to be final.
-        self.surely_written: set[Cell] = set()
+        self.surely_written: list[set[Cell]] = [set()]  # In the circuit, and in each open branch.
         self.read_first: set[Cell] = set()  # Those that were read while they were not among the above.
         self._holders: dict[int, Cell] = {}
 
@@ -162,7 +162,8 @@ class Memory:
         if isinstance(node, expr.Value):
             return int(node.value)
         if isinstance(node, expr.Var):
-            self.read_first |= set(cells := self.cells(node, bit_of)) - self.surely_written
+            cells = self.cells(node, bit_of)
+            self.read_first |= set(cells).difference(*self.surely_written)
             return self.value_of(cells)
         if isinstance(node, expr.Index):
             return digit(self.translate(node.target, bit_of), self.translate(node.index, bit_of))

@@ -89,6 +89,12 @@ def _kraus_of_saved_error(operation: Any) -> Any:
     return block.data[0].operation if is_channel(block.data[0].operation) else None
 
 
+def _has_branch_for_the_rest(operation: Any) -> bool:
+    if isinstance(operation, qk.IfElseOp):
+        return len(operation.blocks) == 2
+    return any(value is qk.CASE_DEFAULT for values, _ in operation.cases_specifier() for value in values)
+
+
 class _EventCollector(CallCollector):
     def __init__(
         self,
@@ -196,13 +202,7 @@ class _EventCollector(CallCollector):
         operation = None if item.is_standard_gate() else item.operation
         bits = [bit_of[bit] for bit in item.clbits]
         if isinstance(operation, qk.IfElseOp | qk.SwitchCaseOp):
-            branches = list(self._branches(operation, bit_of))
-            for condition, _ in branches:
-                self.cells.read(condition)
-            for condition, block in branches:
-                with self.cells.branch(condition):
-                    if self._guard != 0:
-                        self.add(block, qubits, bits, repeats)
+            self._add_branches(operation, qubits, bits, bit_of, repeats)
         elif isinstance(operation, qk.Store):
             value = self._memory.translate(operation.rvalue, bit_of)
             sources = self._memory.copied_cells(operation.rvalue, bit_of)
@@ -222,6 +222,23 @@ class _EventCollector(CallCollector):
             problem = f"the loop's variable `{variable.name}` cannot hold {value}."
             raise Refusal(problem, "loop over values that fit its type.")
         self.cells.store(cells, int(value), None)
+
+    def _add_branches(
+        self, operation: Any, qubits: list[int], bits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
+    ) -> None:
+        branches = list(self._branches(operation, bit_of))
+        for condition, _ in branches:
+            self.cells.read(condition)
+        before, written = self._memory.surely_written, []
+        for condition, block in branches:
+            with self.cells.branch(condition):
+                if self._guard != 0:
+                    self._memory.surely_written = [*before, set()]
+                    self.add(block, qubits, bits, repeats)
+                    written.append(self._memory.surely_written[-1])
+        self._memory.surely_written = before
+        if written and (_has_branch_for_the_rest(operation) or any(each == 1 for each, _ in branches)):
+            before[-1] |= set.intersection(*written)
 
     def _branches(self, operation: Any, bit_of: Mapping[qk.Clbit, int]) -> Iterator[tuple[Expression, Any]]:
         if isinstance(operation, qk.IfElseOp):

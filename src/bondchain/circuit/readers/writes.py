@@ -158,7 +158,7 @@ class CellWriter:
             self._write(flag, 0)
         if self.guard == 1:
             self._flags_on.pop(cell, None)
-            self.memory.surely_written.add(cell)
+        self.memory.surely_written[-1].add(cell)
 
     # Events
 

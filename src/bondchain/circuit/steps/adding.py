@@ -26,8 +26,7 @@ def add_steps(
         points, every_layers, every_barriers = _points(steps, marks.barriers, options)
         marks = marks._replace(points=points, every_layers=every_layers, every_barriers=every_barriers)
         if options.every_layers and len(gates.rows):
-            is_between = steps.layer_count % options.every_layers or not steps.layer_count
-            marks = marks._replace(ends_between_points=bool(is_between))
+            marks = marks._replace(ends_between_points=bool(steps.layer_count % options.every_layers))
     return marks._replace(step_ends=steps.all_ends() if events else marks.points)
 
 

@@ -33,15 +33,16 @@ _MAKERS: dict[str, Callable[[int, list[Any]], Any]] = {
 
 
 def is_from_library(operation: Any) -> bool:
-    """Has `inverse()` made it of a gate of the library, in one call or in two?"""
+    """Has `inverse()` made it of a gate of the library? A second call leaves no sign of that."""
     name = operation.name.removesuffix("_dg")
-    if type(operation) is not qk.Gate or not (name in _STANDARD or name in _MAKERS):
+    if type(operation) is not qk.Gate or name == operation.name or not (name in _STANDARD or name in _MAKERS):
         return False
 
     def has_same_definition() -> bool:
         count, given = operation.num_qubits, list(operation.params)
-        inverse = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
-        own = inverse.inverse() if name == operation.name else inverse
+        own = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
+        if name == "qft" and operation.definition.name in (name, operation.name):
+            return False  # `to_gate()` names a definition so, and Qiskit's synthesis does not.
         return list(_unfolded(own, range(own.num_qubits))) == list(_unfolded(operation, range(count)))
 
     try:
