@@ -24,5 +24,6 @@ Removing a folder and syncing a whole file system are not timed, since nothing b
 | **The present state, times its footprint** | Chosen. A run keeps a machine if it would else fill 80% of the others, and takes one back at 100%, so that it does not go to and fro. One that has run out of memory keeps all |
 
 Gates need less than a reading. So while no reading is within the horizon, a run whose gates fit the others even at its cap leaves the sick machine, and saves. It returns for the reading.
+The footprint is an upper estimate, so it [cannot justify an endless wait](../bugs/disks/a-full-disk-restarted-a-run-for-ever.md) for a disk.
 
 Only the chosen options were built. Writing a needed machine's shards straight to other disks would also keep its checkpoints coming. That needs a new kind of transfer, since files are now only fetched from a disk.

@@ -7,7 +7,10 @@ import pytest
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.leader.jobs import NO_ROOM
 from bondchain.protocol.run.run_ahead import LEAST_LEAD_LAYERS
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.leavers import let_leave
 from tests.simulation.harm.sick_disks import SICK_DISKS
@@ -17,6 +20,7 @@ from tests.simulation.harness.processes import NodeProcess, Process
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import simulate
 from tests.simulation.harness.volume import CHANGES
+from tests.simulation.harness.workloads import LadderWorkload, brickwork
 from tests.simulation.memory.test_full_nodes import STATE_BYTES, small_nodes, workload
 
 FULL_NODES = "tasks that found their node full"
@@ -92,6 +96,20 @@ def test_a_leader_whose_disk_hangs_for_writes_lets_another_lead():
         cluster.submit()
         cluster.until(lambda: cluster.run and cluster.run.phase == "active", within_s=30)
         assert cluster.leader() is not old
+
+
+@pytest.mark.parametrize("ailment", ["hanging_calls", "refused_calls"])
+def test_a_climb_is_paused_while_its_only_leaders_disk_takes_no_readings(ailment):
+    with scene(machine_count=3, coordinator_count=1, grace_s=10.0) as cluster:
+        cluster.submit_workload(
+            LadderWorkload(Ladder((16,), 1e-9), 8, brickwork(8, 300), Request()), Tuning()
+        )
+        cluster.until(lambda: any(run.plan for run in cluster.observer.ledger.runs.values()))
+        volume = cluster.leader().machine.volume
+        setattr(volume, ailment, CHANGES)
+        cluster.until(lambda: cluster.observer.ledger.job("r1").reason == NO_ROOM, within_s=200)
+        setattr(volume, ailment, ())
+        cluster.until(lambda: cluster.observer.ledger.job("r1").phase == "done", within_s=600)
 
 
 @pytest.mark.parametrize("has_healed", [True, False])
@@ -178,6 +196,67 @@ def test_a_run_is_saved_before_a_machine_leaves_whose_memory_it_needs(how):
             assert not cluster.world.tally[FULL_NODES]
             cluster.power_on(machine)
         cluster.finish()
+
+
+@contextmanager
+def run_that_seems_to_need_both(work, tuning):
+    """By the estimate, its readings need the memory of both workers. In truth either has enough."""
+    with (
+        small_nodes(10, machine_count=3, grace_s=10.0, gate_s=0.25) as cluster,
+        constants_set_to({"MOST_MEMORY_FACTOR": 15}),
+    ):
+        cluster.world.run_for(2)
+        cluster.only_keep_files("n2")
+        cluster.world.run_for(3)
+        cluster.submit_workload(work, tuning)
+        cluster.until(lambda: cluster.run and cluster.status().gates_done > 150)
+        assert cluster.run.plan.layout.by_node.keys() == {"n0", "n1"}
+        yield cluster
+
+
+@pytest.mark.parametrize("ailment", ["hanging_calls", "refused_calls"])
+@pytest.mark.parametrize("every_layers", [None, 8])
+def test_a_reading_does_not_wait_for_ever_for_a_disk_that_the_run_can_do_without(every_layers, ailment):
+    work = workload(depth=100 if every_layers else 24, every_layers=every_layers)
+    with run_that_seems_to_need_both(work, Tuning(checkpoint_every_s=5)) as cluster:
+        setattr(cluster.machine_of[cluster.run.plan.layout.owner(0)].volume, ailment, ("create",))
+        cluster.until(lambda: cluster.run.phase == "done", within_s=600)
+        assert cluster.run.attempt <= 2 and not cluster.world.tally[FULL_NODES]
+
+
+def test_a_run_is_not_failed_if_the_sound_machines_prove_too_small():
+    with small_nodes(3, machine_count=3, grace_s=10.0, gate_s=0.25) as cluster:
+        cluster.machines["m1"].memory_bytes = 40 * STATE_BYTES
+        cluster.world.run_for(2)
+        cluster.only_keep_files("n2")
+        cluster.world.run_for(3)
+        work = workload(depth=30, every_layers=8, entropies=True)
+        cluster.submit_workload(work, Tuning(checkpoint_every_s=5))
+        cluster.until(lambda: cluster.run and cluster.status().gates_done > 150)
+        assert not cluster.world.tally[FULL_NODES]
+        cluster.machines["m1"].volume.full = True
+        cluster.until(lambda: cluster.world.tally[FULL_NODES], within_s=200)
+        cluster.world.run_for(200)
+        cluster.machines["m1"].volume.full = False
+        cluster.until(lambda: cluster.run.phase == "done", within_s=600)
+
+
+@pytest.mark.parametrize("how", ["notice", "drain"])
+@pytest.mark.parametrize("ailment", ["hanging_calls", "refused_calls"])
+@pytest.mark.parametrize("sick", ["m0", "m1"])
+def test_a_leaver_hands_its_sites_over_if_a_sick_disk_rules_out_a_checkpoint(sick, ailment, how):
+    work = workload(depth=100, every_layers=90)
+    with run_that_seems_to_need_both(work, Tuning(checkpoint_every_s=1000)) as cluster:
+        setattr(cluster.machines[sick].volume, ailment, ("create",))
+        if how == "drain":
+            cluster.world.spawn(insist(cluster, Declare("m1", "draining")))
+        else:
+            cluster.world.spawn(let_leave(cluster, cluster.machines["m1"], 60))
+        cluster.until(lambda: not cluster.run.plan or "n1" not in cluster.run.plan.participants)
+        assert cluster.run.plan and cluster.run.attempt == 1
+        setattr(cluster.machines[sick].volume, ailment, ())
+        cluster.until(lambda: cluster.saved.manifests, within_s=100)
+        assert cluster.run.attempt == 1
 
 
 def test_a_run_that_may_outgrow_the_machines_that_stay_is_saved_at_once():

@@ -9,3 +9,13 @@
 **Cost.** A stall of 12 s on a sound disk changes the leader, and submissions under way are sent again.
 
 **Test.** `test_a_leader_whose_disk_hangs_for_writes_lets_another_lead` in `tests/simulation/test_sick_disks.py`.
+
+## With no other coordinator, a climb was called running for ever
+
+**Found by** an independent test of this fix, by a model. The leader could not fetch the readings from which it chooses the next cap.
+
+**Cause.** That counted as a pause only if its disk had failed, and not if it hung. So did a circuit that the leader could not fetch.
+
+**Fix.** Both ask `Roster.takes_no_writes`.
+
+**Test.** `test_a_climb_is_paused_while_its_only_leaders_disk_takes_no_readings`.

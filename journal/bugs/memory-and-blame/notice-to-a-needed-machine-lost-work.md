@@ -12,3 +12,15 @@ A run that cannot spare its largest machine now lets sites run ahead by only 10 
 **Cost.** Such a run hides hot spots less well. One whose layers take longer than the notice still goes back to its last checkpoint.
 
 **Tests.** `test_a_run_is_saved_before_a_machine_leaves_whose_memory_it_needs` and the next two, in `tests/simulation/test_sick_disks.py`.
+
+## The fix lost work if a disk was sick
+
+**Found by** an independent test of this fix, by a model. Stopping or draining the machine whose disk had failed sent a run from gate 2,041 to 0.
+
+**Cause.** The run was suspended to a checkpoint that the sick disk could never take.
+
+**Fix.** If a disk of the run's machines is sick, and the bare sites fit those that stay, they are moved there, and a checkpoint is due at once.
+
+**Cost.** A hang is known only after 12 s, which come out of the notice. A reading that reaches that disk meanwhile still costs the attempt.
+
+**Test.** `test_a_leaver_hands_its_sites_over_if_a_sick_disk_rules_out_a_checkpoint`.

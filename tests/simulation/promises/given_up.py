@@ -1,5 +1,7 @@
 """Giving up forgets nothing: a wrong verdict of loss costs only time."""
 
+from msgspec.structs import replace
+
 from bondchain.protocol.files import DAMAGED, UNREADABLE, run_of
 from bondchain.protocol.ledger import files_of
 from tests.simulation.harness.world import require
@@ -11,8 +13,10 @@ MOST_MANIFESTS = 4
 def check_given_up(job, run, before, saved, events):
     """`before` and `saved` are what the run had saved, and has now."""
     was, now = before.given_up, saved.given_up
-    shared = {name for fork in now.forks for name in fork.files}  # From before the two parted.
-    require((now.files - shared).isdisjoint(saved.copies), PROMISE, "a file is both saved and given up")
+    # Only a fork may share files with the saved work: those from before the two parted.
+    saved_work = {*files_of(saved.manifests), *(point.file for point in saved.points)}
+    unshared = replace(now, forks=()).files | (now.files - saved_work)
+    require(unshared.isdisjoint(saved.copies), PROMISE, "a file is both saved and given up")
     require(len(now.manifests) <= MOST_MANIFESTS, "the store does not fill up", now.manifests)
 
     # What can be made again must be saved, given up, or saved anew.

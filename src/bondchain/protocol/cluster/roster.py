@@ -344,8 +344,10 @@ class Roster:
 
     def has_working_disk(self, machine: str) -> bool:
         """One that is late with its copies may only be busy, so that is not held against it here."""
-        is_sick = self.backoff.holds(machine, Why.DISK_FAILED, Why.HUNG_DISK)
-        return self.machines.is_listed(machine) and not is_sick
+        return self.machines.is_listed(machine) and not self.takes_no_writes(machine)
+
+    def takes_no_writes(self, machine: str) -> bool:
+        return self.backoff.holds(machine, Why.DISK_FAILED, Why.HUNG_DISK)
 
     def sources(self, name: str, holders: Collection[str]) -> list[Transfer]:
         """Where a coordinator can read a file from: its own machine, in case it is there, and then others.

@@ -16,7 +16,6 @@ until a shot of it is set apart.
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.giving_up import follow_inputs
 from bondchain.protocol.cluster.replication import PROMPT_COPY_S, Replicator
 from bondchain.protocol.cluster.roster import Roster
@@ -138,8 +137,7 @@ class JobController:
             return OUT_OF_REACH
         # A disk's error is remembered for a while, though the files may be arriving again.
         is_stuck = job.reason == NO_ROOM or self._clock.now_s - self._lacking_since_s >= PROMPT_COPY_S
-        has_disk_failed = roster.backoff.holds(roster.own_machine, Why.DISK_FAILED)
-        return NO_ROOM if lacking and is_stuck and has_disk_failed else ""
+        return NO_ROOM if lacking and is_stuck and roster.takes_no_writes(roster.own_machine) else ""
 
 
 def outline_of_points(draft: JobDraft) -> dict[int, list[Point]]:

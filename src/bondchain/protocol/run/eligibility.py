@@ -6,7 +6,8 @@ one machine. And a run keeps a slow node that it already has, although the sched
 
 Memory has the last word. A sick disk only delays saving, but nodes that cannot hold the state lose it. So a
 run computes on machines that cannot save, if it needs their memory. If it needs that of a machine which is
-leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is still there.
+leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is still there. A sick disk
+would hold that checkpoint up, so then the sites move to the machines that stay, if they fit there at all.
 """
 
 from collections import Counter, defaultdict
@@ -14,7 +15,7 @@ from collections.abc import Callable, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import Run
-from bondchain.protocol.placement.memory import PLANNED_SHARE
+from bondchain.protocol.placement.memory import LEAST_FOOTPRINT, PLANNED_SHARE
 from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
 from bondchain.system.memory import RESERVE_BYTES
 
@@ -37,7 +38,7 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
 
 
 def with_enough_memory(
-    run: Run, workers: list[Worker], needed_bytes: Callable[[], float], roster: Roster
+    run: Run, workers: list[Worker], held_bytes: int, needed_bytes: Callable[[], float], roster: Roster
 ) -> list[Worker]:
     """Amend the usable workers. What the run needs of them all is worked out only if that is in doubt."""
     if not workers:
@@ -51,7 +52,9 @@ def with_enough_memory(
             kept = [each for each in dropped if each.name in able and _is_withheld(each.machine, roster)]
             workers = workers + kept
             is_one_leaving = any(roster.is_leaving(roster.nodes[each.name]) for each in dropped)
-            if is_one_leaving and not any(roster.is_excluded(each.machine) for each in kept):
+            do_sites_fit = held_bytes <= PLANNED_SHARE * usable_bytes(workers)
+            must_move_unsaved = do_sites_fit and _has_sick_disk(owners + workers, roster)
+            if is_one_leaving and not (must_move_unsaved or _has_sick_disk(kept, roster)):
                 return []
     spare = _with_sick_disks(run, workers, roster)
     if spare:
@@ -59,6 +62,13 @@ def with_enough_memory(
         if needed_bytes() > max(usable_bytes(workers), usable_bytes(sound)):
             return workers + spare
     return workers
+
+
+def are_sound_machines_too_small(run: Run, state_bytes: int, roster: Roster) -> bool:
+    """For a reading. This goes by a measurement, or by the least that one takes, and not by an estimate."""
+    alike = (each for each in roster.workers_with_any_disk() if each.arithmetic == run.arithmetic)
+    room_bytes = usable_bytes(each for each in alike if not roster.is_excluded(each.machine))
+    return run.failure_history.has_run_out_of_memory or LEAST_FOOTPRINT * state_bytes > room_bytes
 
 
 def needs_largest_machine(workers: list[Worker], needed_bytes: float, at_cap_bytes: float) -> bool:
@@ -77,6 +87,10 @@ def usable_bytes(workers: Iterable[Worker]) -> float:
 
 def _names(workers: Iterable[Worker]) -> set[str]:
     return {worker.name for worker in workers}
+
+
+def _has_sick_disk(workers: Iterable[Worker], roster: Roster) -> bool:
+    return any(roster.is_excluded(worker.machine) for worker in workers)
 
 
 def _is_withheld(machine: str, roster: Roster) -> bool:

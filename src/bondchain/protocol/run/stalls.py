@@ -112,7 +112,7 @@ def why_disks_are_awaited(machines: set[str]) -> str:
 
 
 def why_reading_must_wait(reports: Reports, workers: list[Worker], roster: Roster) -> Stall | None:
-    """For a reading on a sick disk whose machine the run has to keep. A restart would come back to it."""
+    """For a reading on a sick disk whose machine the run keeps for its memory."""
     holders = {
         each.machine for each in workers if each.name in reports and reports[each.name].is_writing_point
     }
