@@ -112,6 +112,25 @@ def test_a_climb_is_paused_while_its_only_leaders_disk_takes_no_readings(ailment
         cluster.until(lambda: cluster.observer.ledger.job("r1").phase == "done", within_s=600)
 
 
+def test_an_idle_run_is_paused_while_a_commit_does_not_return(monkeypatch):
+    with scene(machine_count=3, coordinator_count=1) as cluster:
+        cluster.submit()
+        cluster.until(lambda: cluster.run and cluster.status().gates_done)
+        commit, is_hung = cluster.leader()._commit, True
+
+        def hung_commit(effect):
+            while is_hung:
+                yield 0.5
+            yield from commit(effect)
+
+        monkeypatch.setattr(cluster.leader(), "_commit", hung_commit)
+        cluster.until(lambda: cluster.status().state == "paused", within_s=60)
+        assert "waits for the store" in cluster.status().reason
+        is_hung = False
+        cluster.finish()
+        assert cluster.run.attempt == 1
+
+
 @pytest.mark.parametrize("has_healed", [True, False])
 def test_after_one_error_a_probe_decides_whether_the_leader_stays(has_healed):
     with scene(coordinator_count=3, grace_s=10.0) as cluster:

@@ -18,4 +18,7 @@
 
 **Fix.** Both ask `Roster.takes_no_writes`.
 
-**Test.** `test_a_climb_is_paused_while_its_only_leaders_disk_takes_no_readings`.
+**What failed on the way.** That mended the simulator's scene, but not the real one. There the store lay on the same disk, so a commit never returned, and controllers look for stalls only between commits.
+Status now calls any idle run paused once a commit has waited for 12 s.
+
+**Tests.** `test_a_climb_is_paused_while_its_only_leaders_disk_takes_no_readings` and the next.

@@ -62,6 +62,7 @@ class Roster:
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.is_outreached = False  # One of them has just posted that it reaches more nodes than we do.
         self.store_room = StoreRoom()
+        self.store_idle_s = math.inf  # When the leader last had no commit under way.
         self.over_quota: dict[str, str] = {}  # By owner, why their runs get no nodes.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
@@ -87,6 +88,7 @@ class Roster:
     def begin_term(self, term: int) -> None:
         """Start to lead, or with 0 to follow. Silence that we heard as a follower may have been our own."""
         self.term, self.led_since_s = term, self.clock.now_s
+        self.store_idle_s = math.inf
         for node in self.nodes.values():
             node.answered_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S)
         self.machines.begin_term()

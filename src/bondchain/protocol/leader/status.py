@@ -24,7 +24,13 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined, why_set_aside
-from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
+from bondchain.protocol.run.stalls import (
+    Stall,
+    name_some,
+    why_no_node_can_run,
+    why_nothing_is_decided,
+    why_silent,
+)
 from bondchain.protocol.run.timeline import cuts_of
 from bondchain.protocol.timings import pace_of
 from bondchain.results.arithmetic import within
@@ -87,6 +93,8 @@ def job_status(
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
     state, reason = _job_state(job, unfinished, stale)
+    if state == "running" and not unfinished and (stall := why_nothing_is_decided(roster)):
+        state, reason = "paused", stall.reason
     if main.needs and not unfinished:  # A climb chooses its next cap only under its own arithmetic.
         stall = why_no_node_can_run(replace(runs[0], arithmetic=arithmetic), roster)
         state, reason = "paused", stall.reason if stall else reason
@@ -187,6 +195,8 @@ def run_status(
             stall = Stall(f"no answer from {name_some(silent)}; {stale.why}", silent)
     if silent and not stall and run.phase == "active":  # A new leader has yet to judge their silence.
         stall = why_silent(roster, silent)
+    if plan and not stall and (undecided := why_nothing_is_decided(roster)):
+        stall = None if any(each.busy for each in reports_on(run, roster).values()) else undecided
     state, reason = _state(run, roster, stall, stale)
     if roster.store_room.stops_runs and run.phase == "active" and not stale:
         state, reason = "paused", roster.store_room.shortage

@@ -128,6 +128,8 @@ class Term:
         with tolerate("the copies of leftovers and strays"):
             self._safekeeping.tick()
         self._runs.observe()
+        if self.committing is None:
+            self._roster.store_idle_s = self._roster.clock.now_s
         if self.committing is None and (changes := self._draft_commit()):
             self.committing = changes
             self._emit(Commit(self.number, changes))

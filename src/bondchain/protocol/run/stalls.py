@@ -11,6 +11,7 @@ from msgspec import Struct
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.cluster.losses import if_replaced, name_sites, why_lacking
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
 from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
@@ -118,6 +119,13 @@ def why_reading_must_wait(reports: Reports, workers: list[Worker], roster: Roste
     }
     sick = sorted(filter(roster.is_excluded, holders))
     return Stall(f"a reading waits for the disk of {name_some(sick)}") if sick else None
+
+
+def why_nothing_is_decided(roster: Roster) -> Stall | None:
+    """Controllers find no stalls while a commit is under way, so a status has to ask this itself."""
+    if roster.clock.now_s - roster.store_idle_s < HUNG_WRITE_S:
+        return None
+    return Stall(f"the leader waits for the store to take a write. Look at the disk of {roster.own_machine}")
 
 
 def why_nothing_is_saved(roster: Roster) -> str:
