@@ -125,7 +125,7 @@ def why_nothing_is_decided(roster: Roster) -> Stall | None:
     """Controllers find no stalls while a commit is under way, so a status has to ask this itself."""
     if roster.clock.now_s - roster.store_idle_s < HUNG_WRITE_S:
         return None
-    return Stall(f"the leader waits for the store to take a write. Look at the disk of {roster.own_machine}")
+    return Stall("the leader waits for the store to take a write. Look at the disks that hold the store")
 
 
 def why_nothing_is_saved(roster: Roster) -> str:
