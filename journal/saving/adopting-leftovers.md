@@ -28,3 +28,5 @@ Only the last was built.
 - Names from before there were lineages are neither adopted nor erased unasked. They do not say which arithmetic a result would have to name.
 - A run does not follow the other store into another arithmetic by itself. If its owner moves it at the same checkpoint, the lineages agree, and it adopts.
 - The time that adopted work took is not in its names, so the run's own count leaves it out.
+
+The first reproduction of the erased checkpoint goes by `saved_gate_index`, which a finished run does not have. So it reports the bug whenever its run is done before it looks, as happened on a fast host.

@@ -111,7 +111,7 @@ def _check_may_replace(path: Path, backup: Backup) -> None:
     if _knows_more(earlier, backup):
         raise BadInput(
             f"{path} has work that this store lacks, as it has been put back. The file is left as it is.",
-            "restore that backup, or name a new file.",
+            "name a new file. If you miss that work, restore that backup.",
         )
 
 
