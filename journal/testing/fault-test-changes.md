@@ -1145,3 +1145,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | Scenes, and the operator's procedures | The leader uses starved machines | [Other tests decided their layouts](tests-that-fail-by-chance.md#nodes-that-the-host-starves) | As strict in what they assert. Their layouts were at the host's mercy. The campaign's `FAULT_TRAPS_ONLY` leaves this trap out, so it still requires the warning and progress on a starved machine |
 | `test_growing_draining_and_rebooting_cost_no_work` | Its grace period is 600 s, and was 5 s | The same. A step that needs the grace period now hangs the test | As strict for draining and rebooting: no assertion changed, and a step that relied on the grace period now fails. It would no longer notice a node that is silent for over 5 s and then goes on. The file's other tests keep 5 s |
 | The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | Needed, and as strict: without it seeds that read anything but local values would stop guessing. No draw or assertion changed. They now also guess under samples and long strings, which the product never does |
+| The audit's `Nemesis.drain` | It says `machine serve` first only for a disk that the audit has emptied | An independent check found that it vouched for every disk | Stricter: a wrong refusal of an unchanged disk is now a breach. Every emptied or older disk goes through `wipe`. It still vouches once for an emptied disk that has been told to serve since |
+| The planted bugs "a ladder ends before it has a verdict" and "a ladder drops the points of a rung that it gives up" | Planted in `JobDraft.are_done`, and after `each.park()` | Their old lines are gone | As strict: the same two faults, promises and seeds, and both are caught |
