@@ -42,3 +42,5 @@ Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and u
 - OpenQASM 2 files that are read as version 3 are refused if they use `rccx`, `rc3x`, `c3sqrtx`, `u0`, `asin` or `opaque delay`, or a capitalised gate beside a reset.
 - `ctrl @ gphase` gets no noise of `p`. The inverse of a library gate that `gates/inverses.py` does not list still gets its parts' noise.
 - With Qiskit 2.1, 49 tests fail. Their messages show missing interfaces and other refusals, but not each was traced.
+- Five audits with 29 faults and 471 results had no loss or wrong answer. In seeds 41 to 43, ten submissions waited 31 to 55 s, while three audits shared eight cores. Two of those faults passed alone. Those with older stores were not run again.
+- A lineage leaves out the precision and the rule of truncation. Shortages after leaving a sick disk might set a run aside. From reading.
