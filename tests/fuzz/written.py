@@ -282,7 +282,8 @@ def written_in_version_3(seed: int) -> str:
             return f"pow({power}) @ ctrl @ mine {writer.operands([control, *qubits])};", unitary(steps)
         text, matrix = writer.drawn(name := random.choice(list(writer.gates)))
         if len(wires := [control, *qubits][: len(matrix) // 2 + 1]) <= len(matrix) // 2:
-            return f"pow(3) @ h q[{control}];", unitary([(COMMON["h"](), [control])])
+            steps = [(COMMON["h"](), [control]), *writer.noise_of("h", [control])]  # That power is `h`.
+            return f"pow(3) @ h q[{control}];", unitary(steps)
         steps = [
             (block_diag(np.eye(len(matrix)), matrix), wires),
             *writer.noise_of(CONTROLLED.get(name), wires),
