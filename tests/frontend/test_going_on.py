@@ -285,3 +285,17 @@ def test_a_folder_that_holds_a_single_point_as_a_sweep_is_resumed(tmp_path):
     assert in_folder(parameters={"turn": 1.5}).plain_samples == as_sweep[0].plain_samples
     with pytest.raises(BadInput, match="own --dir"):
         in_folder(parameters={"turn": 1.4})
+
+
+def test_a_repeated_command_finds_the_state_that_it_saved_and_no_other(tmp_path):
+    def command_with(steps, folder):
+        qasm2.dump(kicks(steps), tmp_path / "c.qasm")
+        options = "--max-bond", 8, "--dir", folder, "--save-state", "state", "--out", "out.json"
+        return command.bondchain("run", "c.qasm", *options, cwd=tmp_path)
+
+    assert [command_with(1, "run").returncode for _ in range(2)] == [0, 0]
+    first = bondchain.load(tmp_path / "out.json")
+    refused = command_with(2, "other")
+    assert refused.returncode == 2 and "already exists" in refused.stderr
+    assert bondchain.load(tmp_path / "out.json").state_digest == first.state_digest
+    assert State.load(tmp_path / "state").label.is_of(first)

@@ -111,3 +111,25 @@ def test_a_circuit_without_gates_has_a_plan(qubit_count):
 def test_bad_cores_are_refused(options):
     with pytest.raises(bondchain.BadInput, match="cores"):
         bondchain.plan(QuantumCircuit(2), 8, **options)
+
+
+def test_it_sees_a_cut_that_is_over_within_a_few_layers():
+    circuit, pairs = QuantumCircuit(12), QuantumCircuit(12)
+    for first in (0, 1) * 1000:
+        circuit.cx(range(first, 11, 2), range(first + 1, 12, 2))
+    for pair in range(6):  # Nested, they need a bond of 64.
+        pairs.ry(1, 5), pairs.cx(5, 6)
+        for qubit in range(5, pair, -1):
+            pairs.swap([qubit, 11 - qubit], [qubit - 1, 12 - qubit])
+    circuit.compose(pairs, inplace=True)
+    circuit.rz(0.3, range(12)), circuit.cz([4, 6], [5, 7]), circuit.cz([4, 6], [5, 7])
+    circuit.compose(pairs.inverse(), inplace=True)
+    for cap in 16, 32, 64, 128:
+        is_cut = quietly(bondchain.run, circuit, cap, "Z0").truncation_error > 1e-6
+        assert (bondchain.plan(circuit, cap, "Z0").cap_binds_at_layer is not None) == is_cut == (cap < 64)
+
+
+def test_shots_with_entropies_of_reordered_qubits_have_a_plan():
+    circuit = QuantumCircuit(9, 1)
+    circuit.h(8), circuit.measure(8, 0), circuit.h([0, 1, 2, 3, 8]), circuit.cx(range(4), range(4, 8))
+    assert bondchain.plan(circuit, 16, "Z0", shots=4, seed=1, entropies=True).largest_bond >= 2

@@ -1,6 +1,7 @@
 """The backend, against Aer's results and through Qiskit's transpiler."""
 
 import copy
+from functools import partial
 
 import numpy as np
 import pytest
@@ -12,8 +13,9 @@ from qiskit.providers import JobStatus
 from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector, random_statevector, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer.library import SaveAmplitudes, SaveDensityMatrix, SaveExpectationValue, SaveMatrixProductState
-from qiskit_aer.noise import NoiseModel, pauli_error
+from qiskit_aer.noise import NoiseModel, depolarizing_error, pauli_error
 
+from bondchain import run
 from bondchain.circuit.readers.gates import definitions
 from bondchain.client import Client
 from bondchain.errors import BadInput
@@ -272,3 +274,22 @@ def test_an_instruction_to_aer_is_refused_with_the_option_that_does_the_same(ins
     circuit.append(instruction, [0])
     with pytest.raises(BadInput, match=f"`{option}"):
         Backend(2).run(circuit).result()
+
+
+@pytest.mark.parametrize("level", range(4))
+@pytest.mark.parametrize("is_a_state", [False, True])
+def test_transpiling_takes_no_qubit_of_a_start_for_a_clean_ancilla(is_a_state, level):
+    circuit, model = QuantumCircuit(6, 1), NoiseModel()
+    circuit.mcx([0, 1, 2], 3)
+    circuit.measure(3, 0)
+    model.add_all_qubit_quantum_error(depolarizing_error(1e-9, 2), "cx")
+    start = {"start_bits": "111011"}
+    if is_a_state:
+        start = {"start_state": run(QuantumCircuit(6), 1, keep_state=True, **start).state}
+    backend = Backend(8, noise_model=model, shots=5, seed_simulator=1, **start)
+    lower = partial(transpile, circuit, backend, optimization_level=level)
+    if level == 3:
+        with pytest.raises(QiskitError, match="qubits_initially_zero=False"):
+            lower()
+        lower = partial(lower, qubits_initially_zero=False)
+    assert backend.run(lower()).result().get_counts() == {"1": 5}

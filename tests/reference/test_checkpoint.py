@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qasm2
 from qiskit.quantum_info import random_unitary
 
 from bondchain.circuit.compiler import program_of
@@ -20,8 +20,9 @@ from bondchain.reference.checkpoint import Checkpoint, load_checkpoint, save_che
 from bondchain.reference.loop import run_reference
 from bondchain.reference.order import order_at
 from bondchain.reference.state import load_state, survey_of
+from tests.command import bondchain, result_of
 
-COUNT, TRUNCATION = 8, Truncation(16)
+COUNT, TRUNCATION, NOTHING = 8, Truncation(16), Request()
 ANGLES = 0.3 + 0.3 * np.arange(COUNT)
 
 
@@ -43,7 +44,7 @@ def with_distant_gates(is_along_x: bool = False, is_dynamic: bool = False) -> Qu
     return circuit
 
 
-def save_at(layer: int, data: bytes, folder: Path) -> None:
+def save_at(layer: int, data: bytes, folder: Path, request: Request = NOTHING) -> None:
     program = Program(io.BytesIO(data))
     gate_index, sites = (
         int(program.layer_starts[layer]),
@@ -53,8 +54,8 @@ def save_at(layer: int, data: bytes, folder: Path) -> None:
     def keep(_, so_far):
         sites[:] = so_far
 
-    run_reference(program, TRUNCATION, until=gate_index, on_gate=keep)
-    files = {"program": data, "request": msgspec.msgpack.encode(Request())}
+    run_reference(program, TRUNCATION, request, until=gate_index, on_gate=keep)
+    files = {"program": data, "request": msgspec.msgpack.encode(request)}
     for name, own in ("odd", sites[1::2]), ("even", sites[::2]):
         write_sites(shard := io.BytesIO(), own)
         files[name] = shard.getvalue()
@@ -151,3 +152,21 @@ def test_a_folder_that_exists_is_filled_and_not_replaced(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     save_at(4, program_of(symmetric(), CompileOptions()), Path())
     assert len(load_state(Path())) == len(load_checkpoint(Path())[-1]) == 14
+
+
+def test_the_command_goes_on_with_the_draws_of_the_saved_shot(tmp_path):
+    circuit = QuantumCircuit(3, 1)
+    for _ in range(30):
+        circuit.ry(1.1, range(3)), circuit.cx(0, 1), circuit.cx(1, 2), circuit.measure(1, 0)
+    circuit.ry(0.3, 1)
+    qasm2.dump(circuit, path := tmp_path / "drawn.qasm")
+    request = Request(shots=1, seed=7, trajectory=5)
+    data = program_of(circuit, CompileOptions.to_read(request, True))
+    whole = Program(io.BytesIO(data))
+    save_at(whole.depth // 2, data, tmp_path / "saved", request)
+    options = "--max-bond", 16, "--from-checkpoint", tmp_path / "saved"
+    wanted = run_reference(whole, TRUNCATION, request)[0].state_digest
+    for draws in (), ("--seed", 7, "--trajectory", 5):
+        assert result_of("reference", path, tmp_path, *options, *draws)["state_digest"] == wanted
+    for draws in ("--seed", 8), ("--trajectory", 0):
+        assert "trajectory 5 of the seed 7" in bondchain("reference", path, *options, *draws).stderr

@@ -9,7 +9,8 @@ import subprocess
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qasm3
+from qiskit.circuit import Parameter
 
 import bondchain as package
 from bondchain.frontend.run import as_ladder
@@ -17,7 +18,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.request import Request
 from bondchain.report.figures import plates
-from bondchain.report.page import page
+from bondchain.report.page import command, page
 from bondchain.results.assembly import assemble
 from bondchain.results.result import Frame, Origin
 from tests.circuits import brickwork
@@ -42,9 +43,9 @@ def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):
     text = (tmp_path / "report.html").read_text()
     assert re.findall(r'(?:src|href)="(.{5})', text) == ["data:"] * len(FIGURES) and "<script" not in text
     assert first["state_digest"] in text and "cap 8</th>" in text
-    command, observables = map(html.unescape, re.findall("<pre>(.*?)</pre>", text, re.DOTALL))
+    shown, observables = map(html.unescape, re.findall("<pre>(.*?)</pre>", text, re.DOTALL))
     (tmp_path / "observables.txt").write_text(observables)
-    bondchain(*shlex.split(command.replace("\\\n", ""))[1:], "--out", "again.json", cwd=tmp_path, check=True)
+    bondchain(*shlex.split(shown.replace("\\\n", ""))[1:], "--out", "again.json", cwd=tmp_path, check=True)
     again = json.loads((tmp_path / "again.json").read_text())
     assert all(again[key] == first[key] for key in ("settings", "state_digest", "series", "samples"))
 
@@ -58,8 +59,8 @@ def test_runs_of_a_dynamic_circuit_at_two_caps_each_have_their_command(shots, tm
     )
     rungs = [package.run(circuit, cap, "Z1", shots=shots, seed=1) for cap in (1, 4)]
     commands = re.findall("<pre>(.*?)</pre>", page(as_ladder(rungs), []), re.DOTALL)
-    for command, rung in zip(commands, rungs, strict=True):
-        words = shlex.split(html.unescape(command).replace("\\\n", ""))[1:]
+    for shown, rung in zip(commands, rungs, strict=True):
+        words = shlex.split(html.unescape(shown).replace("\\\n", ""))[1:]
         bondchain(*words, "--out", "again.json", cwd=tmp_path, check=True)
         assert json.loads((tmp_path / "again.json").read_text())["state_digest"] == rung.state_digest
 
@@ -118,10 +119,10 @@ def test_the_figures_mark_exactly_what_has_not_converged(not_converged):
 
 def test_no_name_is_obeyed_by_a_shell_or_a_terminal():
     result = package.run(
-        QuantumCircuit(2, name="--help ; touch x ;"), max_bond=2, observables={"--a;b": "Z0"}
+        QuantumCircuit(2, name="--help ; touch x ;.qpy"), max_bond=2, observables={"--a;b": "Z0"}
     )
     words = shlex.split(html.unescape(re.findall("<pre>(.*?)</pre>", page(result, []), re.DOTALL)[0]))
-    assert "./--help ; touch x ;" in words and "touch" not in words
+    assert "./--help ; touch x ;.qpy" in words and "touch" not in words
     assert "\x1b" not in repr(replace(result, observables={"\x1b[2J": 1.0}))
 
 
@@ -190,3 +191,19 @@ def test_a_folder_that_is_used_again_is_not_reported_with_an_earlier_runs_result
     say("run", "second.qasm", "--max-bond", 2)
     say("report")
     assert "second.qasm" in (tmp_path / "report.html").read_text()
+
+
+def test_the_command_repeats_one_point_of_a_sweep(tmp_path):
+    circuit = QuantumCircuit(2)
+    circuit.ry(Parameter("b"), 0), circuit.rx(Parameter("a"), 1), circuit.cx(0, 1)
+    (tmp_path / "sweep.qasm").write_text(qasm3.dumps(circuit))
+    point = package.run(tmp_path / "sweep.qasm", 4, parameters=[[0.2, 0.1], [0.7, 1 / 3]])[1]
+    ((name, text),) = re.findall("<summary>(.*?)</summary><pre>(.*?)</pre>", page(point, []))
+    (tmp_path / name).write_text(text)
+    bondchain(*command(point)[1:], "--out", "again.json", cwd=tmp_path, check=True)
+    assert package.load(tmp_path / "again.json").values.ravel() == pytest.approx(point.values)
+
+
+@pytest.mark.parametrize(("name", "file"), [("caps", "CIRCUIT"), ("h=0.5", "CIRCUIT"), ("a.qasm", "a.qasm")])
+def test_a_runs_name_is_not_taken_for_its_file(name, file):
+    assert command(package.run(QuantumCircuit(2), 2).with_origin(Origin(name)))[2] == file

@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from qiskit import QuantumCircuit
 
 from bondchain.errors import BadInput
+from bondchain.results.result import Origin
 from tests.stages import all_spins_along, exact_series, kicks, measured_first, run
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -89,6 +91,34 @@ def test_a_stage_that_can_read_no_earlier_one_goes_on(run_text, writing, more):
 def test_a_stage_that_may_read_an_earlier_one_is_refused(run_text, writing, more):
     with pytest.raises(BadInput, match="classical bit 1"):
         after_writing(run_text, writing, more)
+
+
+@pytest.mark.parametrize("earlier", ["bit[1] c;", "bit[1] c; bit[1] d;", "bit[1] c; bit lone;"])
+@pytest.mark.parametrize("writing", ["c[0] = measure q[0];", "c[0] = 1;"])
+@pytest.mark.parametrize("later", ["bit[1] d; bit[1] c;", "bit[1] d; bit[1] c; bit lone;"])
+def test_a_bit_is_known_by_its_name_wherever_its_register_is(earlier, writing, later, tmp_path):
+    head, path = HEAD.removesuffix("bit[2] c;"), tmp_path / "stage.qasm"
+    path.write_text(f"{head} {earlier} x q[0]; {writing} x q[0];")
+    first = run(path, 4, "Z1", keep_state=True)
+    path.write_text(f"{head} {later} if (c[0]) x q[1];")
+    with pytest.raises(BadInput, match="classical bit 1"):
+        run(path, after=first)
+
+
+def test_so_is_a_lone_bit(tmp_path):
+    head, path = HEAD.removesuffix("bit[2] c;"), tmp_path / "stage.qasm"
+    path.write_text(f"{head} bit c; bit d; x q[0]; c = measure q[0]; x q[0];")
+    first = run(path, 4, "Z1", keep_state=True)
+    path.write_text(f"{head} bit d; bit c; if (c) x q[1];")
+    with pytest.raises(BadInput, match="classical bit 1"):
+        run(path, after=first)
+
+
+def test_an_old_result_that_does_not_tell_its_bits_may_have_set_any(run_text):
+    first = run_text(f"x q[0]; {HIGH} x q[0];", 4, "Z1", keep_state=True)
+    old = replace(first, set_bits=(), registers=(), origin=Origin(versions={"bondchain": "0.2.0"}))
+    with pytest.raises(BadInput, match="classical bit 1"):
+        run_text(FLIP, after=old, start_state=first.state)
 
 
 def test_a_series_goes_on_after_a_stage_without_layers(run_text):

@@ -160,3 +160,19 @@ def test_a_large_state_is_read_in_portions(monkeypatch):
     monkeypatch.setattr(kept_states, "PORTION_BYTES", 10)
     names = [f"r1/checkpoint-1/0-{size}.npz" for size in (30, 4, 6, 1)]
     assert list(kept_states._portions(names)) == [names[:1], names[1:3], names[3:]]
+
+
+def test_the_server_works_out_a_past_that_is_not_sent(cluster, tmp_path):
+    user, request = cluster.user(), Request(("Z0",), every_layers=4)
+    text = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[3];', "rx(0.3) q; cx q[0], q[1]; cx q[1], q[2];"
+
+    def follow(step_count):
+        (path := tmp_path / "steps.qasm").write_text(text[0] + text[1] * step_count)
+        first = runner(cluster, user)(path, 8, "Z0", every_layers=4, keep_state=True)
+        asked = submission(8, f"after {step_count}", request=request, start_from=first.state.run)
+        return {user.client.submit(path, asked, series=first.plain_series) for _ in range(2)}
+
+    (second,) = follow(2)
+    assert user.client.wait(second).series.plain_layers == [0, 4, 8]
+    with pytest.raises(BadInput, match="cannot go on every 4 layers"):
+        follow(3)

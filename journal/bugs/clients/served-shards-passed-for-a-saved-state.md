@@ -35,3 +35,8 @@ The server keeps that one file name of an upload. Of the real files of b0c0a14, 
 **Cost.** The served shards of such a build are refused even if they are the user's state, and so is its saved state if it was renamed, or sent by an older client. The message says what to do in each case.
 
 **What the rule cannot see.** A served shard that somebody has given our very name. The shards of a run of b0c0a14 that had no gate at all, which look written by hand. And those of the unreleased builds from 3b3b5887 to 52910a42, which had 26 fields and no mark.
+
+
+**Why the first of those stays.** No test of the file can tell it. In the archive of b0c0a14, `served-plain/0.npz` and `saved-plain/sites-000000.npz` have the same SHA-256.
+A served shard of a reordered or turned run lacks just the order or the bases, so it is a sound saved state of another circuit. The only other rule is to refuse every plain state
+that those builds have saved, and what users stored must open.

@@ -47,7 +47,7 @@ from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import OnGate, is_users_state, run_job, run_reference
 from bondchain.reference.members import BRA_FOLLOWS, MemberRunner
 from bondchain.reference.start import StateNote
-from bondchain.reference.state import StateLabel, save_state
+from bondchain.reference.state import StateLabel, holds_state_of, save_state
 from bondchain.results.arithmetic import Scope
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList, shown_name
@@ -175,6 +175,15 @@ def _as_shards(state: State | None) -> tuple[bytes, ...]:
     return StateNote(state.survey).encoded(), shard.getvalue()
 
 
+def _origin_of_member(number: int, asked: JobDescription) -> Origin:
+    origin = Origin(shown_name(asked.name))
+    return (
+        origin
+        if asked.values is None
+        else replace(origin, point=number, parameters=tuple(map(float, asked.values)))
+    )
+
+
 def _bra_of(job: JobDescription) -> list[BraSite]:
     return list(map(as_bra, job.bra.sites)) if job.bra else []
 
@@ -270,7 +279,7 @@ class Execution:
 
     def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
-        if host.folder:
+        if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and (ladder := self._job.ladder) and (keys := keys_of_rungs(host.folder, key, ladder)):
             return self._rung_by_rung(host, keys)
@@ -583,6 +592,13 @@ class Execution:
             raise BadInput("only the final state can be saved here.", "leave out --until or --save-state.")
         request = replace(job.request, start_digest=own_request.start_digest)
         request = request if is_seed_given else replace(request, seed=own_request.seed)
+        request = request if job.names_a_shot else replace(request, trajectory=own_request.trajectory)
+        draws = own_request.seed, own_request.trajectory
+        if program.header.is_dynamic and (request.seed, request.trajectory) != draws:
+            raise BadInput(
+                f"{folder} is a checkpoint of trajectory {draws[1]} of the seed {draws[0]}.",
+                "leave out --seed and --trajectory.",
+            )
 
         def on_gate(gates_done: int, sites: Sequence[Site]) -> None:
             if time.monotonic() - self._shown_s > SHOW_EVERY_S:
@@ -654,7 +670,8 @@ class Execution:
             if job.keep_state and not self._state:
                 self._state = State(sites := sorted(sites, key=lambda site: site.index), label)
             if job.save_state:
-                save_state(job.save_state, sites, label)
+                if not holds_state_of(job.save_state, result):
+                    save_state(job.save_state, sites, label)
                 self._state = self._state or SavedState(job.save_state.absolute(), result)
         except BadInput as error:
             self.state_error = error
@@ -683,7 +700,7 @@ class Execution:
         )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
-        named = zip(result.members, self._job.members, strict=False)
-        members = tuple(own.with_origin(Origin(shown_name(asked.name))) for own, asked in named)
+        named = enumerate(zip(result.members, self._job.members, strict=False))
+        members = tuple(own.with_origin(_origin_of_member(number, asked)) for number, (own, asked) in named)
         result = replace(result, timing=timing, members=members).with_origin(origin, result.timeline)
         return result.with_state(self._state) if self._state else result

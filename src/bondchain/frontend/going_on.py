@@ -19,7 +19,7 @@ from bondchain.frontend.overlap import overlap
 from bondchain.frontend.state import Connect, KeptState, State, names_a_run, state_named
 from bondchain.readout.request import Request
 from bondchain.results.following import OF_ONE_RUN, End
-from bondchain.results.past import Past
+from bondchain.results.past import Past, is_from_before_ends
 from bondchain.results.result import Result, load
 
 READING_ROUNDING = 1e-5  # A state that is read again agrees with its result so far, even in single precision.
@@ -72,8 +72,7 @@ def _past_of_nameless(state: State, result: Result, connect: Connect) -> Past:
         _check_reads_alike(state, result)
         is_imported = not any(site.earlier_gates for site in state.sites)
         # Before release 0.3 no state named its run, so readings are all that its results can ask for.
-        is_named_since = not result.origin.versions.get("bondchain", "0.2.").startswith(("0.1.", "0.2."))
-        is_in_doubt = is_named_since and is_imported
+        is_in_doubt = is_imported and bool(result.origin.versions) and not is_from_before_ends(result)
     else:
         with warnings.catch_warnings(action="ignore"):  # Of a trajectory's phase.
             found = overlap(own, state)

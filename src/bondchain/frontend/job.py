@@ -124,7 +124,7 @@ class JobDescription:
         self.submission("", Tuning())  # Making one checks the settings, wherever the job will run.
         if self.request.start_bits and self.start_state:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
-        if self.save_state:
+        if self.save_state and not any(self.save_state.glob("*.npz")):  # `compile_job` judges a state.
             check_destination(self.save_state)
 
     @property
@@ -216,6 +216,8 @@ class Compiled:
 def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled:
     """Write the job's program to `path`, or else those of its members. Seeds follow from the `identity`."""
     began_s, request = time.monotonic(), job.request
+    if job.save_state and not job.may_be_stored:  # A repeated command may find the state that it saved.
+        check_destination(job.save_state)
     if job.members:
         listed, depends_on_host = _compile_members(job, path, identity), True
     else:

@@ -74,7 +74,7 @@ def symmetry_warnings(symmetry: Symmetry, block_gates: int, gate_count: int, bon
             "Tiny entries of the gates were taken for a transpiler's rounding, and cleared. On one qubit "
             f"they add up to {symmetry.cleared:.0e}. If they are physics, give the circuit untranspiled."
         )
-    was_never_there = symmetry.broken_at is not None and symmetry.broken_at[0] == 0
+    was_never_there = symmetry.broken_at is not None and not (symmetry.broken_at[0] and symmetry.charges)
     if symmetry.name == "none" or was_never_there or bond < LEAST_BOND:
         return warnings
     fill = min((_FILLS[charge.group] for charge in symmetry.charges), default=_FILLS["U(1)"])

@@ -18,6 +18,9 @@ from bondchain.mps.tensor import Array
 UNMEASURED = -1
 NO_BIT = -1  # Stands for the bit of a final measurement, if that is written again later.
 SHOWN_QUBITS = 8
+LONGEST_NAME = 64  # That of a register is cut to this.
+
+Register = tuple[str, int, int]  # Its name, its first bit, and the one after its last.
 
 
 class Wiring(Struct, frozen=True):
@@ -33,9 +36,10 @@ class Wiring(Struct, frozen=True):
     # The circuit has a `global_phase`, which belongs to no one place in it. It is noted only if it may show.
     has_global_phase: bool | UnsetType = UNSET
     set_bits: tuple[int, ...] | UnsetType = UNSET  # Those that a circuit with no draws leaves at a known 1.
-    # These two only decide whether the circuit may follow another, or be followed: see results/past.py.
+    # These three only decide whether the circuit may follow another, or be followed: see results/past.py.
     bits_read_first: tuple[int, ...] | UnsetType = UNSET  # It may read them before it has written them.
     ends_between_points: bool | UnsetType = UNSET  # Its layers are no multiple of `every_layers`.
+    named_registers: tuple[Register, ...] | UnsetType = UNSET
 
     @classmethod
     def of(
@@ -82,10 +86,14 @@ class Wiring(Struct, frozen=True):
 
     def fits(self, qubit_count: int) -> bool:
         named_bits = *(self.overwritten_bits or ()), *(self.set_bits or ())
+        registers = self.named_registers or ()
+        edges = [0, *(edge for _, *own in registers for edge in own), self._own_count]
         return (
             all(UNMEASURED <= qubit < qubit_count for qubit in self.measured_qubits)
             and all(size > 0 for size in self.register_sizes)
             and sum(self.register_sizes) <= self._own_count
+            and edges == sorted(edges)
+            and all(len(name) <= LONGEST_NAME and first < end for name, first, end in registers)
             and all(0 <= bit < self._own_count for bit in named_bits)
             and len(self.final_layout) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)

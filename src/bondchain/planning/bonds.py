@@ -75,7 +75,7 @@ class Extrapolation:
         # By band and bond: the logarithm of a trial's dimension, its depth, and all that it had discarded.
         self._seen_bits, self._depths, lost = np.zeros((3, known_count, bands.gates.shape[1]))
         slopes, weights = np.full(known_count, USUAL_SLOPE), np.full(known_count, 1e-9)
-        self._bits_per_gate = 1
+        self._bits_per_gate, self._has_peaked = 1, np.zeros(lost.shape, bool)
         for trial in trials:
             depths = self._depth(trial.per_gate(trial.discarded, bands.gates))
             # The gates that are furthest from the cutoff depend most on the slope, and so count most.
@@ -87,7 +87,9 @@ class Extrapolation:
             self._sources[: trial.band_count] = [trial] * trial.band_count
             self._depths[: trial.band_count] = depths
             lost[: trial.band_count] = (trial.discarded - trial.discarded[0])[1:, 1:]
-            self._seen_bits[: trial.band_count] = np.log2(trial.dimensions[1:, 1:-1])
+            self._has_peaked[: trial.band_count] = has_peaked = trial.cut_in_passing(cutoff)
+            widest = np.where(has_peaked, trial.cap, trial.dimensions[1:, 1:-1])
+            self._seen_bits[: trial.band_count] = np.log2(widest)
 
             # Gates such as CZ and RZZ can only double a bond.
             rises = np.diff(np.log2(trial.dimensions[:, 1:-1]), axis=0)
@@ -125,6 +127,13 @@ class Extrapolation:
             is_single &= dimensions[:, :-1] >= cap
             is_single &= all_fills * cap >= SINGLE_FROM_SECTOR
         return Outlook(self._gates, dimensions, all_fills, np.where(is_single, SINGLE_PRECISION_COST, 1.0))
+
+    def cuts_in_passing(self, cap: int) -> Array:
+        """By band: whether this cap cuts a bond that grows and shrinks within it, which no outlook shows."""
+        bonds = np.arange(1, self._gates.shape[1] + 1)
+        bits = np.minimum(self._bits_that_discard(0.0), np.minimum(bonds, bonds[::-1]))
+        is_cut = self._has_peaked & ((bits > np.log2(cap)) | (self._seen_bits >= np.log2(cap)))
+        return np.pad(is_cut.any(axis=1), (0, len(self._gates) - len(is_cut)))
 
     def cap_that_discards(self, weight: float) -> float:
         """The least at which no gate discards more, as far as the trials have got."""

@@ -23,6 +23,7 @@ from bondchain.protocol.placement.forecast import FILLS, expected_fill
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, series_layers
+from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.reference.state import StateSurvey
 from bondchain.results.ladder import FIRST_CAP
 from bondchain.system.children import usable_cores
@@ -82,6 +83,7 @@ class Study:
     ) -> None:
         """Of a dynamic program, it follows the request's trajectory."""
         self.program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
+        request = SortedCopy(program, request, truncation).own_request
         self.truncation, self.request, self.reader = truncation, request, Reader(program, request)
         # A state that is out of reach is replaced by one that has half of any charge.
         bits = "0110" * program.site_count if start.survey else self.reader.start_bits
@@ -137,8 +139,12 @@ class Study:
     @property
     def is_exact(self) -> bool:
         """Has some trial shown all the bonds as they will be?"""
-        own_cap = self.truncation.max_bond
-        return any(each.cap == own_cap or each.dimensions.max() < each.cap for each in self.whole_trials)
+        own_cap, cutoff = self.truncation.max_bond, self.truncation.cutoff
+        return any(
+            each.cap == own_cap
+            or (each.dimensions.max() < each.cap and not each.cut_in_passing(cutoff).any())
+            for each in self.whole_trials
+        )
 
     def outlook(self, cap: int) -> Outlook:
         """Up to the band in which the run ends."""
@@ -159,8 +165,9 @@ class Study:
 
     def first_layer_cut_by(self, cap: int) -> int | None:
         """Counting from 1. A bond that only just fills the cap is not cut."""
-        widest = self.outlook(2 * cap).dimensions[1:].max(axis=1)
-        return self.bands.layers.item((widest > cap).argmax() + 1) if (widest > cap).any() else None
+        is_cut = self.outlook(2 * cap).dimensions[1:].max(axis=1) > cap
+        is_cut |= self.extrapolation.cuts_in_passing(cap)[: len(is_cut)]
+        return self.bands.layers.item(is_cut.argmax() + 1) if is_cut.any() else None
 
     def real_s(self, modelled_s: Array) -> Array:
         """The CPU time that gates of these modelled costs take on this host."""

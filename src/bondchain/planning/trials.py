@@ -22,6 +22,7 @@ from bondchain.protocol.placement.outlook import Outlook
 
 PACE = TilePace(0.02, 1e-4, 5e-3, 1e-3, 5e-3)
 NAP_S = 1e-4  # For each thread there is. One that finds no gate leaves the interpreter to the others so long.
+ROUNDING = 1e-14  # Of the weight that a gate discards.
 
 
 class CapTrial(NamedTuple):
@@ -33,6 +34,7 @@ class CapTrial(NamedTuple):
     discarded: Array  # These three are running totals of the left bond.
     single_gates: Array
     cpu_s: Array
+    clocks: Array  # How many gates the site has had.
     sites: list[Site]  # Those of the last row.
     wall_s: float
 
@@ -43,6 +45,12 @@ class CapTrial(NamedTuple):
     def per_gate(self, totals: Array, gates: Array) -> Array:
         """By band and bond: what one of these `gates` has added to a running total, on average."""
         return np.asarray(np.diff(totals[:, 1:], axis=0) / np.maximum(gates[: self.band_count], 1))
+
+    def cut_in_passing(self, cutoff: float) -> Array:
+        """By band and bond: whether the cap has cut it, though it is narrower again at the band's end."""
+        most_by_cutoff = (cutoff + ROUNDING) * np.diff(self.clocks[:, 1:], axis=0)
+        is_cut = np.diff(self.discarded[:, 1:], axis=0) > most_by_cutoff
+        return np.asarray(is_cut & (self.dimensions[1:, 1:-1] < self.cap))
 
     def outlook(self, gates: Array) -> Outlook:
         """As it has turned out."""
@@ -133,14 +141,17 @@ def at_the_start(sites: Sequence[Site]) -> CapTrial:
 
 
 def _as_trial(cap: int, rows: list[Array], sites: list[Site], wall_s: float) -> CapTrial:
-    bonds, fills, discarded, single_gates, cpu_s = np.moveaxis(np.array(rows), 2, 0)
+    bonds, fills, discarded, single_gates, cpu_s, clocks = np.moveaxis(np.array(rows), 2, 0)
     dimensions = np.pad(bonds, ((0, 0), (0, 1)), constant_values=1)
-    return CapTrial(cap, dimensions, fills, discarded, single_gates, cpu_s, sites, wall_s)
+    return CapTrial(cap, dimensions, fills, discarded, single_gates, cpu_s, clocks, sites, wall_s)
 
 
 def _measures(sites: Sequence[Site]) -> Array:
     return np.array(
-        [(len(s.schmidt), s.tensor.fill, s.discarded, s.single_precision_gates, s.cpu_s) for s in sites]
+        [
+            (len(s.schmidt), s.tensor.fill, s.discarded, s.single_precision_gates, s.cpu_s, s.clock)
+            for s in sites
+        ]
     )
 
 

@@ -24,6 +24,7 @@ from bondchain.frontend.state import State
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
 from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
+from bondchain.qiskit_plugin import PLUGIN_NAME
 
 # Beside the standard gates. The transpiler would unfold these into the fewest gates, however distant their
 # qubits are. A PauliEvolutionGate must not be here: the transpiler would merge it by its matrix, which is the
@@ -108,6 +109,11 @@ class Backend(BackendV2):  # type: ignore[misc]
         if (basis := self._noisy_basis()) not in self._targets:
             self._targets[basis] = _target(basis)
         return self._targets[basis]
+
+    def get_translation_stage_plugin(self) -> str:
+        """Tells the transpiler that qubits do not begin in |0>, if the backend has a start."""
+        has_start = self.options.start_state is not None or str(self.options.start_bits) not in ("", "None")
+        return PLUGIN_NAME if has_start else "default"
 
     @property
     def num_qubits(self) -> int:

@@ -246,6 +246,16 @@ def label_of(folder: Path) -> StateLabel:
     return label_in_shard(shards_in(folder)[0])
 
 
+def holds_state_of(folder: Path, result: Result) -> bool:
+    """Whether the state that the result's run ended in is saved there, whole and sound."""
+    try:
+        for _ in _checked_shards(_named(shards_in(folder)), str(folder), None):
+            pass
+        return label_of(folder).is_of(result)
+    except (BadInput, OSError):
+        return False
+
+
 def label_in_shard(path: Path) -> StateLabel:
     with _opened_shard(path) as file:
         order = read_order(file)

@@ -1,11 +1,11 @@
 """The figures of a run. Each is drawn only if the run has something to show in it."""
 
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
-from textwrap import shorten
 from typing import IO, Any, NamedTuple
 
 import matplotlib
@@ -28,10 +28,12 @@ BOND_COLOURS = LinearSegmentedColormap.from_list("bonds", ["#14213d", "#2b4c8c",
 WIDTH = 9.0  # Inches.
 FAMILY_SIZE = 4  # So many observables of one shape are drawn along the chain, rather than one by one.
 MOST_PANELS = 4
+MOST_NAMED = 4  # Of what a figure leaves out.
 ROUNDING = 1e-10  # Values that differ by less are drawn as equal.
 MAP_FROM_ROWS = 3  # With fewer points in time, a heat map says no more than a curve does.
 MOST_MARKED_POINTS, MOST_MARKED_QUBITS = 40, 80  # A longer curve gets no dots.
 BANDS_CAPTION = " Bands are the error bars. Crosses on a faint line have not converged, and so have none."
+MEANS_CAPTION = " Bands are the standard errors of means over shots."
 HATCH_CAPTION = " Hatched values have not converged."
 STYLE = Path(__file__).with_suffix(".mplstyle")
 
@@ -85,26 +87,39 @@ def _in_time(result: Result) -> Plate | None:
     if not (series := result.series):
         return None
     families, others = group_observables(result)
-    curves = {f"mean of {_short(shape)}": list(family.values()) for shape, family in families.items()}
-    curves |= {_short(name): [name] for name in others}
-    marker = "o" if len(series) <= MOST_MARKED_POINTS else ""
-    figure, axes = _panel(3.4, "layer", "expectation value")
-    for (label, names), colour in zip(curves.items(), COLOURS, strict=False):
-        for smaller in list(_series_by_cap(result).values())[:-1]:
-            values = _rows(smaller.observables, names).mean(axis=0)
-            axes.plot(smaller.layers, values, color=colour, alpha=0.45, linewidth=1, linestyle="--")
-        values = _rows(series.observables, names).mean(axis=0)
-        bars = _rows(series.error_bars, names).mean(axis=0) if series.error_bars else None
-        _curve(axes, series.layers, values, bars, colour, label=label, marker=marker)
-    _shade_not_converged(axes, result, series)
-    _hide_rounding(axes)
-    figure.legend(loc="outside upper left", ncols=4)
+    curves = [(f"mean of {shape}", list(family.values())) for shape, family in families.items()]
+    titles, groups = zip(*curves, *((name, [name]) for name in others), strict=True)
+    drawn = list(zip(_labels(titles), groups, strict=True))[: MOST_PANELS * len(COLOURS)]
+    marker, firsts = "o" if len(series) <= MOST_MARKED_POINTS else "", range(0, len(drawn), len(COLOURS))
+    figure = Figure(figsize=(WIDTH, 3.4 * len(firsts)), layout="constrained")
+    for at, first in enumerate(firsts):
+        axes = _label(figure.add_subplot(len(firsts), 1, at + 1), "layer", "expectation value")
+        for (label, names), colour in zip(drawn[first:], COLOURS, strict=False):
+            for smaller in list(_series_by_cap(result).values())[:-1]:
+                values = _rows(smaller.observables, names).mean(axis=0)
+                axes.plot(smaller.layers, values, color=colour, alpha=0.45, linewidth=1, linestyle="--")
+            values, errors = _rows(series.observables, names).mean(axis=0), _errors_in_time(series, names)
+            _curve(axes, series.layers, values, errors, colour, label=label, marker=marker)
+        _shade_not_converged(axes, result, series)
+        _hide_rounding(axes)
+        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3)
     caption = "Read from snapshots while the run went on."
     if result.ladder:
         caption += " Dashed lines are the smaller bond caps."
-    if series.error_bars:
-        caption += BANDS_CAPTION
-    return Plate("series", "Observables in time", caption, figure)
+    if series.standard_errors:
+        caption += MEANS_CAPTION
+    elif series.error_bars:
+        caption += BANDS_CAPTION + ("" if all(series.is_compared) else " Nor have stages with only one cap.")
+    return Plate("series", "Observables in time", caption + _left_out(figure, titles[len(drawn) :]), figure)
+
+
+def _errors_in_time(series: Series, names: Sequence[str]) -> Array | None:
+    """The mean of their `Series.errors`. It is NaN only where some value has not converged."""
+    if not (series.error_bars or series.standard_errors):
+        return None
+    bars = np.where(series.is_compared, _rows(series.error_bars, names), 0) if series.error_bars else 0
+    of_means = _rows(series.standard_errors, names) if series.standard_errors else np.nan
+    return np.asarray(np.where(np.isnan(of_means), bars, of_means).mean(axis=0))
 
 
 def _along_the_chain(result: Result) -> Plate | None:
@@ -113,20 +128,25 @@ def _along_the_chain(result: Result) -> Plate | None:
         return None
     series, has_bars = _series_for_a_map(result), bool(result.error_bars)
     figure = Figure(figsize=(WIDTH, len(families) * (2.8 if result.series else 2.3)), layout="constrained")
-    for at, (shape, family) in enumerate(families.items()):
+    for at, (shape, family) in enumerate(zip(_labels(families), families.values(), strict=True)):
         qubits, names = list(family), list(family.values())
-        axes = figure.add_subplot(len(families), 1, at + 1, title=f"⟨{_short(shape)}⟩")
+        axes = figure.add_subplot(len(families), 1, at + 1, title=f"⟨{shape}⟩")
         if series:
             bars = np.where(series.is_compared, _rows(series.error_bars, names), 0).T if has_bars else None
             _value_map(axes, qubits, series.layers, _rows(series.observables, names).T, bars)
         else:
-            bars = _rows(result.error_bars, names) if has_bars else None
+            errors = result.standard_errors or result.error_bars
+            bars = _rows(errors, names) if errors else None
             style = {"marker": "o" if len(qubits) <= MOST_MARKED_QUBITS else "", "linewidth": 1}
             _curve(axes, qubits, _rows(result.observables, names), bars, COLOURS[0], **style)
             _hide_rounding(axes)
         _label(axes, "qubit i", "layer" if series else "")
-    caption = HATCH_CAPTION if series else BANDS_CAPTION
-    return Plate("observables", "Observables along the chain", caption.strip() if has_bars else "", figure)
+    caption = (HATCH_CAPTION if series else BANDS_CAPTION) if has_bars else ""
+    if series:
+        caption += _noise_of_means(series.standard_errors.values())
+    elif result.standard_errors:
+        caption = MEANS_CAPTION
+    return Plate("observables", "Observables along the chain", caption.strip(), figure)
 
 
 def _rows(by_name: Mapping[str, object], names: Iterable[str]) -> Array:
@@ -182,6 +202,8 @@ def _value_map(axes: Axes, across: ArrayLike, up: ArrayLike, values: Array, bars
 
 def _cell_edges(centres: ArrayLike) -> Array:
     """Halfway between neighbours, as a heat map draws them."""
+    if np.size(centres) == 1:
+        return np.add(centres, [-0.5, 0.5])
     padded = np.pad(np.array(centres, float), 1, "reflect", reflect_type="odd")
     return np.asarray((padded[1:] + padded[:-1]) / 2)
 
@@ -192,13 +214,15 @@ def _by_cap(result: Result) -> Plate | None:
     if len(rungs) < 2:
         return None
     families, others = group_observables(result)
-    rows = {f"⟨{_short(shape)}⟩": list(family.values()) for shape, family in families.items()}
-    is_one_by_one = len(others) <= MOST_PANELS
-    rows |= {_short(name): [name] for name in others} if is_one_by_one else {"other observables": others}
+    rows = [(f"⟨{shape}⟩", list(family.values())) for shape, family in families.items()]
+    rows += (
+        [(name, [name]) for name in others] if len(others) <= MOST_PANELS else [("other observables", others)]
+    )
+    titles, groups = zip(*rows, strict=True)
     caps, weights = [rung.max_bond for rung in rungs], [rung.truncation_error for rung in rungs]
     figure = Figure(figsize=(WIDTH, 2.4 * len(rows)), layout="constrained")
     grid = figure.subplots(len(rows), 2, sharey="row", squeeze=False)
-    for (by_cap, by_weight), (title, names) in zip(grid, rows.items(), strict=True):
+    for (by_cap, by_weight), title, names in zip(grid, _labels(titles), groups, strict=True):
         values = np.array([_rows(rung.observables, names) for rung in rungs])
         for axes, across in (by_cap, caps), (by_weight, weights):
             if len(names) == 1:
@@ -218,7 +242,7 @@ def _by_cap(result: Result) -> Plate | None:
         by_weight.set_xlim(left=0)
         _hide_rounding(by_cap)
     caption = "The exact values lie at a discarded weight of 0, but extending the lines often misleads."
-    if result.error_estimates and any(len(names) == 1 for names in rows.values()):
+    if result.error_estimates and any(len(names) == 1 for names in groups):
         caption += " Whiskers are the error estimates."
     return Plate("caps", "Final values by bond cap", caption, figure)
 
@@ -249,17 +273,20 @@ def _convergence(result: Result) -> Plate | None:
 
 
 def _correlations(result: Result) -> Plate | None:
-    if not (keys := list(result.correlations)[:MOST_PANELS]):
+    if not (keys := list(result.correlations)[: MOST_PANELS**2]):
         return None
-    figure = Figure(figsize=(WIDTH, min(4.2, WIDTH / len(keys) - 0.6)), layout="compressed")
-    for at, key in enumerate(keys):
-        axes = figure.add_subplot(1, len(keys), at + 1, title=_short(key), box_aspect=1)
+    rows, columns = math.ceil(len(keys) / MOST_PANELS), min(len(keys), MOST_PANELS)
+    figure = Figure(figsize=(WIDTH, rows * min(4.2, WIDTH / columns - 0.2)), layout="compressed")
+    for at, (key, title) in enumerate(zip(keys, _labels(keys), strict=True)):
+        axes = figure.add_subplot(rows, columns, at + 1, title=title, box_aspect=1)
         table, bars = result.plain_correlations[key], result.correlation_error_bars.get(key)
         ascending = np.ix_(np.argsort(table.qubits), np.argsort(table.column_qubits))
         values, bars = result.correlations[key][ascending], None if bars is None else bars[ascending]
         _value_map(axes, sorted(table.column_qubits), sorted(table.qubits), values, bars)
         _label(axes, "qubit j", "qubit i")
     caption = "At the end, with no means taken away." + (HATCH_CAPTION if result.error_bars else "")
+    caption += _noise_of_means(result.correlation_standard_errors.values())
+    caption += _left_out(figure, list(result.correlations)[len(keys) :])
     return Plate("correlations", "Correlations", caption, figure)
 
 
@@ -274,6 +301,7 @@ def _entropies(result: Result) -> Plate | None:
         axes.plot(bonds, result.entropies)
     most = np.log2(result.max_bond)
     caption = f"In bits. The bond cap allows {most:.3g} at most; an entropy near that has been cut off."
+    caption += _noise_of_means([(series or result).entropy_standard_errors])
     return Plate("entropies", "Entanglement entropy", caption, figure)
 
 
@@ -285,7 +313,8 @@ def _spectra(result: Result) -> Plate | None:
         axes.plot(range(1, len(values) + 1), values, marker="o", linewidth=0.8, label=f"bond {bond}")
     _logarithmic(axes)
     axes.legend()
-    return Plate("spectra", "Schmidt spectra", "Of the final state.", figure)
+    others = [f"bond {bond}" for bond in result.spectra][len(COLOURS) :]
+    return Plate("spectra", "Schmidt spectra", "Of the final state." + _left_out(figure, others), figure)
 
 
 def _bonds(result: Result) -> Plate | None:
@@ -369,8 +398,9 @@ def _panel(height: float, across: str, up: str) -> tuple[Figure, Axes]:
 
 
 def _heat(axes: Axes, across: ArrayLike, up: ArrayLike, values: Any, **colours: Any) -> None:
-    _colour_bar(axes, axes.pcolormesh(across, up, values, shading="nearest", rasterized=True, **colours))
-    axes.yaxis.set_major_locator(MaxNLocator("auto", integer=True))
+    mesh = axes.pcolormesh(_cell_edges(across), _cell_edges(up), values, rasterized=True, **colours)
+    _colour_bar(axes, mesh)
+    axes.yaxis.set_major_locator(MaxNLocator("auto", integer=True, min_n_ticks=1))
 
 
 def _colour_bar(axes: Axes, mesh: Any, **style: Any) -> Any:
@@ -401,5 +431,25 @@ def _logarithmic(axes: Axes) -> None:
     axes.grid(axis="y", color=RULE, linewidth=0.5)
 
 
-def _short(name: str) -> str:
-    return shorten(name, 32, placeholder="…")
+def _labels(names: Iterable[str]) -> list[str]:
+    """Short, but no two alike. Matplotlib leaves one that begins with `_` out of a legend."""
+    short = [name if len(name) <= 32 else f"{name[:18]}…{name[-13:]}" for name in names]
+    counts = Counter(short)
+    distinct = (each if counts[each] == 1 else f"{each} ({at})" for at, each in enumerate(short, 1))
+    return [f" {each}" if each.startswith("_") else each for each in distinct]
+
+
+def _left_out(figure: Figure, names: Sequence[str]) -> str:
+    """A sentence for the caption. It is written under the figure too, as that may be used alone."""
+    if not names:
+        return ""
+    more = f" and {len(names) - MOST_NAMED:,} more" if len(names) > MOST_NAMED else ""
+    text = f" Not drawn: {', '.join(_labels(names[:MOST_NAMED]))}{more}."
+    figure.supxlabel(text, fontsize="small", color=MUTED, wrap=True)
+    return text
+
+
+def _noise_of_means(standard_errors: Iterable[Array]) -> str:
+    """For the caption of a figure that has no room for bands."""
+    largest = max((np.nanmax(each, initial=0) for each in standard_errors), default=0)
+    return f" These are means over shots, with standard errors of up to {largest:.2g}." if largest else ""

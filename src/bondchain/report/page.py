@@ -21,7 +21,8 @@ OPEN_ROWS = 16  # A longer table is folded away.
 MOST_ROWS = 5000
 COMMONEST_SAMPLES = 8
 MOST_OBSERVE_CHARACTERS = 300  # In the command that repeats the run.
-OBSERVABLES_FILE = "observables.txt"
+OBSERVABLES_FILE, PARAMETERS_FILE, ANY_CIRCUIT = "observables.txt", "point.csv", "CIRCUIT"
+CIRCUIT_SUFFIXES = ".qasm", ".qasm2", ".qasm3", ".qpy", ".program"
 
 
 def page(result: Result, plates: Sequence[Plate]) -> str:
@@ -55,12 +56,13 @@ def page(result: Result, plates: Sequence[Plate]) -> str:
 def command(result: Result) -> list[str]:
     """The words of a command that repeats the run. Many observables are left to OBSERVABLES_FILE."""
     caps = ",".join(str(rung.max_bond) for rung in result.ladder or [result])
-    circuit = result.origin.circuit or "CIRCUIT"
+    circuit = _file_of(result)
     words = ["bondchain", "run", f"./{circuit}" if circuit.startswith("-") else circuit, "--max-bond", caps]
     if _needs_file(result):
         words += ["--observables", OBSERVABLES_FILE]
     else:
         words += [word for text in result.settings.request.observables for word in ("--observe", text)]
+    words += [] if result.origin.point is None else ["--parameters", PARAMETERS_FILE]
     given = asdict(result.settings) | asdict(result.settings.request)
     given["start_state"] = result.origin.start_state or ("START_STATE" if result.start_digest else None)
     given["bra"] = result.origin.bra or ("BRA" if result.settings.request.bra_digest else None)
@@ -76,6 +78,11 @@ def command(result: Result) -> list[str]:
         elif value != option.default or option.default:  # A later release may have other defaults.
             words += [option.flag, str(value)]
     return words
+
+
+def _file_of(result: Result) -> str:
+    """A run is named for its file, unless it got another name or its circuit was built in Python."""
+    return result.origin.circuit if result.origin.circuit.lower().endswith(CIRCUIT_SUFFIXES) else ANY_CIRCUIT
 
 
 def _needs_file(result: Result) -> bool:
@@ -156,8 +163,12 @@ def _repeat(result: Result) -> str:
         body = "".join(map(_shown_command, result.ladder)) + "<p>The digests are the largest cap's.</p>"
     else:
         body = _shown_command(result)
-    if "." not in result.origin.circuit:
-        body += "<p>If the circuit was built in Python, first write it to that file with qiskit.qpy.dump.</p>"
+    if _file_of(result) == ANY_CIRCUIT:
+        body += f"<p>{ANY_CIRCUIT} is its file. qiskit.qpy.dump writes one for a circuit built in Python.</p>"
+    if values := ",".join(map(repr, result.origin.parameters)):
+        body += f"<details open><summary>{PARAMETERS_FILE}</summary><pre>{values}</pre></details>"
+    elif (point := result.origin.point) is not None:
+        body += f"<p>{PARAMETERS_FILE} has only point {point:,} of the sweep, counting from 0.</p>"
     if _needs_file(result):
         listed = escape("\n".join(result.settings.request.observables))
         body += f"<details><summary>{OBSERVABLES_FILE}</summary><pre>{listed}</pre></details>"

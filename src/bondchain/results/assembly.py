@@ -65,6 +65,7 @@ def assemble(
         plain_classical_bits=bit_strings(bits) if last.bits or header.wiring.set_bits else [],
         measured_qubits=measured_qubits,
         has_final_measurements=header.wiring.has_final_measurements,
+        registers=header.wiring.named_registers or (),
         ends_between_points=bool(header.wiring.ends_between_points),
         plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],

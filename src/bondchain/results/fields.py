@@ -25,7 +25,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.basis import Axis
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.program import ConeLetters
-from bondchain.mps.wiring import classical_bits, sample_bits
+from bondchain.mps.wiring import Register, classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name, parse_open_qubits, part_names
 from bondchain.results.arithmetic import ArithmeticChange
@@ -212,6 +212,8 @@ class Origin(Struct, frozen=True):
     has_noise_model: bool = False  # Results that lack the field of that name have only this.
     final_state: str = ""  # Where the run has left it: a folder, or a name such as "run:r12-kqxwbd".
     bra: str = ""
+    point: int | None = None  # Its number in a sweep,
+    parameters: tuple[float, ...] = ()  # and its values, if the client that sent them has filled this in.
 
 
 class Frame(Struct, frozen=True):
@@ -409,6 +411,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     plain_series: Series | None
     ends_between_points: bool = False  # The circuit's layers are no multiple of `every_layers`.
     set_bits: tuple[int, ...] = ()  # Without shots: the classical bits that the circuit has left at 1.
+    registers: tuple[Register, ...] = ()  # Those that hold such bits.
     earlier_seeds: tuple[int, ...] = ()  # These two are of the runs that it follows: see past.py.
     earlier_set_bits: tuple[int, ...] = ()
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.

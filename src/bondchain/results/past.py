@@ -4,13 +4,17 @@ A job that follows them passes it on to its own result, so it reaches every late
 """
 
 import re
+from bisect import bisect_right
+from collections.abc import Sequence
 from typing import Annotated, Self
 
+from blake3 import blake3
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.program import Header
+from bondchain.mps.wiring import Register
 from bondchain.readout.request import MAX_POINTS, Request
 from bondchain.results.assembly import truncation_warning
 from bondchain.results.following import NEW_SERIES, End, ends_in_measurements
@@ -18,7 +22,7 @@ from bondchain.results.result import Result
 
 OF_EARLIER = "In an earlier run: "
 # A cluster keeps a job's past in its store. There are fewer kinds of warning, and each is shorter.
-MOST_WARNINGS, LONGEST_WARNING, MOST_BITS = 24, 800, 2**16
+MOST_WARNINGS, LONGEST_WARNING, MOST_BITS = 24, 800, 2**17
 SEED_RANGE = 2**62  # Seeds are compared modulo this, which every encoding can hold.
 
 _Warning = Annotated[str, Meta(max_length=LONGEST_WARNING, pattern=r"^[^\x00-\x09\x0b-\x1f\x7f-\x9f]*$")]
@@ -31,7 +35,8 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     warnings: Annotated[tuple[_Warning, ...], Meta(max_length=MOST_WARNINGS)] = ()
     # Those with which circuits without draws have sampled the series.
     seeds: Annotated[tuple[_Number, ...], Meta(max_length=MAX_POINTS)] = ()
-    set_bits: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()  # A stage may have left a 1.
+    # Those that a stage may have left at 1: each by its number, and by the key of its name.
+    set_bits: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()
     broken_spacing: int | None = None  # The last stage's `every_layers`, if it ended between two such points.
     has_final_measurements: bool = False  # As in `End`, which not every state has.
     is_state_in_doubt: bool = False  # Only its readings say that the start state is the last stage's.
@@ -46,10 +51,13 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         has_sampled = asked.sample_series and result.plain_series and not result.trajectory_count
         seeds = {(asked.seed or 0) % SEED_RANGE} if has_sampled else set()
         ones = {at for bits in result.plain_classical_bits[:1] for at, bit in enumerate(bits) if bit == "1"}
+        if is_from_before_ends(result) and result.trajectory_count and not result.plain_classical_bits:
+            ones = set(range(len(result.measured_qubits)))  # It did not note which.
+        ones = {key for bit in ones.union(result.set_bits) for key in _keys_of(bit, result.registers)}
         return cls(
             tuple(by_kind.values())[:MOST_WARNINGS],
             tuple(sorted(seeds.union(result.earlier_seeds))),
-            tuple(sorted(ones.union(result.set_bits, result.earlier_set_bits))),
+            tuple(sorted(ones.union(result.earlier_set_bits))),
             asked.every_layers if result.ends_between_points else None,
             End.of(result).has_final_measurements,
         )
@@ -78,11 +86,13 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                 "their random numbers.",
                 "give each stage a seed of its own, or none.",
             )
-        if bits := set(self.set_bits).intersection(header.wiring.bits_read_first or ()):
+        ones, registers = set(self.set_bits), header.wiring.named_registers or ()
+        if bits := [bit for bit in header.wiring.bits_read_first or () if ones & _keys_of(bit, registers)]:
             raise BadInput(
                 f"the circuit reads the classical bit {min(bits)} before it writes it. An earlier circuit "
                 "may have left that at 1, but bits begin at 0 in each.",
-                "put a measurement into the same circuit as all that depends on it, or use start_state.",
+                "put a measurement into the same circuit as all that depends on it, set the bit to 0 first, "
+                "or use start_state.",
             )
 
     def passed_on(self, result: Result) -> Result:
@@ -95,6 +105,18 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             earlier_seeds=self.seeds,
             earlier_set_bits=self.set_bits,
         )
+
+
+def is_from_before_ends(result: Result) -> bool:
+    """Whether a release before 0.3 wrote it. Those recorded nothing for a later stage."""
+    return result.origin.versions.get("bondchain", "").startswith(("0.1.", "0.2."))
+
+
+def _keys_of(bit: int, registers: Sequence[Register]) -> set[int]:
+    """Its number, and a digest of its name. A bit outside all registers may be any other such."""
+    at = bisect_right(registers, bit, key=lambda register: register[2])
+    name = "".join(f"{name}[{bit - first}]" for name, first, _ in registers[at : at + 1] if first <= bit)
+    return {bit, int.from_bytes(blake3(name.encode()).digest(8)) % SEED_RANGE}
 
 
 def _kind_of(warning: str) -> str:

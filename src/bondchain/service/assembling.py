@@ -270,7 +270,7 @@ class Assembly:
                 for each in parts
             )
             result: Result = shrink(average(results) if len(parts) > 1 else next(results))
-            yield result.with_origin(Origin(member.name))
+            yield result.with_origin(Origin(member.name, point=None if member.shape is None else number))
 
     def _saved_entries(self, open_file: Open) -> Iterator[tuple[int, msgspec.Raw]]:
         """Each member's number and its entry in the file of its batch, in order."""

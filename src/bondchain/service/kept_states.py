@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, in_users_basis
 from bondchain.mps.gate import Truncation
@@ -32,6 +33,7 @@ from bondchain.reference.start import StateNote, read_note
 from bondchain.reference.state import SiteFacts, StateLabel, StateSurvey
 from bondchain.results.assembly import assemble
 from bondchain.results.following import End
+from bondchain.results.past import Past
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import in_child
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
@@ -50,6 +52,7 @@ class TakenState(NamedTuple):
     shards: tuple[Shard, ...]  # Named by their content alone.
     end_digest: str  # Empty if a job of an earlier release has taken it.
     end: End | None = None  # None if a job has taken it before, and has had all checks then.
+    past: Past | None = None  # Likewise.
 
 
 def kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
@@ -87,10 +90,12 @@ class KeptStates:
             last_point = term.ledger.saved[term.ledger.main_run(name).id].point_files[-1]
         self.check_is_in_reach(name)
         of_result = *job.program_and_request, last_point
-        note, end = self._note_of(of_result, tuple(shard.file for shard in shards))
+        note, end, past = self._note_of(
+            of_result, tuple(shard.file for shard in shards), job.spec.past or Past()
+        )
         by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
         return TakenState(
-            name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)), end.digest, end
+            name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)), end.digest, end, past
         )
 
     def check_is_in_reach(self, name: str) -> None:
@@ -120,14 +125,15 @@ class KeptStates:
         assert note is not None
         return TakenState(source, note, tuple(shards), (job.spec.kept_ends or {}).get(part, ""))
 
-    def _survey(self, of_result: tuple[str, ...], shards: tuple[str, ...]) -> tuple[StateNote, End]:
-        label, axes = self._read(_label_and_axes, of_result)
+    def _survey(
+        self, of_result: tuple[str, ...], shards: tuple[str, ...], earlier: Past
+    ) -> tuple[StateNote, End, Past]:
+        label, axes, past = self._read(_how_it_ended, of_result, earlier)
         assert label.end is not None
         with ThreadPoolExecutor(PORTIONS_AT_ONCE, "survey") as threads:
             found = threads.map(lambda portion: self._read(_facts_in, portion, axes), _portions(shards))
-            return StateNote(
-                StateSurvey.of((facts for each in found for facts in each), label), axes
-            ), label.end
+            survey = StateSurvey.of((facts for each in found for facts in each), label)
+        return StateNote(survey, axes), label.end, past
 
     def _read(self, function: Callable[..., T], names: Sequence[str], *arguments: Any) -> T:
         """Call the function with the paths of these files: in a child, unless they are small."""
@@ -157,14 +163,15 @@ def _note_in(paths: list[Path]) -> StateNote | None:
     return read_note(io.BytesIO(paths[0].read_bytes()))
 
 
-def _label_and_axes(paths: list[Path]) -> tuple[StateLabel, tuple[Axis, ...]]:
+def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[Axis, ...], Past]:
     """From a run's program, its request and its last point."""
     with paths[0].open("rb") as file:
         header = Program(file).header
     request = msgpack.decode(paths[1].read_bytes(), type=Request)
     point = msgpack.decode(paths[2].read_bytes(), type=Point)
     result = assemble(header, Truncation(1), request, [point], "")  # A label says nothing of the truncation.
-    return StateLabel.of(result), header.final_axes
+    past = replace(Past.of(earlier.passed_on(result)), warnings=earlier.warnings)  # Its own need all points.
+    return StateLabel.of(result), header.final_axes, past
 
 
 def _facts_in(paths: list[Path], axes: tuple[Axis, ...]) -> list[SiteFacts]:

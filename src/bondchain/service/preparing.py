@@ -78,6 +78,9 @@ class Preparation:
         bra = self._given_state("bra", parts.get("bra", []))
         if "series" in parts and ("members" in parts or not (start and self.submission.request.wants_series)):
             raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
+        if "series" in parts and start and start.kept and not self.submission.past:
+            past = self.stored.past if self.stored else start.kept.past
+            self.submission = replace(self.submission, past=past or msgspec.UNSET)
         spec = self._of_list(start, bra) if "members" in parts else self._of_circuit(start, bra, weaves)
         states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
         kept = {part: each.kept for part, each in states.items() if each and each.kept}

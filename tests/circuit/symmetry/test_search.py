@@ -322,3 +322,12 @@ def test_a_program_that_expects_a_saved_state_is_not_run_without_one(tmp_path):
     (tmp_path / "program").write_bytes(program)
     with pytest.raises(BadInput, match="saved state"):
         bondchain.run(tmp_path / "program", 16)
+
+
+def test_a_count_that_no_gate_has_exchanged_is_not_said_to_be_lost():
+    circuit = QuantumCircuit(16)
+    for _ in range(12):
+        for edge in [(i, i + 1) for i in range(16) if (i + 1) % 4] + [(i, i + 4) for i in range(12)]:
+            circuit.rzz(0.6, *edge)
+        circuit.rx(0.4, range(16))
+    assert "U(1)" not in warnings_of(circuit)

@@ -44,7 +44,7 @@ from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.expressions import Expression
 from bondchain.mps.dynamic.recipes import Action
 from bondchain.mps.tensor import Array
-from bondchain.mps.wiring import NO_BIT, UNMEASURED
+from bondchain.mps.wiring import LONGEST_NAME, NO_BIT, UNMEASURED, Register
 
 _BLANK_GATES = {size: operations.matrix_gate(0, size, lambda: np.zeros(())) for size in (1, 2)}
 
@@ -67,6 +67,7 @@ def _read(circuit: QuantumCircuit, converter: GateConverter, folds_known_bits: b
     joined, events, repeats = collector.finish()
     wiring = wiring_of(circuit, collector, converter.options)
     wiring = wiring.with_extra_bits(collector.cells.overwritten_bits, collector.qubit_of_bit)
+    wiring = replace(wiring, named_registers=_named_registers(circuit) or UNSET)
     if not converter.options.starts_from_zero:
         read_first = sorted(cell for cell in collector.cells.memory.read_first if isinstance(cell, int))
         wiring = replace(wiring, bits_read_first=tuple(read_first) or UNSET)
@@ -77,6 +78,16 @@ def _read(circuit: QuantumCircuit, converter: GateConverter, folds_known_bits: b
     # Staircases stop at the bonds that are closed from the start.
     wiring = replace(wiring, needs_zero_start=converter.options.starts_from_zero)
     return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names, events)
+
+
+def _named_registers(circuit: QuantumCircuit) -> tuple[Register, ...]:
+    """Those whose bits follow one another, and are in no earlier one."""
+    found, end = list[Register](), 0
+    for register in filter(len, circuit.cregs):
+        first = circuit.find_bit(register[0]).index
+        if first >= end and circuit.clbits[first : first + register.size] == list(register):
+            found.append((register.name[:LONGEST_NAME], first, end := first + register.size))
+    return tuple(found)
 
 
 def _kraus_of_saved_error(operation: Any) -> Any:
