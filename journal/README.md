@@ -235,6 +235,7 @@ Those that are still open say so, and are among the [known issues](../README.md#
 | [extensions/](bugs/extensions/), [upgrades/](bugs/upgrades/) | Jobs that are submitted again, or outlive a release |
 | [circuits/](bugs/circuits/), [series/](bugs/series/) | Another circuit was run, or read, than was written |
 | [results/](bugs/results/) | Results, tables and start states |
+| [reports/](bugs/reports/) | Figures and plans that showed what was not so |
 | [states/](bugs/states/) | A job started from another state than was meant, or two series did not make one |
 | [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
 | [clients/](bugs/clients/) | Calls and their answers, between a client and the leader |

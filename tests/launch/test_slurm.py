@@ -2,6 +2,8 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from bondchain.launch import one_host, slurm
 
 
@@ -14,3 +16,9 @@ def test_up_ends_and_says_so_if_a_host_dies_before_its_nodes_have_started(tmp_pa
     monkeypatch.setattr(one_host, "load_config", lambda _: config)
     assert slurm.wait_for_cluster(tmp_path, said.append) == config
     assert "not all its nodes have started" in said[-1]
+
+
+@pytest.mark.parametrize("name", ["SQUEUE_PARTITION", "SCANCEL_STATE", "SINFO_PARTITION", "SBATCH_ACCOUNT"])
+def test_a_users_filters_do_not_reach_slurms_commands(name, monkeypatch):
+    monkeypatch.setenv(name, "other")
+    assert (name in slurm._call("env")) == name.startswith("SBATCH")

@@ -156,6 +156,20 @@ def test_the_cache_follows_the_files_and_is_not_believed_if_it_is_damaged(tree):
     assert within(Scope.GATES, prints[1]) != within(Scope.GATES, prints[2])
 
 
+def test_the_code_that_orders_qubits_counts(tree):
+    before = fingerprint_of(tree)
+    append(tree / "src/bondchain/circuit/chain/_annealing.c", "int unused;\n")
+    assert fingerprint_of(tree) != before
+
+
+def test_a_first_use_at_the_prompt_gives_the_same(tree):
+    typed = "1 + 1\nfrom bondchain.reference.fingerprint import fingerprint\nprint(fingerprint())\n"
+    (tree / "src/bondchain/__pycache__/code_digest").unlink(missing_ok=True)
+    own = os.environ | {"PYTHONPATH": str(tree / "src")}
+    printed = subprocess.check_output([sys.executable, "-i"], input=typed, text=True, env=own)
+    assert printed.split() == ["2", fingerprint()]
+
+
 @pytest.mark.skipif(not AVX512_FEATURES, reason="NumPy uses no AVX-512 here")
 def test_numpys_register_width_changes_neither_the_fingerprint_nor_a_reading():
     def output(disabled):

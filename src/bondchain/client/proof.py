@@ -66,6 +66,8 @@ def _get(link: socket.socket, request: httpx.Request, path: str) -> tuple[int, b
         connection.request("GET", path)
         with connection.getresponse() as response:
             body = response.read(_LONGEST_ANSWER_BYTES)
+            if response.length and len(body) < _LONGEST_ANSWER_BYTES:  # A read with a size does not raise it.
+                raise http.client.IncompleteRead(body, response.length)
     if response.will_close and response.status == 200:
         with socket.create_connection(address, timeout_s) as fresh:
             os.dup2(fresh.fileno(), link.fileno(), inheritable=False)

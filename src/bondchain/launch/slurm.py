@@ -43,6 +43,7 @@ TASKS_START_S = 30.0  # A machine that has never answered is taken for dead afte
 NOTICE_USED = 0.8  # The share of the notice for handing over. The rest is for stopping and requeueing.
 FOLDER_MODE = 0o711  # Researchers read `env` and `ca.crt` in it, and can open nothing else.
 _WARNING_EARLY_S = 60  # Slurm may send its warning this much before it is due.
+_FILTERS = "SQUEUE_", "SCANCEL_", "SINFO_"  # A user's defaults for these commands could hide our job.
 
 # Slurm signals only this shell. USR1 is its warning of the time limit, and TERM is an operator's wish.
 _SCRIPT = """#!/bin/sh
@@ -277,7 +278,9 @@ def _submit(name: str, command: Sequence[str], allocation: Allocation, log: Path
 
 def _jobs(name: str) -> list[SlurmJob]:
     """Our jobs of this name that have not ended."""
-    lines = _call("squeue", "--noheader", "--me", f"--name={name}", "--format=%i|%T|%l|%r").splitlines()
+    lines = _call(
+        "squeue", "--all", "--noheader", "--me", f"--name={name}", "--format=%i|%T|%l|%r"
+    ).splitlines()
     return [SlurmJob(*line.split("|", 3)) for line in lines]
 
 
@@ -301,8 +304,11 @@ def _our_command(*arguments: str) -> list[str]:
 def _call(*command: str, script: str = "", error: type[Exception] = Unreachable) -> str:
     if not shutil.which(command[0]):
         raise BadInput(f"there is no {command[0]} on the PATH.", "run this on a login host of Slurm.")
+    own = {name: value for name, value in os.environ.items() if not name.startswith(_FILTERS)}
     # A job inherits the umask, and Slurm creates the job's log with it.
-    done = subprocess.run(command, input=script, capture_output=True, text=True, umask=files.PRIVATE_UMASK)
+    done = subprocess.run(
+        command, input=script, capture_output=True, text=True, env=own, umask=files.PRIVATE_UMASK
+    )
     if done.returncode:
         raise error(done.stderr.strip() or f"{command[0]} ended with code {done.returncode}")
     return done.stdout

@@ -69,7 +69,8 @@ def fingerprint() -> str:
     with single_threaded():
         for array in (*_test_gates(), *_test_libraries(), *_test_c_library()):
             digest.update(array.tobytes())
-    of_compiler = digest_of_texts([of_compiler, c_digest((PACKAGE / "circuit").glob("*.c"))])
+    loops = (path for path in (PACKAGE / "circuit").rglob("*.c") if path.parent.name != "sandbox")
+    of_compiler = digest_of_texts([of_compiler, c_digest(loops)])
     return from_parts([digest.hexdigest(), of_results[:8], of_compiler[:8]])
 
 

@@ -21,6 +21,12 @@ from typing import NamedTuple
 from bondchain.reference.code_digest import PROSE, digest_of_texts
 
 PACKAGE = "bondchain"
+# Python's own. A prompt, a notebook or gettext adds others, such as `_` and `display`.
+_BUILT_IN = {"open", "print", "input", "NotImplemented", "Ellipsis"} | {
+    name
+    for name, value in vars(builtins).items()
+    if not name.startswith("_") and getattr(value, "__module__", "") == "builtins"
+}
 _UNUSED_FIELDS = "ctx", "type_comment", "kind"
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 
@@ -192,7 +198,7 @@ class ReachedCode:
                 self._tokens.append(ascii(node))
 
     def _variable(self, name: str, is_parameter: bool) -> str | _Local:
-        if name in self._module or hasattr(builtins, name):
+        if name in self._module or name in _BUILT_IN:
             return f"{self._reference(self._module, name)} {name}" if name in self._module else name
         return _Local(self._locals.setdefault(name, len(self._locals)), name if is_parameter else "")
 

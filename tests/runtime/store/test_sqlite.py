@@ -1,5 +1,6 @@
 """What only SQLite does. The promises of both stores are in test_store.py."""
 
+import sqlite3
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -165,3 +166,12 @@ def test_a_sound_log_with_no_record_goes_on_also_when_it_has_been_reused(tmp_pat
     remove_records(path)
     assert (tmp_path / "store-wal").stat().st_size > 5_000_000
     assert SqliteStore(path, lease_s=1).read("") == {"key": b"kept", "more": bytes(10)}
+
+
+def test_it_opens_where_connect_takes_only_keywords_as_in_python_3_15(tmp_path, monkeypatch):
+    connect = sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", lambda database, **options: connect(database, **options))
+    store = SqliteStore(tmp_path / "store", lease_s=3600)
+    store.commit(store.lead("c0"), {"key": b"kept"})
+    store.close()
+    assert peek(tmp_path / "store", "") == {"key": b"kept"}

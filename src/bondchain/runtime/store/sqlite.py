@@ -115,7 +115,9 @@ def _peek(path: Path, read: Callable[[sqlite3.Connection], T], confirmed: int) -
         mode = f"mode=ro&readonly_shm={has_index:d}" if reads_log else "immutable=1"
         with (
             _unless_in_use(path, has_writer_elsewhere if reads_log else has_writer),
-            closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", _BUSY_TIMEOUT_S, uri=True)) as db,
+            closing(
+                sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", timeout=_BUSY_TIMEOUT_S, uri=True)
+            ) as db,
         ):
             db.execute("BEGIN")
             is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
@@ -427,7 +429,9 @@ class SqliteStore:
             raise OSError("the file has vanished")  # If it was moved, a blank one must not stand in.
         make_folder(self._path.parent)
         with self._open_turn_file() as setup_lock:
-            db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
+            db = sqlite3.connect(
+                self._path, timeout=_BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False
+            )
             db.execute("PRAGMA synchronous = FULL")
             db.execute("PRAGMA secure_delete = FAST")  # Or deleting would need as much room as it frees.
             is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
