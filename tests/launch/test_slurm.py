@@ -21,4 +21,4 @@ def test_up_ends_and_says_so_if_a_host_dies_before_its_nodes_have_started(tmp_pa
 @pytest.mark.parametrize("name", ["SQUEUE_PARTITION", "SCANCEL_STATE", "SINFO_PARTITION", "SBATCH_ACCOUNT"])
 def test_a_users_filters_do_not_reach_slurms_commands(name, monkeypatch):
     monkeypatch.setenv(name, "other")
-    assert (name in slurm._call("env")) == name.startswith("SBATCH")
+    assert (f"{name}=other" in slurm._call("env")) == name.startswith("SBATCH")
