@@ -7,6 +7,8 @@ sound too. The control divides each step unequally.
 The cause: `Layers` in circuit/steps/layers.py looks for a repeated pattern before it looks at the marks,
 and takes each half for a step with a layer of its own.
 
+For the same reason, steps that alternate between two separate pairs make one layer across their barrier.
+
 Found by a model, in an independent test of the clients and connectors.
 """
 
