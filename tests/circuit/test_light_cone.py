@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2
+from qiskit.circuit.library import XXPlusYYGate
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
 
 import bondchain
@@ -206,3 +207,14 @@ def test_a_program_of_several_cones_reads_no_term_that_spans_two(tmp_path):
     assert run(path, "Z7").values[0] == pytest.approx(run(circuit, "Z7").values[0], abs=1e-9)
     with pytest.raises(BadInput, match="only the light cone"):
         run(path, "Z0 Z15 Z30 Z45")
+
+
+def test_the_charges_of_several_cones_name_the_users_qubits():
+    circuit, random = QuantumCircuit(12), np.random.default_rng(1)
+    circuit.x(range(0, 12, 2))
+    for _ in range(3):
+        for pair in random.permutation(12).reshape(-1, 2).tolist():
+            circuit.append(XXPlusYYGate(0.5), pair)
+    result = bondchain.run(circuit, 64, light_cone=True, progress=False)
+    assert max(result.qubit_order) >= 12
+    assert {qubit for charge in result.symmetry.charges for qubit in charge.qubits} == set(range(12))

@@ -1,4 +1,4 @@
-"""A loop of equal passes marks the ends of its steps, in every reader."""
+"""A loop that does not use its variable marks the ends of its steps, in every reader."""
 
 import numpy as np
 import pytest
@@ -124,3 +124,34 @@ def test_nested_loops_share_the_room_for_writing_out():
     assert text_loops.written_out(text, 500)[0].count(b";") == 100
     with pytest.raises(Unusual):
         text_loops.written_out(text * 2, 500)
+
+
+@pytest.mark.parametrize("angles", [[0.7, 0.4], [0.4, 0.7], [0.7, 0, 0.4]])
+def test_every_point_of_a_sweep_has_the_loop(angles):
+    """At 0.4 the opening is the same as a kick, and at 0 the phase has no row."""
+    circuit = looped(kick(start := Parameter("start")), bonds(0, 1).compose(kick()), 4)
+    circuit.global_phase = start
+    swept = bondchain.run(circuit, 8, parameters=angles, every_layers=2, progress=False)
+    for member, angle in zip(swept.members, angles, strict=True):
+        alone = bondchain.run(circuit.assign_parameters([angle]), 8, every_layers=2, progress=False)
+        assert len(alone.series.layers) == 5 and np.array_equal(member.series.values, alone.series.values)
+
+
+@pytest.mark.parametrize("batch", [2**18, 5])
+@pytest.mark.parametrize("around", ["LOOP", "c[0] = 1; LOOP c = measure q;", "box { LOOP }"])
+def test_a_loop_with_a_ramp_marks_its_passes_though_they_differ(around, batch, monkeypatch):
+    monkeypatch.setattr(calls, "BATCH", batch)
+    loop = """for int i in [1:4] {
+        rx(kick) q; cz q[0], q[1]; cz q[2], q[3]; cz q[1], q[2]; ry(kick) q;
+        kick += 0.25; if (kick == 0.75) t q[1];
+    }"""
+    program = compiled(
+        QASM3 + "float kick = 0.25; h q;" + around.replace("LOOP", loop + "s q;"), every_layers=2
+    )
+    circuit = QuantumCircuit(4)
+    circuit.h(range(4))
+    for angle, layer in zip((0.25, 0.5, 0.75), program.header.barrier_layers, strict=True):
+        circuit.rx(angle, range(4)), circuit.cz([0, 2, 1], [1, 3, 2]), circuit.ry(angle, range(4))
+        if angle == 0.5:
+            circuit.t(1)
+        assert_same_state(program, circuit, layer)

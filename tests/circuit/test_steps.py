@@ -395,3 +395,43 @@ def test_other_brickwork_with_a_spare_layer_is_read_after_just_the_layers_that_a
     for count, layer in zip(counts, program.header.barrier_layers, strict=True):
         assert_same_state(program, brickwork(layers[:count]), layer)
         assert f"after layer {count} of" in program.header.name_of_layer(layer)
+
+
+def with_resets(opening, parts, closing, ramp=0):
+    """A digit resets that qubit. k: a kick; b: two layers of bonds; h: a gate that prepares a state."""
+    circuit = QuantumCircuit(8)
+    for at, part in enumerate(opening + parts * 4 + closing):
+        if part.isdigit():
+            circuit.reset(int(part))
+        elif part == "k":
+            circuit.ry(0.5 + ramp * at, range(8))
+        elif part == "b":
+            circuit.rxx(0.9, *zip(*EVEN, *ODD, strict=True))
+        else:
+            circuit.h(3) if part == "h" else circuit.barrier()
+    return circuit
+
+
+@pytest.mark.parametrize("ramp", [0, 0.01])
+@pytest.mark.parametrize(
+    "written",
+    [("", "0kb", "0"), ("", "25kb", "25"), ("", "25kb", "2"), ("h", "1kb", "1"), ("01234567|", "0kb", "0")],
+)
+def test_a_reset_that_both_ends_of_the_circuit_have_could_be_in_either_step(written, ramp):
+    circuit = with_resets(*written, ramp)
+    assert "could end one step or begin the next" in refusal(circuit, every_layers=2)
+    assert compiled(circuit).is_dynamic
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize(
+    ("opening", "parts", "closing"),
+    [("01234567", "kb0", ""), ("0|", "kb0", ""), ("0h", "kb0", ""), ("", "0kb", "1")],
+)
+def test_a_reset_elsewhere_in_the_opening_leaves_no_doubt(opening, parts, closing):
+    options = {"observables": ["Z0", "X3"], "seed": 3, "progress": False}
+    found = bondchain.run(with_resets(opening, parts, closing), 16, every_layers=2, **options)
+    wanted = bondchain.run(
+        with_resets(opening.strip("|"), parts + "|", closing), 16, at_barriers=True, **options
+    )
+    np.testing.assert_allclose(found.series.values[1:4], wanted.series.values[:3], atol=1e-9)

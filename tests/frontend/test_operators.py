@@ -1,5 +1,5 @@
 import pytest
-from qiskit.quantum_info import SparseObservable
+from qiskit.quantum_info import SparseObservable, SparsePauliOp
 
 from bondchain.errors import BadInput
 from bondchain.frontend.operators import observable_texts
@@ -10,3 +10,14 @@ def test_projectors_are_counted_before_they_are_written_out():
     for observable in SparseObservable("0" * 18), SparseObservable.from_list([("+" * 17, 1), ("r" * 17, 1)]):
         with pytest.raises(BadInput, match="projectors"):
             observable_texts(observable, None)
+
+
+@pytest.mark.parametrize("unit", [1, 1e-13, 1e-30])
+def test_an_imaginary_part_is_rounding_only_beside_the_operators_own_weights(unit):
+    def complex_count(labels, weights):
+        (text,) = observable_texts(SparsePauliOp(labels, [unit * each for each in weights]), 1)
+        return text.count("j")
+
+    assert complex_count(["X"], [1 + 2j]) == complex_count(["X", "Y"], [1, 1j]) == 1
+    assert complex_count(["I", "Y"], [1e15, 1j]) == 1
+    assert complex_count(["X", "Y", "Z"], [1 + 1e-17j, 1e-9 + 1e-17j, 1e-17j]) == 0

@@ -2,6 +2,7 @@
 
 import io
 import json
+from collections import namedtuple
 
 import numpy as np
 import pytest
@@ -237,3 +238,44 @@ def test_a_data_frame_is_read_by_its_names_if_they_are_the_parameters(frame, ord
 def test_a_data_frame_is_not_read_by_its_order_against_a_name(frame):
     with pytest.raises(BadInput, match="not in that parameter's place"):
         bondchain.run(swept(), 2, parameters=frame, progress=False)
+
+
+class ArrowTable(Frame):
+    """Its `columns` hold the numbers."""
+
+    column_names = "b", "a"
+
+
+class Series(list):
+    """A row of a data frame."""
+
+    def keys(self):
+        return ["b", "a"]
+
+
+Forward, Backward = namedtuple("Forward", "a b"), namedtuple("Backward", "b a")
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        ArrowTable(*np.transpose(VALUES)),
+        [Backward(*row) for row in VALUES],
+        tuple(map(Series, VALUES)),
+        [Backward(*VALUES[0]), *(Forward(a, b) for b, a in VALUES[1:])],
+        [VALUES[0][::-1], *(Backward(*row) for row in VALUES[1:])],
+    ],
+)
+def test_any_table_or_row_that_has_names_is_read_by_them(table):
+    result = bondchain.run(swept(), 2, parameters=table, progress=False)
+    np.testing.assert_allclose(result.values, np.cos(VALUES)[:, ::-1])
+
+
+def test_a_single_named_tuple_is_one_point():
+    result = bondchain.run(swept(), 2, parameters=Backward(a=1.0, b=0.5), progress=False)
+    np.testing.assert_allclose(result.values, np.cos([1.0, 0.5]))
+
+
+def test_a_named_tuple_may_hold_columns():
+    result = bondchain.run(swept(), 2, parameters=Backward(a=[1.0, 2.0], b=[0.0, 0.5]), progress=False)
+    np.testing.assert_allclose(result.values, np.cos([[1.0, 0.0], [2.0, 0.5]]))

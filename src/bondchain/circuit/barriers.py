@@ -21,7 +21,7 @@ from bondchain.mps.tensor import Array
 
 
 def place_barriers(
-    gates: Operations, marks: Marks, is_dynamic: bool, reads_own: bool
+    gates: Operations, marks: Marks, events: EventList | None, reads_own: bool
 ) -> tuple[Operations, Array]:
     """The circuit with the barriers that it needs, and for each whether the state is read there.
 
@@ -29,7 +29,7 @@ def place_barriers(
     """
     own, points = marks.barriers, marks.points
     places, is_read = points, np.ones(len(points), bool)
-    if is_dynamic or reads_own:
+    if events or reads_own:
         places = np.sort(np.append(own, np.setdiff1d(marks.step_ends, own)))
         if not np.isin(points, places).all():
             raise Refusal(
@@ -38,6 +38,8 @@ def place_barriers(
                 f"{USE_BARRIERS}, and read at the barriers.",
             )
         is_read = np.isin(places, own) & reads_own
+        if events and events.ends_with_measure_all and len(own) > 1 and own[-1] == own[-2]:
+            is_read[np.searchsorted(places, own[-1], "right") - 1] = False
         # Of several barriers at one place, each point takes the next.
         repeats = np.arange(len(points)) - np.searchsorted(points, points)
         is_read[np.searchsorted(places, points) + repeats] = True

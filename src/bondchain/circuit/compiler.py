@@ -98,7 +98,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         )
     data = read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
-        return Written(_with_barriers_as_asked(copy_program(data, file), options), depends_on_host=False)
+        header = copy_program(data, file, starts_as_product=options.start is None)
+        return Written(_with_barriers_as_asked(header, options), depends_on_host=False)
     qubit_count, batches, wiring, standard_names, events, is_portable, repeats, is_joined = _read_circuit(
         source, data, options
     )
@@ -109,7 +110,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
     marks = add_steps(operations, marks, events, wiring, options)
-    operations, is_read = place_barriers(operations, marks, bool(events), options.keep_barriers)
+    operations, is_read = place_barriers(operations, marks, events, options.keep_barriers)
     if events or options.keep_barriers:
         is_all_measured = set(wiring.measured_qubits).issuperset(range(qubit_count))
         operations, events = fill_idle_steps(operations, events, is_all_measured)

@@ -36,11 +36,17 @@ PlacedCalls = tuple[Array, Operations]  # The positions of some calls in a batch
 
 
 class Repeat(NamedTuple):
-    """A loop whose passes are all the same. They have been written out, from `start` to before `stop`."""
+    """A loop that does not use its variable. It has been written out, from `start` to before `stop`."""
 
     start: int
     stop: int
     pass_count: int
+    inner_ends: tuple[int, ...] = ()  # Of all passes but the last, if they may differ in length.
+
+    def moved(self, places: Array) -> "Repeat":
+        """With each place k at places[k], as when calls have become rows."""
+        start, stop, *inner_ends = places[[self.start, self.stop, *self.inner_ends]].tolist()
+        return Repeat(start, stop, self.pass_count, tuple(inner_ends))
 
 
 class Joiner:

@@ -11,6 +11,7 @@ from typing import IO
 import numpy as np
 
 from bondchain.circuit import refusals
+from bondchain.circuit.dynamic.canonical import check_staircases
 from bondchain.circuit.operations import are_unitary
 from bondchain.errors import Corrupt
 from bondchain.mps.basis import USERS_AXIS, are_axes
@@ -25,8 +26,8 @@ _OLD_DIGEST_LENGTH = 32  # Release 0.1 wrote a digest that anybody can forge. It
 _MISMATCH = "the program does not match its header"
 
 
-def copy_program(data: bytes, file: IO[bytes]) -> Header:
-    """Raises Corrupt unless the program's matrices, pages and header are sound and agree."""
+def copy_program(data: bytes, file: IO[bytes], starts_as_product: bool = True) -> Header:
+    """Raises Corrupt unless the program's matrices, pages, staircases and header are sound and agree."""
     program = Program(io.BytesIO(data))
     claimed = program.header
     refusals.check_qubit_count(max(claimed.qubit_count, len(claimed.wiring.measured_qubits)))
@@ -44,8 +45,10 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
             raise Corrupt("the program has a matrix that is not unitary")
         writer.add_matrices(matrices)
     right_layers = [np.empty(0, np.uint32)]  # Of each site so far. Before the first there is no bond.
+    needs_staircases = False
     for site in range(program.site_count):
-        layers, bonds = _copy_steps(program, site, writer)
+        layers, bonds, draws_from_state = _copy_steps(program, site, writer)
+        needs_staircases |= draws_from_state
         if not np.array_equal(layers[bonds != site], right_layers[-1]):
             raise Corrupt(f"site {site} of the program and its neighbour disagree about their gates")
         right_layers.append(layers[bonds == site])
@@ -60,13 +63,18 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
     is_digest_right = len(claimed.digest) == _OLD_DIGEST_LENGTH or claimed.digest == writer.digest()
     if (claimed.gate_count, claimed.depth) != (len(layers), depth) or not is_digest_right:
         raise Corrupt(_MISMATCH)
+    if needs_staircases:
+        check_staircases(program, starts_as_product or claimed.wiring.needs_zero_start)
     bonds = np.repeat(np.arange(program.site_count), [len(each) for each in right_layers[1:]])
     return writer.finish(claimed, program.page_steps, layers, bonds)
 
 
-def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Array, Array]:
-    """Copy the site's pages, decoded as a node would decode them. Returns its steps' layers and bonds."""
-    header, pages, history = program.header, [], 0
+def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Array, Array, bool]:
+    """Copy the site's pages, decoded as a node would decode them.
+
+    Returns its steps' layers and bonds, and whether any of them draws from the state.
+    """
+    header, pages, history, draws_from_state = program.header, [], 0, False
     axis = header.start_axes[site] if header.start_axes else USERS_AXIS
     for raw, page in program.pages_of(site):
         if page.first_history != history:
@@ -81,6 +89,8 @@ def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Arr
                 raise Corrupt(f"the program has a channel on site {site} whose chances do not add up to 1")
             if np.any(page.layers[np.array(page.recipes.numbers) != NO_RECIPE] < (header.dynamic_from or 0)):
                 raise Corrupt(_MISMATCH)
+            actions = (action for recipe in page.recipes.recipes for action in recipe.actions)
+            draws_from_state = draws_from_state or any(action.draws_from_state for action in actions)
         writer.add_page(raw)
         pages.append((page.layers, page.bonds))
     if header.final_axes and axis != header.final_axes[site]:
@@ -88,4 +98,4 @@ def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Arr
     layers, bonds = map(np.concatenate, zip(*pages, strict=True))
     if (layers[1:] <= layers[:-1]).any():
         raise Corrupt("the program has two gates on one site in one layer")
-    return layers, bonds
+    return layers, bonds, draws_from_state

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.compiler import program_of, refusals_named
-from bondchain.circuit.operations import NONE, Operations, Parsed, are_unitary, place, shrink, weave
+from bondchain.circuit.operations import NONE, Operations, Parsed, Repeat, are_unitary, place, shrink, weave
 from bondchain.circuit.options import CompileOptions
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
@@ -45,7 +45,7 @@ class SweptCalls(Struct, frozen=True, tag="swept"):
     angles: bytes  # int32[call, angle]: places in a row of the point's angles and then the constants.
 
 
-class Shape(Struct, frozen=True, dict=True):
+class Shape(Struct, frozen=True, dict=True, omit_defaults=True):
     options: CompileOptions
     qubit_count: int
     wiring: Wiring
@@ -53,6 +53,7 @@ class Shape(Struct, frozen=True, dict=True):
     groups: tuple[FixedCalls | SweptCalls, ...]
     constants: bytes  # float64
     angle_count: int  # Of a point.
+    loops: tuple[Repeat, ...] = ()  # In calls. It has them only if they may mark the points of a series.
 
     def encoded(self) -> bytes:
         return MAGIC + msgpack.encode(self)
@@ -75,8 +76,10 @@ class Shape(Struct, frozen=True, dict=True):
                 placed.append((positions, place(GATES[group.gate], own_angles, qubits)))
             else:
                 wiring = replace(wiring, has_global_phase=UNSET)
-        batch = shrink(weave(placed, self._call_count)[0], self.qubit_count, self.options.keeps_steps)
-        return Parsed(self.qubit_count, [batch], wiring, set(self.standard_names))
+        woven, ends = weave(placed, self._call_count)
+        batch, row_ends = shrink(woven, self.qubit_count, self.options.keeps_steps), np.append(0, ends)
+        repeats = tuple(loop.moved(row_ends) for loop in self.loops if self.options.keeps_steps)
+        return Parsed(self.qubit_count, [batch], wiring, set(self.standard_names), repeats=repeats)
 
     @cached_property
     def _call_count(self) -> int:
@@ -107,7 +110,14 @@ class Shape(Struct, frozen=True, dict=True):
             and max(len(pairs), len(positions)) <= MOST_ROWS
             and len(self.encoded()) <= MOST_BYTES
             and swap_bound <= MOST_SWAPS
+            and sum(loop.pass_count for loop in self.loops) <= MOST_ROWS
+            and all(_is_loop(loop, len(positions)) for loop in self.loops)
         )
+
+
+def _is_loop(loop: Repeat, call_count: int) -> bool:
+    bounds = [0, loop.start, *loop.inner_ends, loop.stop, call_count]
+    return loop.pass_count > len(loop.inner_ends) and bounds == sorted(bounds)
 
 
 def _checked_qubits(group: FixedCalls | SweptCalls) -> Array:

@@ -95,7 +95,7 @@ class JobDescription:
         return self.of_list(self.at_points(values))
 
     def at_points(self, values: Any) -> "list[JobDescription]":
-        """A job for each row of values. A data frame's columns may name the parameters."""
+        """A job for each row of values. The table, or each of its rows, may name the parameters."""
         values = as_rows(values, self.circuit)[0]
         fix = "give a table of real numbers, with a row for each point and a column for each parameter."
         try:
@@ -106,8 +106,12 @@ class JobDescription:
             raise BadInput(f"the parameters' values have the shape {table.shape}.", fix)
         if np.ma.is_masked(values):
             raise BadInput("some of the parameters' values are masked.", "fill them in, or drop their rows.")
-        if columns := list(map(str, getattr(values, "columns", ()))):
-            table = table[:, _column_order(columns, parameter_names(self.circuit))]
+        is_list = isinstance(values, Sequence) and not isinstance(values, memoryview)
+        headings = list(map(_heading, values)) if is_list else [_heading(values)]
+        if any(headings):
+            names = parameter_names(self.circuit)
+            orders = {each: _column_order(list(each), names) or range(table.shape[1]) for each in {*headings}}
+            table = np.take_along_axis(table, np.array([orders[each] for each in headings]), axis=1)
         return [replace(self, values=row) for row in table]
 
     def __post_init__(self) -> None:
@@ -244,6 +248,8 @@ def as_rows(values: Any, circuit: "Path | QuantumCircuit") -> tuple[Any, bool]:
     """
     if isinstance(values, Mapping):
         return _rows_by_name(values, parameter_names(circuit))
+    if hasattr(values, "_asdict") and not all(map(np.isscalar, values)):  # A named tuple of columns.
+        return _rows_by_name(values._asdict(), parameter_names(circuit))
     is_flat = (
         isinstance(values, list | tuple | np.ndarray)
         and np.iterable(values)
@@ -252,6 +258,8 @@ def as_rows(values: Any, circuit: "Path | QuantumCircuit") -> tuple[Any, bool]:
     if not (is_flat and len(values)):
         return values, False
     is_one_point = len(parameter_names(circuit)) != 1
+    if is_one_point and _heading(values):
+        return [values], True
     return np.asanyarray(values).reshape((1, -1) if is_one_point else (-1, 1)), is_one_point
 
 
@@ -272,6 +280,14 @@ def _rows_by_name(values: Mapping[Any, Any], names: list[str]) -> tuple[Array, b
         raise BadInput(f"the parameter {missing[0][:40]!r} lacks a value.", fix)
     table = np.array([by_name[name] for name in names]).T
     return np.atleast_2d(table), table.ndim == 1
+
+
+def _heading(values: Any) -> tuple[str, ...]:
+    """The names that a table or a row has for its values: as in Arrow, a frame, a named tuple or a series."""
+    for attribute in "_fields", "column_names", "columns", "keys":
+        if (names := getattr(values, attribute, None)) is not None:
+            return tuple(map(str, names() if callable(names) else names))
+    return ()
 
 
 def _column_order(columns: list[str], names: list[str]) -> list[int]:

@@ -1,12 +1,11 @@
 """Qiskit's operators, written in the language of observables. Qiskit is imported only if one is given."""
 
 from collections.abc import Iterable, Mapping
-from itertools import starmap
 from typing import Any
 
 from bondchain.errors import BadInput
 from bondchain.frontend.run_together import check_each_is_one
-from bondchain.readout.request import MAX_TERMS
+from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS
 
 _FIX = 'give a string such as "X10 Y11", a Pauli, a SparsePauliOp or a SparseObservable.'
 
@@ -43,7 +42,9 @@ def _text(operator: Any, qubit_count: int | None) -> str:
         terms = observable.as_paulis().simplify(0).to_sparse_list()
     except TypeError:
         raise BadInput("an observable has weights that are not numbers.", "bind its parameters.") from None
-    return " + ".join(starmap(_term, terms)) or "0 I"
+    # Products of operators leave rounding errors in proportion to their large weights, also in small ones.
+    scale = min(1, max((abs(weight) for letters, _, weight in terms if letters), default=0))
+    return " + ".join(_term(letters, qubits, weight, scale) for letters, qubits, weight in terms) or "0 I"
 
 
 def _check_projectors(observable: Any) -> None:
@@ -57,7 +58,8 @@ def _check_projectors(observable: Any) -> None:
         )
 
 
-def _term(letters: str, qubits: list[int], weight: complex) -> str:
-    weight = complex(weight) if abs(weight.imag) > 1e-12 * max(1, abs(weight.real)) else float(weight.real)
+def _term(letters: str, qubits: list[int], weight: complex, scale: float) -> str:
+    is_real = abs(weight.imag) <= LEAST_IMAGINARY_SHARE * max(scale, abs(weight.real))
+    weight = float(weight.real) if is_real else complex(weight)
     string = " ".join(f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True)) or "I"
     return string if weight == 1 else f"{weight!r} {string}"

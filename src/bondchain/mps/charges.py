@@ -52,6 +52,14 @@ class Symmetry(Struct, frozen=True):
         )
         return replace(self, charges=tuple(moved))
 
+    def without_copies(self, qubit_count: int) -> "Symmetry":
+        """With the user's qubits in place of their copies in several light cones."""
+        own = (
+            replace(each, qubits=tuple(sorted({q % qubit_count for q in each.qubits})))
+            for each in self.charges
+        )
+        return replace(self, charges=tuple(own))
+
     def describe(self) -> str:
         if self.name == "none" or self.broken_at is None:
             return self.name

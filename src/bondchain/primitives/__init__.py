@@ -8,6 +8,7 @@ One call is one job, with a member for each circuit or set of parameter values. 
 
     jobs.py       what all three share: the settings, starting a job, and the handle that Qiskit expects
     estimator.py  expectation values
+    small_weights.py  keeps the terms of observables that Qiskit would drop
     sampler.py    shots, by classical register
     backend.py    shots as counts, and what Qiskit's transpiler is told of us
 

@@ -25,6 +25,7 @@ from bondchain.primitives.jobs import (
     pub_metadata,
     snapshot,
 )
+from bondchain.primitives.small_weights import coerced_pub
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import check_trust
 from bondchain.results.result import Result
@@ -104,7 +105,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> QiskitJob:
         """Start one job for all pubs, and return at once. `precision` is for those that have none."""
         precision = self.default_precision if precision is None else precision
-        rng, coerced = np.random.default_rng(self.seed), (EstimatorPub.coerce(pub, precision) for pub in pubs)
+        rng, coerced = np.random.default_rng(self.seed), (coerced_pub(pub, precision) for pub in pubs)
         self._launcher.read_noise_again()
         return self._launcher.start([self._work_for(pub, rng) for pub in coerced])
 

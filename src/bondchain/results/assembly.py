@@ -52,6 +52,7 @@ def assemble(
     copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
     copied["qubit_order"] = order = header.order_read_at(last.layer)
+    copied["symmetry"] = header.symmetry.without_copies(header.qubit_count)
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
     copied["set_bits"] = _bits_set_without_shots(header, last, measured_qubits)

@@ -322,3 +322,45 @@ def test_a_channel_that_measures_leaves_no_entanglement_in_any_trajectory(channe
     assert_same_mixture(compiled(circuit), circuit)
     result = bondchain.run(circuit, 4, entropies=True, shots=50, seed=1, progress=False)
     np.testing.assert_allclose(result.entropies, 0, atol=1e-9)
+
+
+@pytest.mark.parametrize("is_in_a_model", [False, True])
+def test_too_many_operators_are_replaced_only_where_no_entanglement_is_read(is_in_a_model):
+    bases = [gates.RYGate(angle).to_matrix() for angle in np.linspace(0.1, 3, 129)]
+    error = aer.QuantumError([(Kraus([np.outer(ket, ket) for ket in basis]), 1 / 129) for basis in bases])
+    circuit, model = QuantumCircuit(2), aer.NoiseModel()
+    model.add_all_qubit_quantum_error(error, "z")
+    circuit.h(0), circuit.cx(0, 1), circuit.z(1) if is_in_a_model else circuit.append(error, [1])
+    options = {"shots": 20, "seed": 1, "progress": False, "noise_model": model if is_in_a_model else None}
+    assert len(bondchain.run(circuit, 4, **options).values) == 2
+    with pytest.raises(bondchain.BadInput, match="over 256 different Kraus operators"):
+        bondchain.run(circuit, 4, entropies=True, **options)
+
+
+def test_shots_under_only_coherent_errors_have_entropies_in_any_order():
+    circuit, noisy, model = QuantumCircuit(8), QuantumCircuit(8), aer.NoiseModel()
+    for qubit in [0, 1, 2, 3] * 3:
+        for each in circuit, noisy:
+            each.ry(0.4 + qubit, qubit), each.cx(qubit, qubit + 4)
+        noisy.rzz(0.1, qubit, qubit + 4)
+    model.add_all_qubit_quantum_error(aer.coherent_unitary_error(gates.RZZGate(0.1).to_matrix()), "cx")
+    wanted = bondchain.run(noisy, 16, entropies=True, progress=False).entropies
+    for shots in {"shots": 20}, {"shots": 1, "trajectory": 3}:
+        found = bondchain.run(circuit, 16, noise_model=model, entropies=True, seed=1, progress=False, **shots)
+        np.testing.assert_allclose(found.entropies, wanted, atol=1e-9)
+
+
+@pytest.mark.parametrize("is_in_readout", [False, True])
+def test_the_barrier_of_a_noisy_measure_all_repeats_no_point_and_changes_no_shot(is_in_readout):
+    circuit, model = QuantumCircuit(2), aer.NoiseModel()
+    for _ in range(3):
+        circuit.ry(0.4, 0), circuit.cz(0, 1), circuit.barrier()
+    circuit.measure_all()
+    if is_in_readout:
+        model.add_all_qubit_readout_error(aer.ReadoutError([[0.9, 0.1], [0.1, 0.9]]))
+    else:
+        model.add_all_qubit_quantum_error(aer.depolarizing_error(0.1, 1), "measure")
+    options = {"noise_model": model, "shots": 30, "seed": 1, "progress": False}
+    read = bondchain.run(circuit, 4, "X0", at_barriers=True, **options)
+    np.testing.assert_allclose(read.series.values[:-1, 0], np.sin([0.4, 0.8, 1.2]))
+    assert np.array_equal(read.classical_bits, bondchain.run(circuit, 4, "X0", **options).classical_bits)

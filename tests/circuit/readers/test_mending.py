@@ -1,15 +1,18 @@
 import io
 import uuid
 
+import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qpy
+from qiskit.circuit import Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import SparsePauliOp, Statevector
 from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
+from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.mixtures import of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
-from tests.circuit.programs import QASM2, assert_same_state, compiled, compiled_bytes, refusal
+from tests.circuit.programs import QASM2, assert_same_state, compiled, compiled_bytes, refusal, state_of
 
 STATE = [0.1, 0.7, 0.5, 0.5j]
 
@@ -126,3 +129,24 @@ def test_a_state_by_an_integer_keeps_all_its_bits_or_is_refused(method, is_neste
     assert "53 bits" in refusal(circuit_of(2**59 + 1))
     for source, state in (as_qpy(circuit_of(2**31)), 2**31), (circuit_of(2**59 + 2**35), 2**59 + 2**35):
         assert compiled_bytes(source) == compiled_bytes(circuit_of(f"{state:060b}"))
+
+
+@pytest.mark.parametrize("place", ["top", "loop", "block", "inverted block", "loop's variable"])
+def test_a_file_has_the_parameters_of_its_annotated_gates(place):
+    def circuit_at(angle):
+        inner, circuit, index = QuantumCircuit(3), QuantumCircuit(3), Parameter("index")
+        turn = angle * index if place == "loop's variable" else angle
+        inner.append(gates.RYGate(turn).control(2, annotated=True), range(3))
+        circuit.h([0, 1])
+        if "loop" in place:
+            circuit.for_loop(range(3), index if "variable" in place else None, inner, range(3), [])
+        elif place == "inverted block":
+            circuit.append(inner.to_gate().inverse(annotated=True), range(3))
+        else:
+            circuit.compose(inner, inplace=True, wrap=place == "block")
+        return circuit
+
+    loaded = sweep.load(as_qpy(circuit_at(Parameter("theta"))))
+    for angle in 0.3, 1.9:
+        found = state_of(compiled(sweep.bound(loaded, np.array([angle]))))
+        np.testing.assert_allclose(found, state_of(compiled(circuit_at(angle))), atol=1e-12)

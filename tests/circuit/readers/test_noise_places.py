@@ -217,3 +217,45 @@ def test_a_modified_gate_has_the_noise_of_the_standard_gate_that_it_is(call, nam
     start, is_pair = BRAKET + "ry(1) q;" + call, "q[1]" in call
     found = state(start, flips(on_two=[name]) if is_pair else flips([name]))
     np.testing.assert_allclose(found, state(start + "x q[0];" + "x q[1];" * is_pair), atol=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("call", "same"),
+    [
+        ("ctrl @ gphase(0.3) q[0];", "p(0.3) q[0];"),
+        ("ctrl(2) @ inv @ gphase(0.3) q[0], q[1];", "cp(-0.3) q[0], q[1];"),
+    ],
+)
+def test_a_controlled_phase_gets_the_noise_of_the_gate_that_it_is(call, same):
+    found, wanted = (state(f"{QASM3} ry(1) q; {each}", flips(["p"], ["cp"])) for each in (call, same))
+    np.testing.assert_allclose(found, wanted, atol=1e-12)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::PendingDeprecationWarning")
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: gates.ExactReciprocalGate(2, 0.5),
+        lambda: gates.IntegerComparatorGate(2, 1),
+        lambda: gates.LinearAmplitudeFunctionGate(2, 1, 0, (0, 1), (0, 1)),
+        lambda: gates.LinearPauliRotationsGate(2),
+        lambda: gates.PiecewiseChebyshevGate(0.3, 2, 1, [0, 4]),
+        lambda: gates.PiecewiseLinearPauliRotationsGate(2, [0, 2], [1, 2], [0, 1]),
+        lambda: gates.PiecewisePolynomialPauliRotationsGate(2, [0, 2], [[1], [2]]),
+        lambda: gates.PolynomialPauliRotationsGate(2, [1, 2]),
+        lambda: gates.QuadraticFormGate(2, [[1]], [1]),
+        lambda: gates.UniformSuperpositionGate(3),
+        lambda: gates.PhaseOracleGate("a & b"),
+        lambda: gates.BitFlipOracleGate("a ^ b"),
+        lambda: gates.MultiplierGate(2, 3),
+    ],
+)
+def test_an_inverse_that_has_lost_its_arguments_is_one_gate_but_a_block_by_its_name_is_not(make):
+    gate, model = make(), flips(ON_ONE, [*ON_TWO, "cry"])
+    circuit = QuantumCircuit(gate.num_qubits)
+    circuit.sx(circuit.qubits), circuit.tdg(circuit.qubits), circuit.append(gate.inverse(), circuit.qubits)
+    np.testing.assert_allclose(state(circuit, model), state(circuit), atol=1e-10)
+
+    block, own = QuantumCircuit(1, name=gate.name), QuantumCircuit(1)
+    block.x(0), own.append(block.to_gate().inverse(), [0])
+    np.testing.assert_allclose(state(own, model), [1, 0], atol=1e-12)

@@ -86,3 +86,17 @@ def test_the_bits_of_a_loop_of_one_pass_are_in_no_result(tmp_path):
 def test_a_loop_that_is_left_by_return_no_longer_counts_towards_the_size(tmp_path):
     text = "def f(qubit a) { for int i in [0:99] { x a; return; } }" + "f(q[0]);" * 5
     assert run(tmp_path, START + text).values.tolist() == [-1, 1, 1]
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        "box { c[0] = measure q[0]; seen = c[0]; }",
+        "box[100ns] { box { bit b = measure q[0]; seen = b; c[0] = b; } }",
+        "def read(qubit a) -> bit { box { return measure a; } } c[0] = read(q[0]); seen = c[0];",
+    ],
+)
+def test_a_measured_value_outlives_its_box(tmp_path, setting):
+    start = 'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q; bit[2] c; bool seen = false; x q[0];'
+    text = f"{start} {setting} if (seen) x q[1]; c[1] = measure q[1];"
+    assert run(tmp_path, text, shots=4, seed=1).outcomes == {"11": 4}

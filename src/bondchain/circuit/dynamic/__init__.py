@@ -4,6 +4,7 @@
     noise.py       noise models and channels, as checked data
     lowering.py    the passes, in order
     staircases.py  putting gates and events into steps, with those that a draw from the state needs
+    canonical.py   checking that a program from elsewhere has those
     carrying.py    handing classical bits from site to site
     bases.py       keeping a conserved charge visible
 

@@ -70,11 +70,20 @@ class Write(NamedTuple):
     qubit: int
 
 
+class SkippedReset(NamedTuple):
+    """A reset that was left out, because its qubit was still in |0>."""
+
+    qubit: int
+    place: int  # The circuit has so many gates and events before it,
+    barrier_count: int  # and so many barriers.
+
+
 class EventList(NamedTuple):
     actions: list[Action]
     matrices: Matrices
     rewrites: list[Write]  # In order, all writes of the bits that are written more than once.
-    skipped_resets: list[int]  # The qubits with a reset that was left out, because they were still in |0>.
+    skipped_resets: list[SkippedReset]
+    ends_with_measure_all: bool  # It was written so, and noise has left events behind that barrier.
 
 
 def is_event(rows: Array, matrices: Array) -> Array:

@@ -44,7 +44,11 @@ def write_dynamic(
     """`is_read` says that of each barrier. `facts` are the fields of the header that are known already."""
     site_count = max(2, qubit_count)
     at_stops = _writes_at_barriers(operations.rows, events, is_read) if options.may_stop else []
-    operations, order, is_order_forced = _in_order(_fuse_between(operations, events), site_count, options)
+    operations, is_order_forced = _fuse_between(operations, events), False
+    if all(map(is_fixed, events.actions)):  # As under coherent errors. All shots then have one state.
+        operations, order = in_one_order(operations, site_count, options)
+    else:
+        operations, order, is_order_forced = _in_order(operations, site_count, options)
     operations, swap_count = route(_fuse_between(operations, events), site_count)
     carrier = Carrier(
         {*range(len(facts["wiring"].measured_qubits)), *(write.held_by for _, write in at_stops)}

@@ -3,7 +3,7 @@
 An error there is a list of small circuits, each with a probability. Here it becomes a *channel*. If its
 Kraus operators are multiples of unitaries, that is a *mixture*, whose outcome does not depend on the state
 and so needs no staircase. The operators are kept: others could make the same mixed state, but not the same
-trajectories.
+trajectories. Only a channel with too many gets others. Where `must_keep` is true, that is refused instead.
 """
 
 import decimal
@@ -91,7 +91,8 @@ def as_json(source: Any) -> str:
 class NoiseModel:
     """Which channels follow which operation. An error on named qubits replaces that on all."""
 
-    def __init__(self, text: str) -> None:
+    def __init__(self, text: str, must_keep: bool = False) -> None:
+        self._must_keep = must_keep
         model = _decode(text or '{"errors": []}', _Model)
         self.has_noise_passes = model.may_relax_in_delays
         self._errors: dict[tuple[str, Qubits], _Error] = {}
@@ -123,7 +124,7 @@ class NoiseModel:
             return []
         if (key := (id(error), len(qubits))) not in self._channels:
             try:
-                self._channels[key] = _channels(error, len(qubits))
+                self._channels[key] = _channels(error, len(qubits), self._must_keep)
             except Refusal as refusal:
                 raise Refusal(f"in the noise of `{name}`, {refusal.problem}", refusal.fix) from None
         return self._channels[key]
@@ -132,15 +133,15 @@ class NoiseModel:
         return self._readouts.get((qubit,)) or self._readouts.get(())
 
 
-@lru_cache(maxsize=1)
-def read_model(text: str) -> NoiseModel:
+@lru_cache(maxsize=2)
+def read_model(text: str, must_keep: bool = False) -> NoiseModel:
     """The circuits of a list share one model, and working out a device's channels takes seconds."""
-    return NoiseModel(text)
+    return NoiseModel(text, must_keep)
 
 
-def channels_of_error(error: Any, qubit_count: int) -> list[Channel]:
+def channels_of_error(error: Any, qubit_count: int, must_keep: bool = False) -> list[Channel]:
     """Of one of Aer's errors that was appended to a circuit."""
-    return _channels(_decode(as_json(error), _Error), qubit_count)
+    return _channels(_decode(as_json(error), _Error), qubit_count, must_keep)
 
 
 def channels_of_kraus(
@@ -148,7 +149,8 @@ def channels_of_kraus(
 ) -> list[Channel]:
     """In Qiskit's order of qubits. `are_arbitrary`: Aer has chosen them, in place of those of an error."""
     _check_width(qubit_count)
-    return _simplest(_on_pair(np.array(operators, complex), tuple(range(qubit_count))), are_arbitrary)
+    on_pair = _on_pair(np.array(operators, complex), tuple(range(qubit_count)))
+    return _simplest(on_pair, must_keep=True, are_arbitrary=are_arbitrary)
 
 
 def readout_of(rows: Sequence[Any]) -> Readout:
@@ -189,15 +191,17 @@ def _normalised(chances: Sequence[Any]) -> tuple[float, ...]:
     return tuple(float(chance / total) for chance in chances)
 
 
-def _channels(error: _Error, qubit_count: int) -> list[Channel]:
+def _channels(error: _Error, qubit_count: int, must_keep: bool) -> list[Channel]:
     _check_width(qubit_count)
-    terms = [_operators(circuit, qubit_count) for circuit in error.instructions]
+    terms = [_operators(circuit, qubit_count, must_keep) for circuit in error.instructions]
     if len(terms) != len(error.rates if error.type == "plerror" else error.probabilities):
         raise Refusal("an error does not have one probability for each of its circuits.", FIX_OF_MODELS)
     if error.type != "plerror":
-        return _mixed(terms, _normalised(error.probabilities))
+        return _mixed(terms, _normalised(error.probabilities), must_keep)
     flips = [_chance_of_a_flip(rate) for rate in error.rates]  # Each term happens or not by itself.
-    each = (_mixed([_PAULI_PAIRS[:1], term], (1 - p, p)) for term, p in zip(terms, flips, strict=True))
+    each = (
+        _mixed([_PAULI_PAIRS[:1], term], (1 - p, p), must_keep) for term, p in zip(terms, flips, strict=True)
+    )
     return [channel for channels in each for channel in channels]
 
 
@@ -207,13 +211,13 @@ def _chance_of_a_flip(rate: float) -> float:
         return float((1 - (-2 * decimal.Decimal.from_float(rate)).exp()) / 2)
 
 
-def _mixed(terms: list[Array], chances: Sequence[float]) -> list[Channel]:
+def _mixed(terms: list[Array], chances: Sequence[float], must_keep: bool) -> list[Channel]:
     """Each term has the Kraus operators of one circuit."""
     matrices = np.concatenate(terms)
     if len(terms) == len(matrices) <= MAX_OUTCOMES and are_unitary(matrices):
         return _mixture(matrices, np.array(chances))
     scales = np.sqrt(np.repeat(chances, [len(term) for term in terms]))
-    return _simplest(matrices * scales[:, None, None])
+    return _simplest(matrices * scales[:, None, None], must_keep)
 
 
 def _mixture(unitaries: Array, chances: Array) -> list[Channel]:
@@ -221,11 +225,11 @@ def _mixture(unitaries: Array, chances: Array) -> list[Channel]:
     return [Channel(unitaries, _normalised(chances.tolist()) if len(chances) > 1 else ())]
 
 
-def _simplest(operators: Array, are_arbitrary: bool = False) -> list[Channel]:
+def _simplest(operators: Array, must_keep: bool, are_arbitrary: bool = False) -> list[Channel]:
     """The channel with these Kraus operators: as a mixture, if they show one."""
     if not abs(multiply(adjoint(operators), operators).sum(axis=0) - np.eye(4)).max() <= TOLERANCE:
         raise Refusal("the Kraus operators of a channel do not keep the norm.", "check that sum K†K = 1.")
-    operators = _fewest(operators)
+    operators = _fewest(operators, must_keep)
     weights = np.sum(operators.real**2 + operators.imag**2, axis=(1, 2)) / 4
     operators, weights = operators[weights > NEGLIGIBLE], weights[weights > NEGLIGIBLE]
     if are_unitary(unitaries := operators * (1 / np.sqrt(weights))[:, None, None], 1e-12):
@@ -242,7 +246,7 @@ def _gram(vectors: Array) -> Array:
     return np.asarray(library.times(vectors[:, :, None], vectors[:, None, :].conj()).sum(axis=0))
 
 
-def _fewest(operators: Array) -> Array:
+def _fewest(operators: Array, must_keep: bool) -> Array:
     """Operators that are multiples of each other leave the same state, so they can be one outcome."""
     if len(operators) <= len(_PAULI_PAIRS):  # So few are not worth the search.
         return operators
@@ -253,6 +257,12 @@ def _fewest(operators: Array) -> Array:
         ray = _gram(entries[None, number]) * (1 / weights[number])  # It is the same for every multiple.
         totals[firsts.setdefault((ray.round(12) + 0).tobytes(), number)] += weights[number]
     if len(kept := list(firsts.values())) > MAX_OUTCOMES:
+        if must_keep:
+            raise Refusal(
+                f"an error has over {MAX_OUTCOMES} different Kraus operators, so we can keep only the mixed "
+                "state that they make. Entropies and spectra also depend on the operators themselves.",
+                "use fewer operators, append the parts of a composed error one by one, or read only means.",
+            )
         return _sixteen_others(operators)
     return np.asarray(operators[kept] * np.sqrt(totals[kept] / weights[kept])[:, None, None])
 
@@ -266,14 +276,14 @@ def _sixteen_others(operators: Array) -> Array:
     return np.reshape(found, (-1, 4, 4))
 
 
-def _operators(circuit: list[_Instruction], qubit_count: int) -> Array:
+def _operators(circuit: list[_Instruction], qubit_count: int, must_keep: bool) -> Array:
     operators = _PAULI_PAIRS[:1]
     for instruction in circuit:
         qubits = instruction.qubits
         if not qubits or len(set(qubits)) < len(qubits) or max(qubits) >= qubit_count:
             raise Refusal(f"an error does not fit on {qubit_count} qubits.", "give it the size of its gate.")
-        later = _fewest(_on_pair(_matrices(instruction), qubits))
-        operators = _fewest(multiply(later[:, None], operators[None]).reshape(-1, 4, 4))
+        later = _fewest(_on_pair(_matrices(instruction), qubits), must_keep)
+        operators = _fewest(multiply(later[:, None], operators[None]).reshape(-1, 4, 4), must_keep)
     return operators
 
 

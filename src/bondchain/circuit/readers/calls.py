@@ -46,9 +46,9 @@ class CallCollector:
         self._measured: set[int] = set()
         self._batches = [operations.NOTHING]
         self._keeps_steps = converter.options.keeps_steps
-        self._loop_counts: list[int] = []  # Of the loops whose passes are all the same.
-        self._loop_rows: list[int] = []  # Where each of them starts and stops.
-        self._loop_calls: list[int] = []  # Those of the present batch, whose rows are not yet known.
+        self.loops: list[Repeat] = []  # In calls.
+        self._calls_so_far = 0  # In all batches.
+        self._row_ends = [np.zeros(1, np.int64)]  # After this 0, for each batch: where each call's rows end.
 
     def add(
         self, circuit: QuantumCircuit, wires: Sequence[int], bits: Sequence[int] = (), repeats: int = 1
@@ -59,8 +59,13 @@ class CallCollector:
             self._call(library.GLOBAL_PHASE, self.angles_of("global phase", [circuit.global_phase]), [0])
         wire_of = dict(zip(circuit.qubits, wires, strict=True))
         bit_of = dict(zip(circuit.clbits, bits, strict=False))
+        written_out, places = circuit.metadata.get(kinds.WRITTEN_OUT_LOOPS, ()), [self._calls_so_far]
         for item in circuit.data:
             self._add_item(item, [wire_of[qubit] for qubit in item.qubits], bit_of, repeats)
+            if written_out:
+                places.append(self._calls_so_far)
+        for bounds in written_out:
+            self._note_loop([places[at] for at in bounds])
 
     def _add_item(
         self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
@@ -103,17 +108,22 @@ class CallCollector:
             self._row_count += placed.rows.size // 3
             refusals.check_gate_count(self._row_count)
         batch, ends = operations.weave(groups, self._call_count)
-        self._loop_rows += [first_row + (ends.item(calls - 1) if calls else 0) for calls in self._loop_calls]
-        self._loop_calls.clear()
+        if self._keeps_steps:
+            self._row_ends.append(first_row + ends)
         self._batches.append(operations.shrink(batch, self._qubit_count, self._keeps_steps))
         self._calls.clear()
         self._call_count = 0
         return self._batches
 
     def repeats(self) -> tuple[Repeat, ...]:
-        """The loops in the batches that have been flushed. Fusing would have moved their rows."""
-        starts, stops = self._loop_rows[::2], self._loop_rows[1::2]
-        return tuple(map(Repeat, starts, stops, self._loop_counts)) if self._keeps_steps else ()
+        """The loops in rows, once all has been flushed. Fusing would have moved their rows."""
+        row_ends = np.concatenate(self._row_ends)
+        return tuple(loop.moved(row_ends) for loop in self.loops) if self._keeps_steps else ()
+
+    def _note_loop(self, bounds: list[int]) -> None:
+        """So many calls come before each pass, and before the end."""
+        if len(bounds) > 2 and self._converter.options.counts_layers:
+            self.loops.append(Repeat(bounds[0], bounds[-1], len(bounds) - 1, tuple(bounds[1:-1])))
 
     def _add_structure(
         self, item: qk.CircuitInstruction, qubits: list[int], bits: list[int], repeats: int
@@ -150,21 +160,23 @@ class CallCollector:
     def _add_loop(self, loop: qk.ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
         values, variable, body = loop.params
         count = guarded(lambda: len(values), "loop over a fixed range.")
-        is_unchanging = bool(qubits) and not bits and variable not in body.parameters
+        uses_variable, bounds = variable in body.parameters, [self._calls_so_far]
+        is_unchanging = bool(qubits) and not bits and not uses_variable
         if count > 1 and is_unchanging and (gate := self._as_gate(self._converter.of_body, body, "for")):
             refusals.check_gate_count(repeats * count * len(qubits))
             self._touch(list(_acted_on(body, qubits)))
-            self._loop_counts.append(count)
-            self._loop_calls.append(self._call_count)
             for _ in range(count):
                 self._call(gate, [], qubits)
-            self._loop_calls.append(self._call_count)
+            self.loops.append(Repeat(bounds[0], self._calls_so_far, count))
             return
         for value in values:
             if isinstance(variable, expr.Var):
                 self._set_variable(variable, value)
             bound = with_values(body, {variable: value}) if isinstance(variable, qk.Parameter) else body
             self.add(bound, qubits, bits, repeats * count)
+            bounds.append(self._calls_so_far)
+        if not (uses_variable or isinstance(variable, expr.Var)):
+            self._note_loop(bounds)
 
     def _set_variable(self, variable: expr.Var, value: int) -> None:
         """Only a dynamic circuit can read it."""
@@ -213,6 +225,7 @@ class CallCollector:
         all_qubits += qubits
         self.size += gate.size
         self._call_count += 1
+        self._calls_so_far += 1
         if self._call_count == BATCH:
             self.flush()
 

@@ -26,6 +26,7 @@ from bondchain.circuit.dynamic.events import (
     RESET,
     EventList,
     Matrices,
+    SkippedReset,
     Write,
     is_event,
     on_left,
@@ -89,6 +90,16 @@ def _kraus_of_saved_error(operation: Any) -> Any:
     return block.data[0].operation if is_channel(block.data[0].operation) else None
 
 
+def _ends_with_measure_all(circuit: QuantumCircuit) -> bool:
+    """Is its last barrier followed by measurements of all qubits, and by nothing else?"""
+    measured = set[qk.Qubit]()
+    for item in reversed(circuit.data):
+        if not isinstance(item.operation, qk.Measure):
+            return isinstance(item.operation, qk.Barrier) and len(measured) == circuit.num_qubits
+        measured.update(item.qubits)
+    return False
+
+
 def _has_branch_for_the_rest(operation: Any) -> bool:
     if isinstance(operation, qk.IfElseOp):
         return len(operation.blocks) == 2
@@ -112,12 +123,13 @@ class _EventCollector(CallCollector):
         self._resetting = self._matrices.numbers(on_left(RESET))
         self.cells = CellWriter(self._append, measuring, circuit.num_clbits, finals, folds_known_bits)
         self._memory = self.cells.memory
-        self._noise = noise.read_model(converter.options.noise)
+        self._noise = noise.read_model(converter.options.noise, converter.options.reads_entanglement)
         self._noise_places = NoisePlaces(circuit, self._noise.names, converter)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._noise_count = 0  # How many of the model's channels have been placed.
         self._read_bits: set[int] = set()
-        self._skipped_resets: list[int] = []
+        self._skipped_resets: list[tuple[int, int]] = []  # The qubit of each, and the calls before it.
+        self._ends_with_measure_all = _ends_with_measure_all(circuit)
         self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
         self._channel_numbers: dict[int, tuple[int, ...]] = {}  # Of their matrices, by the id of any channel.
         self.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
@@ -169,10 +181,18 @@ class _EventCollector(CallCollector):
             bits = tuple(names[bit] for bit in action.bits if names[bit] in wanted)
             actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
         rows = np.delete(joined.rows, event_rows[~is_kept], axis=0)
-        events = EventList(actions, self._matrices, rewrites, self._skipped_resets)
-        loops = np.array(self.repeats() if self._converter.options.counts_layers else (), int).reshape(-1, 3)
-        loops[:, :2] -= np.searchsorted(event_rows[~is_kept], loops[:, :2])
-        return Operations(rows, joined.matrices), events, tuple(Repeat(*each) for each in loops.tolist())
+        self._row_ends = [ends - np.searchsorted(event_rows[~is_kept], ends) for ends in self._row_ends]
+        has_noisy_end = self._ends_with_measure_all and bool(rows[-1, 0] != NONE)
+        events = EventList(actions, self._matrices, rewrites, self._placed_resets(rows), has_noisy_end)
+        loops = self.repeats() if self._converter.options.counts_layers else ()
+        return Operations(rows, joined.matrices), events, loops
+
+    def _placed_resets(self, rows: Array) -> list[SkippedReset]:
+        qubits, calls = np.array(self._skipped_resets, int).reshape(-1, 2).T
+        row_counts = np.concatenate(self._row_ends)[calls]
+        barrier_counts = np.searchsorted(np.flatnonzero(rows[:, 0] == NONE), row_counts)
+        places = row_counts - barrier_counts
+        return list(map(SkippedReset, qubits.tolist(), places.tolist(), barrier_counts.tolist()))
 
     def _needs_no_events(self, is_kept: Array, event_rows: Array) -> bool:
         """Do those that are kept only set bits to known values? The wiring then says how the bits end.
@@ -317,7 +337,7 @@ class _EventCollector(CallCollector):
             channels = (
                 noise.channels_of_kraus(operation.params, len(qubits), are_arbitrary)
                 if error is None
-                else noise.channels_of_error(error, len(qubits))
+                else noise.channels_of_error(error, len(qubits), self._converter.options.reads_entanglement)
             )
             self._known_channels[key] = channels, error  # The error is kept so that its id is too.
         self._add_channels(self._known_channels[key][0], qubits)
@@ -349,7 +369,7 @@ class _EventCollector(CallCollector):
 
     def _reset(self, qubit: int) -> None:
         if qubit in self._fresh:
-            self._skipped_resets.append(qubit)
+            self._skipped_resets.append((qubit, self._calls_so_far))
             self.needs_zero_start = True
         else:
             self._add_event(Action(self._resetting, condition=self._guard), [qubit])

@@ -83,6 +83,27 @@ def check_integer_states(circuits: list[QuantumCircuit], data: bytes) -> None:
             )
 
 
+def with_annotated_parameters(circuit: QuantumCircuit) -> QuantumCircuit:
+    """Qiskit's loader lists an annotated gate's modifiers as its parameters, so the circuit lacks those."""
+    mended = circuit.copy_empty_like()
+    for item in circuit.data:
+        is_sound = item.is_standard_gate()
+        mended._append(
+            item if is_sound else qk.CircuitInstruction(_mended(item.operation), item.qubits, item.clbits)
+        )
+    return mended
+
+
+def _mended(operation: Any) -> Any:
+    if isinstance(operation, qk.ControlFlowOp):
+        return operation.replace_blocks(list(map(with_annotated_parameters, operation.blocks)))
+    if isinstance(operation, qk.AnnotatedOperation):
+        return qk.AnnotatedOperation(_mended(operation.base_op), operation.modifiers)
+    if type(operation) in (qk.Gate, qk.Instruction) and operation.definition is not None:
+        operation.definition = with_annotated_parameters(operation.definition)
+    return operation
+
+
 def _may_have_changed(state: complex) -> bool:
     """An older loader keeps a large integer, but the file has only its first 53 bits."""
     return state == 2**32 - 1 or abs(state) >= 2**53

@@ -16,8 +16,10 @@ from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 from qiskit.circuit.library import (
     DiagonalGate,
+    GlobalPhaseGate,
     Initialize,
     PauliGate,
+    PhaseGate,
     UCGate,
     UnitaryGate,
     get_standard_gate_name_mapping,
@@ -58,7 +60,7 @@ class Place(NamedTuple):
 
 def with_written_gates(circuit: QuantumCircuit, written: Mapping[str, WrittenGate]) -> QuantumCircuit:
     """Marks a circuit as loaded from OpenQASM. That has no labels, so there a label is a written name."""
-    circuit.metadata = {_WRITTEN_GATES: written}
+    circuit.metadata = circuit.metadata | {_WRITTEN_GATES: written}
     return circuit
 
 
@@ -191,7 +193,15 @@ def _parts_at_any_angles(gate: qk.ControlledGate) -> QuantumCircuit:
 
 
 def _standard_after(gate: Any, modifier: Any) -> Any:
-    """As `modifiers.as_standard`, but also for powers that are no rotations: `pow(2) @ t` is `s`."""
+    """As `modifiers.as_standard`, but also for powers that are no rotations: `pow(2) @ t` is `s`.
+
+    And a controlled phase is `p` on the last of its controls, if that is closed.
+    """
+    if isinstance(gate, GlobalPhaseGate) and isinstance(modifier, qk.ControlModifier):
+        if (others := modifier.num_ctrl_qubits - 1) < 0 or not modifier.ctrl_state >> others:
+            return None
+        gate, state = PhaseGate(*gate.params), modifier.ctrl_state - (1 << others)
+        return modifiers.as_standard(gate, qk.ControlModifier(others, state)) if others else gate
     found = modifiers.as_standard(gate, modifier)
     if found is not None or not (kinds.is_standard(gate) and isinstance(modifier, qk.PowerModifier)):
         return found

@@ -71,6 +71,8 @@ def load_qpy_list(data: bytes) -> list[QuantumCircuit]:
     circuits: list[QuantumCircuit] = guarded(lambda: qpy.load(io.BytesIO(data)), fix)
     mending.check_qpy(data)
     mending.check_integer_states(circuits, data)
+    if b"annotated" in data:
+        circuits = guarded(lambda: list(map(mending.with_annotated_parameters, circuits)), fix)
     for circuit in circuits:
         choices.mark_as_file(circuit)
     return circuits

@@ -11,7 +11,7 @@ from qiskit import QuantumCircuit, qasm3
 from qiskit.circuit import Parameter, ParameterExpression, ParameterVector, ParameterVectorElement
 
 from bondchain.circuit import shape
-from bondchain.circuit.operations import Gate, Operations, place
+from bondchain.circuit.operations import Gate, Operations, join, place
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.calls import CallCollector, GateConverter, with_phase_noted
 from bondchain.circuit.readers.gates.binding import with_values
@@ -23,6 +23,7 @@ from bondchain.circuit.readers.qasm import source_with_inputs
 from bondchain.circuit.readers.qiskit import load_qpy, read_circuit
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
+from bondchain.circuit.steps.marks import take_marks
 from bondchain.mps.tensor import Array
 
 _NAMES = {gate: name for name, gate in shape.GATES.items()}
@@ -142,15 +143,12 @@ def read_sweep(
         return None  # If it is the circuit's fault, or a point's, compiling that point will say so.
     wiring = with_phase_noted(first.wiring, circuit, options)  # The phase may be 0 at the first point.
     facts = first.qubit_count, wiring, tuple(sorted(first.standard_names))
-    found = Shape(options, *facts, groups, constants, angles.shape[1])
-    if not found.is_sound():
-        return None
-    if first.repeats and options.counts_layers:
-        try:
-            found.program_at(angles[0])
-        except Refusal:
-            return None  # A shape keeps no loop, and only the loop may show where the steps end.
-    return found, angles
+    are_steps_marked = options.counts_layers and len(
+        take_marks(join(first.batches), first.repeats)[1].loop_ends
+    )
+    loops = tuple(calls.loops) if are_steps_marked else ()
+    found = Shape(options, *facts, groups, constants, angles.shape[1], loops)
+    return (found, angles) if found.is_sound() else None
 
 
 class _ShapeCollector(CallCollector):

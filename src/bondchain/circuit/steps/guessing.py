@@ -73,11 +73,14 @@ class GuessedSteps(Layers):
         if self.step_layers or self.is_brickwork() or not is_costly:
             for every_layers in {1, 2, self.step_layers or 1, self.longest_step()}:
                 with suppress(Refusal):
-                    found.append(self.places(every_layers, ""))
+                    found.append(self.places(every_layers, "", is_read=False))
         return np.unique(np.concatenate(found))
 
-    def places(self, every_layers: int, fix: str) -> Array:
-        """The place after every so many layers, but none after the last layer."""
+    def places(self, every_layers: int, fix: str, is_read: bool = True) -> Array:
+        """The place after every so many layers, but none after the last layer.
+
+        Unless the state `is_read` there, a reset that could be in either step is taken to end the first.
+        """
         if (marked := self.marked_places(every_layers)) is not None:
             return marked
         self._check_steps_end(every_layers, fix)
@@ -96,7 +99,7 @@ class GuessedSteps(Layers):
                 "lack a layer, so it is unclear where a step ends.",
                 fix,
             )
-        closing_count = self._closing_count(ends[has_gap], starts[has_gap]) if has_gap.any() else 0
+        closing_count = self._closing_count(ends[has_gap], starts[has_gap], is_read) if has_gap.any() else 0
         places = ends + (closing_count or 0) * has_gap
         _, barrier_counts = marks_within(self.barriers, ends, starts)
         if closing_count is None or not np.isin(places[barrier_counts > 0], self.barriers).all():
@@ -240,7 +243,7 @@ class GuessedSteps(Layers):
         bounds = zip(self.starts, self.ends, strict=True)
         return _numbered(self.gates[start:end].tobytes() for start, end in bounds)
 
-    def _closing_count(self, gap_starts: Array, gap_ends: Array) -> int | None:
+    def _closing_count(self, gap_starts: Array, gap_ends: Array, is_read: bool) -> int | None:
         """How many gates of these gaps, which all have one shape, end a step. The rest begin the next.
 
         The ends of the circuit tell. What ends a step also follows the last layer, and what begins one also
@@ -255,8 +258,23 @@ class GuessedSteps(Layers):
             if least > most:
                 least = self._least_with_skipped_resets(rows, places, least)
             if least <= most:  # The count is known if its bounds meet.
-                return most if least == most else None
+                is_known = least == most and not (is_read and self._least_as_written(rows, places) < most)
+                return most if is_known else None
         return None
+
+    def _least_as_written(self, rows: Array, places: Array) -> int:
+        """The fewest gates of each gap that can end a step, with the skipped resets back in their places."""
+        resets, length = places[0, self.is_like_skipped[places[0]]], int(places.shape[1])
+        if len(resets) == 0:
+            return length
+        # If the steps have no barriers, what comes before one prepares the state.
+        barrier_count = 0 if len(self.inner_barriers) else np.sum(self.barriers <= self.body.start)
+        early = (each for each in self.skipped_resets if each.place <= self.body.start)
+        skipped = [each for each in early if each.barrier_count >= barrier_count]
+        put_back = np.tile(rows[resets[-1]], (len(skipped), 1))
+        put_back[:, 0] = [each.qubit for each in skipped]
+        opening = np.insert(rows[: self.body.start], [each.place for each in skipped], put_back, axis=0)
+        return length - _shared_length(rows[places[:, ::-1]], opening[::-1])
 
     def _closing_bounds(self, rows: Array, gaps: Array) -> tuple[int, int]:
         """The fewest and the most gates of each gap that the two ends of the circuit allow to end a step."""

@@ -31,7 +31,8 @@ class Layers:
         self.is_measurement, self.is_reset = (_has(each, operations, events) for each in (MEASURE, RESET))
         # The reader has left out final measurements and needless resets. These rows are their like.
         self.is_like_final = self.is_measurement & np.isin(operations.rows[:, 0], sampled)
-        skipped = events.skipped_resets if events else []
+        self.skipped_resets = events.skipped_resets if events else []
+        skipped = [each.qubit for each in self.skipped_resets]
         self.is_like_skipped = self.is_reset & np.isin(operations.rows[:, 0], skipped)
         self.barriers = barriers = marks.barriers
         self._loop_ends, self.matrices, self.numbers = (

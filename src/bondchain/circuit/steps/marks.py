@@ -37,7 +37,8 @@ def take_marks(operations: Operations, repeats: Sequence[Repeat]) -> tuple[Opera
 def _loop_ends(rows: Array, repeats: Sequence[Repeat]) -> Array:
     """A loop with two-qubit gates outside it may be out of step, as when it stands between two half steps."""
     if repeats and len(pairs := np.flatnonzero(rows[:, 1] != NONE)):
-        for start, stop, pass_count in repeats:
+        for start, stop, pass_count, inner_ends in repeats:
             if start <= pairs[0] and pairs[-1] < stop:
-                return start + (stop - start) // pass_count * np.arange(1, pass_count)
+                even_ends = start + (stop - start) // pass_count * np.arange(1, pass_count)
+                return np.array(inner_ends) if inner_ends else even_ends
     return _NO_PLACES

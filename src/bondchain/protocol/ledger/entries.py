@@ -26,7 +26,7 @@ from bondchain.schemas.submission import Tuning
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 StatePart = Literal["start", "bra"]  # The fields of `Inputs` that are states.
 
-COMPILER_EDITION = 2  # Raise this when a wrong answer of the compiler is fixed.
+COMPILER_EDITION = 3  # Raise this when a wrong answer of the compiler is fixed.
 # Raise this too if that touches common circuits, or when nodes can no longer read the inputs that it used to
 # write. Unfinished runs that were compiled before then wait to be submitted again.
 OLDEST_RUNNING_EDITION = 1

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.circuit.programs import compiled, refusal
+from tests.circuit.programs import compiled, refusal, state_of
 from tests.circuit.readers.dialects.test_exports import run
 
 QELIB, HQSLIB = (f'OPENQASM 2.0;\ninclude "{name}.inc";\n' for name in ("qelib1", "hqslib1"))
@@ -68,3 +68,25 @@ def test_the_librarys_gates_may_be_declared_as_opaque(tmp_path, beginning):
     declarations = "opaque sleep(t) a; opaque order2\na,b; opaque U1q(a,b) q;"
     calls = "sleep(1) q[0]; order2 q[0],q[1]; U1q(pi,0) q[1]; measure q -> c;"
     assert outcome(tmp_path, HQSLIB + declarations + REGISTERS + beginning + calls) == "10"
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "rccx q[0],q[1],q[2];",
+        "rc3x q[0],q[1],q[2],q[3];",
+        "c3sqrtx q[0],q[1],q[2],q[3];",
+        "u0(2) q[0];",
+        "rx(asin(0.3) + acos(1/4) * atan(2)) q[0];",
+        "opaque delay(param0) q0; opaque delay_1(param0) q0; delay(100.0) q[0]; delay_1(20) q[1];",
+        "opaque unused a;",
+        "gate Mine a { h a; } Mine q[0];",
+    ],
+)
+@pytest.mark.parametrize("beginning", ["reset q[0];", "if(c[0]==1) x q[0];"])
+def test_no_other_statement_takes_away_what_version_2_has(beginning, statements):
+    start = f"{QELIB}qreg q[4]; creg c[2];"
+    found, wanted = (
+        state_of(compiled(f"{start}{each} u(1,2,3) q; {statements}")) for each in (beginning, "")
+    )
+    np.testing.assert_allclose(found, wanted, atol=1e-12)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import scipy.linalg
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, InverseModifier, Parameter
+from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, Instruction, InverseModifier, Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import Pauli, SparsePauliOp, random_clifford, random_statevector, random_unitary
 from threadpoolctl import threadpool_limits
@@ -221,3 +221,38 @@ def test_a_wide_block_in_a_file_may_have_got_its_controls_in_steps(steps):
     wanted = circuit.compose(block, range(sum(steps), 13))
     circuit.append(gate, circuit.qubits)
     assert_same_state(compiled(as_qpy(circuit)), wanted)
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+@pytest.mark.parametrize("wrapping", ["none", "block", "control", "annotated"])
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: gates.StatePreparation(random_statevector(8, seed=1)),
+        lambda: gates.StatePreparation(random_statevector(8, seed=1)).inverse(),
+        lambda: gates.Isometry(random_unitary(8, seed=1).data[:, :2], 0, 0),
+        lambda: gates.UCGate([random_unitary(2, seed=seed).data for seed in range(4)]),
+    ],
+)
+def test_a_reversed_synthesis_runs_backwards_as_in_qiskit(make, wrapping, count):
+    gate = make()
+    assert gate.definition  # Only one that Qiskit remembers is reversed.
+    inner, circuit = QuantumCircuit(3), QuantumCircuit(4)
+    inner.append(gate, range(3))
+    for _ in range(count):
+        inner = inner.reverse_ops()
+    circuit.h(3)
+    if wrapping in ("none", "block"):
+        circuit.compose(inner, range(3), inplace=True, wrap=wrapping == "block")
+    elif wrapping == "control" and isinstance(gate, Gate):
+        circuit.append(inner.to_gate().control(1, annotated=False), [3, 0, 1, 2])
+    else:
+        circuit.append(AnnotatedOperation(inner.data[0].operation, ControlModifier(1)), [3, 0, 1, 2])
+    assert_same_state(compiled(circuit), circuit)
+
+
+@pytest.mark.parametrize("name", ["density_matrix", "stabilizer", "unitary", "superop"])
+def test_each_of_aers_instructions_that_set_a_state_names_our_option(name):
+    circuit = QuantumCircuit(1)
+    circuit.append(Instruction(f"set_{name}", 1, 0, []), [0])
+    assert "`start_state`" in refusal(circuit)

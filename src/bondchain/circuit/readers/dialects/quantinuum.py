@@ -43,6 +43,7 @@ def without_native_declarations(text: bytes) -> bytes:
 
 
 def with_real_numbers(angles: bytes) -> bytes:
+    angles = re.sub(rb"\ba(?=(?:sin|cos|tan)\b)", b"arc", angles)
     return re.sub(rb"\bln\b", b"log", _WHOLE_NUMBER.sub(rb"\g<0>.0", angles).replace(b"^", b"**"))
 
 

@@ -22,6 +22,14 @@ from bondchain.circuit.refusals import Refusal, line_at
 _ONLY_IN_2 = (
     Supplied(b"c3x a,b,c,d { ctrl(3) @ x a,b,c,d; }", "mcx"),
     Supplied(b"c4x a,b,c,d,e { ctrl(4) @ x a,b,c,d,e; }", "mcx"),
+    Supplied(b"c3sqrtx a,b,c,d { ctrl(3) @ sx a,b,c,d; }", "c3sx"),
+    Supplied(b"rccx a,b,c { h c; t c; cx b,c; tdg c; cx a,c; t c; cx b,c; tdg c; h c; }"),
+    Supplied(
+        b"rc3x a,b,c,d { h d; t d; cx c,d; tdg d; h d; cx a,d; t d; cx b,d; tdg d; cx a,d; t d; cx b,d;"
+        b" tdg d; h d; t d; cx c,d; tdg d; h d; }",
+        "rcccx",
+    ),
+    Supplied(b"u0(gamma) a { id a; }"),
 )
 # Any text is a row of these: blanks, a condition, the first word, angles, the rest, and the closing sign.
 _STATEMENT = re.compile(
@@ -32,6 +40,7 @@ _BITS = re.compile(word(b"creg") + rb"\s+(\w+)\s*\[\s*(\d{1,9})\s*\]")
 _WIDE_IDENTITY = re.compile(word(b"id") + rb"\b(?:\s*+;|[^;,\n]*+,)")
 _CONDITION_ON_A_BIT = re.compile(word(b"if") + rb"\s*\(\s*\w+\s*\[")
 _PLAIN_CONDITION = word(b"if") + rb"\s*\(\s*\w+\s*==\s*\d+\s*\)"
+_DELAY = re.compile(rb"delay(?:_\d+)?")  # Qiskit exports each length of delay under a name of its own.
 _UNDER_A_CONDITION = re.compile(_PLAIN_CONDITION + rb"\s*(\w+)")
 
 
@@ -39,7 +48,9 @@ def may_need_rewriting(text: bytes) -> bool:
     if any(sign in text for sign in (b"hqslib1", b"gphase", b"cs ", b"csdg", b"hyz", b"==")):
         return True
     gates, registers = declared_gates(text), declared(text, b"qreg", b"creg")
-    return bool(_WIDE_IDENTITY.search(text)) or any(names.is_taken(name, gates) for name in registers)
+    if _WIDE_IDENTITY.search(text) or names.gates_to_rename(gates, (), 2):
+        return True
+    return any(names.is_taken(name, gates) for name in registers)
 
 
 class Rewriter:
@@ -48,6 +59,8 @@ class Rewriter:
         text = quantinuum.without_native_declarations(text) if self._has_hqslib else text
         self._text, self._own_gates = text, declared_gates(text)
         self._version = 3 if self._needs_version_3() else 2
+        opaque = declared(text, b"opaque") if self._version == 3 else ()
+        self._delays = set(filter(_DELAY.fullmatch, opaque))  # Version 3 has a statement for these.
         offered = quantinuum.NATIVE_GATES if self._has_hqslib else ()
         only_in_2 = _ONLY_IN_2 if self._version == 3 else ()
         self._supplied = lacking(
@@ -91,6 +104,8 @@ class Rewriter:
     ) -> bytes:
         if b"=" in rest:
             return blanks + self._assignment(condition, first, angles + rest) + end
+        if first == b"opaque" and self._version == 3:  # A call of it is then refused as not defined.
+            return blanks + b"\n" * (angles + rest).count(b"\n")
         if first in (b"gate", b"opaque"):
             return blanks + condition + first + self._heading(angles + rest, has_body=end == b"{") + end
         if first in (b"OPENQASM", b"include"):
@@ -106,6 +121,8 @@ class Rewriter:
             return blanks + condition + first + angles + rest + end
         if angles and self._version == 3:
             angles = quantinuum.with_real_numbers(angles)
+        if first in self._delays and angles:
+            return blanks + condition + b"delay[%bdt]" % angles.strip()[1:-1].strip() + rest + end
         if first in self._gates or (calls := self._in_place_of(first, angles, rest)) is None:
             return blanks + condition + self._new_gates.get(first, first) + angles + rest + end
         on_one_line = b"".join(condition + call + end for call in calls).replace(b"\n", b" ")

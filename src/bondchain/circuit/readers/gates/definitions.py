@@ -6,6 +6,7 @@ part of it, Qiskit's choice of the rest is kept if its synthesis proves right on
 gate is refused: see choices.py.
 """
 
+import re
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, islice
@@ -48,6 +49,7 @@ _IN_PLACE_OF_AERS = {
     "Only states are simulated, and no operators",
     "set_statevector": "begin with `initialize`, or give `start_state` to bondchain.run",
     "set_matrix_product_state": "give that state as `start_state` to bondchain.run",
+    "set_": "begin with gates that prepare the state, or give a pure one as `start_state` to bondchain.run",
 }
 
 
@@ -96,6 +98,8 @@ def applied_to(operation: Any, states: Array) -> Array:
 
 def qubits_taken_for_zero(operation: Any) -> range | None:
     """Those of a state or an isometry, less any ancillas, which are left alone. None if it has none."""
+    if _is_reversed(operation):
+        return None
     if type(operation) is gates.Isometry:
         count, inputs = (size.bit_length() - 1 for size in np.shape(operation.params[0]))
         return range(inputs, count) or None
@@ -196,6 +200,8 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
     kind = type(operation)
     if _is_a_matrix(operation):
         return synthesis.of_unitary(matrix_of(operation), _backwards(operation.num_qubits))
+    if _is_reversed(operation):
+        return None
     if kind is gates.StatePreparation and has_vector(operation):
         # An inverse must undo the very gate that prepares the state, on whatever input.
         forward = gates.StatePreparation(_columns(operation).ravel())
@@ -206,6 +212,17 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
     if kind is gates.UCGate:
         return _multiplexer(operation)
     return None
+
+
+def _is_reversed(operation: Any) -> bool:
+    """Has `reverse_ops` turned its remembered definition round? Then its numbers no longer say what it does.
+
+    Qiskit adds to the name each time that it does so.
+    """
+    if getattr(operation, "_definition", None) is None:
+        return False
+    suffixes = re.search(r"(?:_reverse)+$", operation.name)
+    return bool(suffixes and suffixes[0].count("_") % 2)
 
 
 def _isometry(operation: Any) -> list[Factor]:

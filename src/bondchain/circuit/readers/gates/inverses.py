@@ -1,7 +1,8 @@
 """Recognise the inverses of Qiskit's gates.
 
 If an inverse has no class of its own, Qiskit makes a plain `Gate` of it, like a block of the user's. Such a
-gate counts as the library's if it has both the name and the definition that Qiskit would give it.
+gate counts as the library's if it has both the name and the definition that Qiskit would give it. If it has
+lost the arguments that its definition depends on, it must have the name, and no sign of `to_gate()`.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -28,21 +29,27 @@ _MAKERS: dict[str, Callable[[int, list[Any]], Any]] = {
     "ModularAdder": lambda count, _: gates.ModularAdderGate(count // 2),
     "HalfAdder": lambda count, _: gates.HalfAdderGate(count // 2),
     "FullAdder": lambda count, _: gates.FullAdderGate(count // 2 - 1),
-    "Multiplier": lambda count, _: gates.MultiplierGate(count // 4),
+}
+_WITH_LOST_ARGUMENTS = {
+    *("Bit-flip Oracle", "Phase Oracle", "ExactReciprocal", "IntComp", "Multiplier", "QuadraticForm", "USup"),
+    *("LinFunction", "LinPauliRot", "PiecewiseChebyshev", "PiecewisePolyPauli", "PolyPauli", "PwLinPauliRot"),
 }
 
 
 def is_from_library(operation: Any) -> bool:
     """Has `inverse()` made it of a gate of the library? A second call leaves no sign of that."""
     name = operation.name.removesuffix("_dg")
-    if type(operation) is not qk.Gate or name == operation.name or not (name in _STANDARD or name in _MAKERS):
+    if type(operation) is not qk.Gate or name == operation.name or operation.definition is None:
+        return False
+    is_users = operation.definition.name in (name, operation.name)  # As `to_gate()` names a definition.
+    if not (name in _STANDARD or name in _MAKERS):
+        return name in _WITH_LOST_ARGUMENTS and not is_users
+    if name == "qft" and is_users:
         return False
 
     def has_same_definition() -> bool:
         count, given = operation.num_qubits, list(operation.params)
         own = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
-        if name == "qft" and operation.definition.name in (name, operation.name):
-            return False  # `to_gate()` names a definition so, and Qiskit's synthesis does not.
         return list(_unfolded(own, range(own.num_qubits))) == list(_unfolded(operation, range(count)))
 
     try:

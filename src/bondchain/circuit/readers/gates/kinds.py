@@ -38,6 +38,9 @@ STANDARD_NAMES = {
     if isinstance(gate, qk.Gate)
 }
 LOCAL_BITS = "bondchain local bits"  # A register for those that the blocks of an OpenQASM 3 file declare.
+# A key of a circuit's metadata. For each loop of its file that has been written out, and does not use its
+# variable, it says how many instructions come before each pass, and before the loop's end.
+WRITTEN_OUT_LOOPS = "bondchain: written out loops"
 ROUNDED_DIGITS = 1e-6  # How far from unitary a wide matrix may be, as when it was printed with eight digits.
 # Qiskit takes whatever has such a name for its own instruction. So a file's gate gets a space after it.
 _TAKEN_BY_NAME = {"pauli_product_measurement", "pauli_product_rotation", "store"}

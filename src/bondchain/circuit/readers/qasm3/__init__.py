@@ -3,6 +3,7 @@
     syntax.py       parses the text
     statements.py   carries out declarations, calls, loops and branches
     subroutines.py  what `def` defines, and the bits that a block declares
+    sizes.py        how many gates a loop is sure to have
     pragmas.py      Braket's gates by matrix
     expressions.py  names, slices and the values of expressions
     arithmetic.py   the operators and functions, for each type

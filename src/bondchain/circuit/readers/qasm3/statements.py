@@ -17,9 +17,12 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.readers.gates import kinds, modifiers
 from bondchain.circuit.readers.qasm3 import arguments, arithmetic, phases, pragmas, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
+from bondchain.circuit.readers.qasm3.sizes import GateCounter
 from bondchain.circuit.readers.qasm3.subroutines import LocalBits, ReturnFromCall, Subroutine, subroutine_of
 from bondchain.circuit.readers.qasm3.values import Measured, Sort, Typed, cast, condition_of, unsupported
 from bondchain.circuit.refusals import Refusal
+
+_MOST_UNCOUNTED_PASSES = 16  # To count the gates of a shorter inner loop, each time, would slow reading down.
 
 
 class Callee(NamedTuple):
@@ -67,7 +70,9 @@ def circuit_of_tree(tree: ast.Program, inputs: Mapping[str, float] | None = None
         QuantumCircuit(), built_in_symbols(), _BUILT_IN_GATES | _BRAKET_GATES, inputs, is_exported
     )
     builder.run(tree.statements)
-    return builder.local_bits.moved_to_the_end()
+    circuit = builder.local_bits.moved_to_the_end()
+    circuit.metadata = {kinds.WRITTEN_OUT_LOOPS: builder.written_out_loops}
+    return circuit
 
 
 class _CircuitBuilder:
@@ -92,6 +97,8 @@ class _CircuitBuilder:
         self._repeats = 1  # How often the loops around the present statement run.
         self._assigned: list[Symbol] = []  # The variables, in the order of their assignments.
         self._copy_count = 0
+        self._counter = GateCounter(is_exported)
+        self.written_out_loops: list[list[int]] = []
 
     def run(self, statements: Sequence[Any]) -> None:
         for statement in statements:
@@ -135,8 +142,7 @@ class _CircuitBuilder:
             case ast.Pragma():
                 self._broadcast(*pragmas.gate_and_operands(node.command))
             case ast.Box() if not node.annotations:
-                _check_never_returns(node.body)
-                with self.circuit.box(), self._scope():
+                with self._scope():  # A box only concerns timing.
                     self.run(node.body)
             case ast.CompoundStatement():
                 with self._scope():
@@ -162,6 +168,7 @@ class _CircuitBuilder:
                 if name in self._subroutines:
                     raise Refusal(f"'{name}' is already defined.", "give it another name.")
                 self._subroutines[name] = subroutine_of(node, self._symbols, self._subroutines)
+                self._counter.note_subroutine(node, self._subroutines[name].constants)
                 self._callers[name] = partial(self._call_subroutine, self._subroutines[name])
             case ast.QubitDeclaration() if is_global:
                 self._declare_qubits(node.qubit.name, self._read.size(node.size))
@@ -274,6 +281,7 @@ class _CircuitBuilder:
             return kinds.FileGate(name, len(wire_names), angles, read_body)
 
         self._defined.add(name)
+        self._counter.note_gate(node, constants)
         is_unclear = any(callee.has_unclear_phase for callee in gates.values())
         is_unclear = is_unclear or phases.undoes_phase_of_u(node, read_body)
         self._gates[name] = Callee(
@@ -467,15 +475,22 @@ class _CircuitBuilder:
             raise unsupported("a loop over this", "loop over a range or a set.")
         outer_repeats, self._repeats = self._repeats, self._repeats * count
         refusals.check_gate_count(self._repeats)
-        if count and _is_same_each_time(node):
+        uses_variable = _uses_variable(node)
+        if count and not (uses_variable or _assigns_or_returns(node)):  # Then it is read only once.
             with self.circuit.for_loop(range(count)), self._scope():
                 self.run(node.block)
         else:
+            if outer_repeats == 1 or count > _MOST_UNCOUNTED_PASSES:
+                refusals.check_gate_count(count * self._counter.in_each_pass(node, self._symbols))
+            bounds = [len(self.circuit.data)]  # Inside another block of the circuit, this does not grow.
             for member in (Typed(Sort.INT, step) for step in steps) if members is None else members:
                 with self._scope():
                     index = Symbol(cast(member, sort, width), is_variable=True, is_loop_index=True)
                     self._name(node.identifier.name, index)
                     self.run(node.block)
+                bounds.append(len(self.circuit.data))
+            if not uses_variable and bounds[0] < bounds[-1]:
+                self.written_out_loops.append(bounds)
         self._repeats = outer_repeats
 
     def _branch(self, node: ast.BranchingStatement) -> None:
@@ -522,7 +537,7 @@ class _CircuitBuilder:
 
 def _check_never_returns(block: Sequence[Any]) -> None:
     if any(isinstance(node, ast.ReturnStatement) for node in syntax.nodes_in(block)):
-        what = "`return` in a box or under a measured condition"
+        what = "`return` under a measured condition"
         raise unsupported(what, "keep the value in a bit, and return that at the end.")
 
 
@@ -532,10 +547,11 @@ def _annotated(gate: Any, modifier: Any) -> qk.AnnotatedOperation:
     return qk.AnnotatedOperation(gate, modifier)
 
 
-def _is_same_each_time(loop: ast.ForInLoop) -> bool:
-    """Does the body neither use the loop's index nor assign or return? Then it is read only once."""
-    return not any(
-        isinstance(node, ast.ClassicalAssignment | ast.ReturnStatement)
-        or (isinstance(node, ast.Identifier) and node.name == loop.identifier.name)
-        for node in syntax.nodes_in(loop.block)
-    )
+def _uses_variable(loop: ast.ForInLoop) -> bool:
+    nodes = syntax.nodes_in(loop.block)
+    return any(isinstance(node, ast.Identifier) and node.name == loop.identifier.name for node in nodes)
+
+
+def _assigns_or_returns(loop: ast.ForInLoop) -> bool:
+    nodes = syntax.nodes_in(loop.block)
+    return any(isinstance(node, ast.ClassicalAssignment | ast.ReturnStatement) for node in nodes)

@@ -1,0 +1,37 @@
+"""Keep all terms of a pub's observables. Qiskit's coercion drops those up to 1e-8, whatever their units."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from qiskit.primitives import ObservablesArray
+from qiskit.primitives.containers.estimator_pub import EstimatorPub
+from qiskit.quantum_info import SparseObservable, SparsePauliOp
+
+_QISKITS_ZERO = 1e-8  # Here it is only a share, and only of imaginary parts.
+
+
+def coerced_pub(pub: Any, precision: float) -> EstimatorPub:
+    if isinstance(pub, tuple | list) and len(pub) > 1 and not isinstance(pub[1], ObservablesArray):
+        pub = pub[0], _WholeObservables(pub[1]), *pub[2:]
+    return EstimatorPub.coerce(pub, precision)
+
+
+class _WholeObservables(ObservablesArray):  # type: ignore[misc]
+    @classmethod
+    def coerce_observable(cls, observable: Any) -> SparseObservable:
+        if isinstance(observable, Mapping) and observable:
+            whole, *others = (SparseObservable(term) * weight for term, weight in observable.items())
+            for other in others:
+                whole += other
+        elif isinstance(observable, SparsePauliOp | SparseObservable):
+            whole = SparseObservable(observable)
+        else:
+            return super().coerce_observable(observable)
+        weights = np.array((whole := whole.simplify(0)).coeffs)
+        if not weights.any():
+            return super().coerce_observable(whole)
+        if abs(weights.imag).max() > _QISKITS_ZERO * min(1, abs(weights).max()):
+            raise ValueError("Non-Hermitian input observable: it has weights with an imaginary part.")
+        whole.coeffs[:] = weights.real
+        return whole
