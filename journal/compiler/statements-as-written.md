@@ -30,4 +30,4 @@ Shots that read entropies under the device's noise were refused, since those wer
 | The same with `hqslib1.inc` | 9.8 and 12.2 | 9.5 and 11.2 |
 | 10,000 measurements and 5,000 channels | 0.7 and 1.4 | 1.3 and 1.1 |
 
-**Left as it is.** A gate that a file defines is a block, even if Stim or pytket wrote the definition. A `StatePreparation`, `Isometry` or `UCGate` does what its numbers say after `reverse_ops()`, where Qiskit may run its synthesis backwards.
+**Left as it is.** A gate that a file defines is a block, even if Stim or pytket wrote the definition.

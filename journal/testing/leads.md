@@ -39,8 +39,7 @@ Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and u
 - With 4,000 small files and syncs of 30 ms, a reboot used its whole notice of 20 s. It took 2 s before.
 - A client of 7a6028b3 cannot decode a continued series whose standard errors have nulls.
 - `Preparation.stored` skips the checks of a job's past. Deleting the stored job just then might admit an unchecked one. From reading.
-- OpenQASM 2 files that are read as version 3 are refused if they use `rccx`, `rc3x`, `c3sqrtx`, `u0`, `asin` or `opaque delay`, or a capitalised gate beside a reset.
-- `ctrl @ gphase` gets no noise of `p`. The inverse of a library gate that `gates/inverses.py` does not list still gets its parts' noise.
+- A library gate such as `QFTGate` that is inverted twice looks like a block of the user's, and gets its parts' noise.
 - With Qiskit 2.1, 49 tests fail. Their messages show missing interfaces and other refusals, but not each was traced.
 - Five audits with 29 faults and 471 results had no loss or wrong answer. In seeds 41 to 43, ten submissions waited 31 to 55 s, while three audits shared eight cores. Two of those faults passed alone. Those with older stores were not run again.
 - A lineage leaves out the precision and the rule of truncation. Shortages after leaving a sick disk might set a run aside. From reading.

@@ -28,6 +28,7 @@ from bondchain.reference.loop import run_reference
 from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
+from tests.fuzz.aer_noise import noise_as_in_aer
 from tests.fuzz.cones import cones
 from tests.fuzz.dialects import DIALECTS
 from tests.fuzz.fans import fans
@@ -175,7 +176,7 @@ def tiles(seed: int) -> str:
 
 
 def staircases(seed: int) -> str:
-    """An upload's steps and draws may stand anywhere. Its state is then wrong, but the same in any order."""
+    """An earlier release took steps and draws anywhere. The state is wrong, but the same in any order."""
     rng, generator = Random(seed), np.random.default_rng(seed)
     count, kind = rng.randint(2, 14), rng.choice([None, *KINDS])
     chain = chains.Chain(count)
@@ -190,7 +191,7 @@ def staircases(seed: int) -> str:
             side, bit = rng.choice([chains.on_left, chains.on_right]), rng.choice([0, 2**32 - 1])
             draw = chain.action(side(rng.choice(channels)), bits=(bit,))
             chain.gate(bond, recipe=Recipe((draw,), to_left=(bit,), staircase=staircase))
-    program, start_bits = compiled(chain.to_bytes()), ("01" * count)[:count]
+    program, start_bits = chain.program(), ("01" * count)[:count]
     truncation = Truncation(rng.choice([1, 2, 5, 20, 64]), rng.choice([0, 1e-14, 1e-3]))
     _, expected = run_reference(program, truncation, Request(seed=seed, start_bits=start_bits))
     start = [zero_site(index, start_bits) for index in range(count)]
@@ -216,6 +217,7 @@ TARGETS = {
     for target in (
         *FRONT_END,
         *MEANINGS,
+        noise_as_in_aer,
         *ROUTES,
         *DIALECTS,
         *WRITTEN,

@@ -15,4 +15,4 @@ A measurement, a reset and a channel are told apart where the gates between two 
 
 **Cost.** These circuits now get a barrier after each step, as other dynamic ones do. So a seed may give other shots than it did, from the same distribution.
 
-**What no rule can tell.** Steps that begin with a reset, and one more reset at the end, are gate for gate steps that end with one, after the usual `reset` at the top of a file. They are read so.
+**What no rule can tell.** Steps that begin with a reset, and one more reset at the end, are gate for gate steps that end with one, after the usual `reset` at the top of a file. Where both readings fit, [the series is refused](a-last-reset-shifted-every-point.md).

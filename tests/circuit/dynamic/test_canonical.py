@@ -87,8 +87,8 @@ def test_no_step_of_a_staircase_may_be_missing(qubits):
     assert compiled_bytes(chain.to_bytes())
     whole = chain.gates
     for at, (layer, bond, number, recipe) in enumerate(whole):
-        if recipe:
-            chain.gates = [*whole[:at], (layer, bond, number, Recipe(recipe.actions)), *whole[at + 1 :]]
+        if recipe and recipe.staircase:
+            chain.gates = [*whole[:at], (layer, bond, number, None), *whole[at + 1 :]]
             assert "lacks a step of a staircase" in refusal(chain.to_bytes())
 
 

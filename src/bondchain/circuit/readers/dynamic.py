@@ -123,7 +123,8 @@ class _EventCollector(CallCollector):
         self._resetting = self._matrices.numbers(on_left(RESET))
         self.cells = CellWriter(self._append, measuring, circuit.num_clbits, finals, folds_known_bits)
         self._memory = self.cells.memory
-        self._noise = noise.read_model(converter.options.noise, converter.options.reads_entanglement)
+        self._reads_entanglement = bool(converter.options.reads_entanglement)
+        self._noise = noise.read_model(converter.options.noise, self._reads_entanglement)
         self._noise_places = NoisePlaces(circuit, self._noise.names, converter)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._noise_count = 0  # How many of the model's channels have been placed.
@@ -324,7 +325,7 @@ class _EventCollector(CallCollector):
             readout = noise.readout_of([np.asarray(row, float).tolist() for row in operation.params])
             self.cells.add_readout_error(bits[0], readout)
             return
-        if are_arbitrary and self._converter.options.reads_entanglement and len(operation.params) > 1:
+        if are_arbitrary and self._reads_entanglement and len(operation.params) > 1:
             raise Refusal(
                 "QPY keeps only the mixed state that one of Aer's errors makes. Entropies and spectra "
                 "also depend on the error's own operators, which are not in the file.",
@@ -337,7 +338,7 @@ class _EventCollector(CallCollector):
             channels = (
                 noise.channels_of_kraus(operation.params, len(qubits), are_arbitrary)
                 if error is None
-                else noise.channels_of_error(error, len(qubits), self._converter.options.reads_entanglement)
+                else noise.channels_of_error(error, len(qubits), self._reads_entanglement)
             )
             self._known_channels[key] = channels, error  # The error is kept so that its id is too.
         self._add_channels(self._known_channels[key][0], qubits)
