@@ -11,3 +11,7 @@
 **Test.** `test_a_reversed_synthesis_runs_backwards_as_in_qiskit`, in `tests/circuit/readers/gates/test_definitions.py`.
 
 **Cost.** None. A gate that is renamed after it was reversed still goes by its numbers. To compare definitions instead would take a synthesis by Qiskit for each such gate.
+
+**What failed on the way.** The first fix missed a controlled `StatePreparation` on fresh qubits, which went by its base gate.
+
+**Left as it is.** A reversed `PauliEvolutionGate` runs by its definition, as any such gate does, though Qiskit's state vector takes its matrix.

@@ -256,3 +256,11 @@ def test_each_of_aers_instructions_that_set_a_state_names_our_option(name):
     circuit = QuantumCircuit(1)
     circuit.append(Instruction(f"set_{name}", 1, 0, []), [0])
     assert "`start_state`" in refusal(circuit)
+
+
+@pytest.mark.parametrize("state", [0, 1])
+def test_a_reversed_controlled_preparation_does_not_go_by_its_base_even_on_zeros(state):
+    gate = gates.StatePreparation(random_statevector(4, seed=1)).control(1, ctrl_state=state, annotated=False)
+    circuit = QuantumCircuit(3)
+    circuit.append(gate, range(3)), circuit.h(0)
+    assert_same_state(compiled(circuit.reverse_ops()), circuit.reverse_ops())

@@ -98,7 +98,7 @@ def applied_to(operation: Any, states: Array) -> Array:
 
 def qubits_taken_for_zero(operation: Any) -> range | None:
     """Those of a state or an isometry, less any ancillas, which are left alone. None if it has none."""
-    if _is_reversed(operation):
+    if is_reversed(operation):
         return None
     if type(operation) is gates.Isometry:
         count, inputs = (size.bit_length() - 1 for size in np.shape(operation.params[0]))
@@ -200,7 +200,7 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
     kind = type(operation)
     if _is_a_matrix(operation):
         return synthesis.of_unitary(matrix_of(operation), _backwards(operation.num_qubits))
-    if _is_reversed(operation):
+    if is_reversed(operation):
         return None
     if kind is gates.StatePreparation and has_vector(operation):
         # An inverse must undo the very gate that prepares the state, on whatever input.
@@ -214,14 +214,14 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
     return None
 
 
-def _is_reversed(operation: Any) -> bool:
+def is_reversed(operation: Any) -> bool:
     """Has `reverse_ops` turned its remembered definition round? Then its numbers no longer say what it does.
 
     Qiskit adds to the name each time that it does so.
     """
     if getattr(operation, "_definition", None) is None:
         return False
-    suffixes = re.search(r"(?:_reverse)+$", operation.name)
+    suffixes = re.search(r"(?:_reverse)+$", operation._name)  # That lacks the state of open controls.
     return bool(suffixes and suffixes[0].count("_") % 2)
 
 

@@ -39,7 +39,8 @@ def _without_controls(operation: Any) -> tuple[Any, list[qk.ControlModifier]]:
     is_annotated = isinstance(operation, qk.AnnotatedOperation)
     if is_annotated and all(isinstance(each, qk.ControlModifier) for each in operation.modifiers):
         return operation.base_op, list(operation.modifiers)
-    base = operation.base_gate if type(operation) is qk.ControlledGate else None
+    is_as_built = type(operation) is qk.ControlledGate and not definitions.is_reversed(operation)
+    base = operation.base_gate if is_as_built else None
     if base is not None and operation.num_ctrl_qubits + base.num_qubits == operation.num_qubits:
         return base, [qk.ControlModifier(operation.num_ctrl_qubits, operation.ctrl_state)]
     return operation, []
