@@ -34,14 +34,15 @@ class _Effect(NamedTuple):
     lone_sides: tuple[int, ...] = ()  # It surely leaves these lone.
 
 
-class _Step(NamedTuple):
+class _StepEffects(NamedTuple):
     staircase: Staircase
     effects: tuple[_Effect, ...]
 
 
 def check_staircases(program: Program, starts_as_product: bool) -> None:
     """Raises Corrupt if a draw or a reading would meet a chain that is not canonical."""
-    layers, bonds, steps, known = list[int](), list[int](), list[_Step](), dict[_Step, _Step]()
+    layers, bonds, steps = list[int](), list[int](), list[_StepEffects]()
+    known: dict[_StepEffects, _StepEffects] = {}  # So that equal steps share their memory.
     for site in range(program.site_count):
         for _, page in program.pages_of(site):
             own, may_entangle = np.flatnonzero(page.bonds == site), _may_entangle(page.matrices).tolist()
@@ -70,7 +71,7 @@ class _Chain:
         if self._due:
             raise _lacks_staircase(min(self._due))
 
-    def follow(self, bond: int, step: _Step) -> None:
+    def follow(self, bond: int, step: _StepEffects) -> None:
         if not (step.staircase or step.effects):  # It only draws or carries classical bits.
             return
         is_rightward = step.staircase == Staircase.RIGHTWARD
@@ -107,7 +108,7 @@ def _lacks_staircase(site: int) -> Corrupt:
     return Corrupt(f"the program draws from the state, and lacks a step of a staircase at site {site}")
 
 
-def _step_at(page: Page, at: int, may_entangle: Sequence[bool]) -> _Step:
+def _step_at(page: Page, at: int, may_entangle: Sequence[bool]) -> _StepEffects:
     """`may_entangle` says that of each of the page's matrices."""
     slot, table = page.slots.item(at), page.recipes
     recipe = table.recipe(at) if table and table.numbers[at] != NO_RECIPE else Recipe()
@@ -117,7 +118,7 @@ def _step_at(page: Page, at: int, may_entangle: Sequence[bool]) -> _Step:
             matrices = tuple(table.matrices[number] for number in action.matrices)
             effects.append(_effect_of(matrices, action.draws_from_state, is_sure=action.condition == 1))
     is_unmarked_draw = not recipe.staircase and any(action.draws_from_state for action in recipe.actions)
-    return _Step(Staircase.RIGHTWARD if is_unmarked_draw else recipe.staircase, tuple(effects))
+    return _StepEffects(Staircase.RIGHTWARD if is_unmarked_draw else recipe.staircase, tuple(effects))
 
 
 @lru_cache(maxsize=4096)
