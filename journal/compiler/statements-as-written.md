@@ -18,6 +18,7 @@ Mending the identity rotation was not enough either, since Qiskit builds a contr
 
 **Checks.** `tests/fuzz/written.py` draws files in pytket's and Braket's dialects, each statement together with its meaning as a function on state vectors. It compares the bits, the mixed state before sampling, and the phase.
 Of 200 files, the earlier compiler refused 78 and got 57 wrong. The new one got all of 20,000 right. The suite runs 120.
+After the fixes to loops, boxes and sweeps, 20,000 new files were all right too, and so were 300 circuits of `tests/fuzz/aer_noise.py`, which holds the places of noise against Aer. Of 530 generated programs, those fixes changed no byte.
 
 **Stored jobs.** `COMPILER_EDITION` is 2, so every unfinished job waits to be submitted again. On a cluster that 7a6028b3 had left half done, a plain run, a sweep, and shots under Pauli noise and under a device's noise were found by their keys, and went on from what they had saved.
 Shots that read entropies under the device's noise were refused, since those were of other trajectories.
