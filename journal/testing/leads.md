@@ -23,11 +23,21 @@ From reading the code:
 
 - `cluster down`, on another host that shares the folder, would kill whichever local process group has the stored id.
 - A guest that is left running through a restore may block every leader.
-- `verify` exits with 0 on a blank store, and skips the inputs of failed jobs.
+- `verify` skips the inputs of failed jobs.
 - `store backup` would overwrite another cluster's backup from release 0.1.
 - The guide's way to undo a restore omits `seed-salt`.
+- A job that was deleted after a backup is `done` again after the restore, with no files. One that was extended lacks its kept state. Either holds up a drain, and the guide's `resume --recompute` is refused for a job that has ended.
+- A restore that is run as root leaves a store that the user `bondchain` cannot read.
+- A guest with an entry in the cluster's file counts towards the two copies, so a cluster of one machine and such a guest may confirm nothing.
 
-Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and upgrades on etcd.
+Seen once:
+
+- After a restore, a drain stopped at `a file that was saved on it is missing`, though all results were served after a later restore. The cause was not found.
+- With etcd changed to SQLite on a revoked coordinator, `machine serve` for it succeeded, but no result was served in the next 30 s.
+- A finished `run --dir` whose circuit is missing from its disk waits, although the command has just sent that circuit.
+- The warning of a result of 0.1 calls its fidelity estimate the pessimistic fidelity.
+
+Not tried: cut links, damaged backups, a restore that is interrupted while the stores change places, five coordinators, quotas, and upgrades of lists with large members.
 
 ## From the tests of the fixes
 
