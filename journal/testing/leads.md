@@ -26,9 +26,10 @@ From reading the code:
 - `verify` skips the inputs of failed jobs.
 - `store backup` would overwrite another cluster's backup from release 0.1.
 - The guide's way to undo a restore omits `seed-salt`.
-- A job that was deleted after a backup is `done` again after the restore, with no files. One that was extended lacks its kept state. Either holds up a drain, and the guide's `resume --recompute` is refused for a job that has ended.
+- A job that was deleted after a backup is `done` again after the restore, with no files. That holds up a drain, and the guide's `resume --recompute` is refused for a job that has ended.
+- After a restore, `store prune` would tear a checkpoint that cannot be adopted while some machines are off. With `--strays` it would erase the later caps of a ladder that waits.
+- An unfinished run of 0.1 may go on with too good a pessimistic fidelity, as one of b0c0a14 does.
 - A restore that is run as root leaves a store that the user `bondchain` cannot read.
-- A guest with an entry in the cluster's file counts towards the two copies, so a cluster of one machine and such a guest may confirm nothing.
 
 Seen once:
 
@@ -37,7 +38,7 @@ Seen once:
 - A finished `run --dir` whose circuit is missing from its disk waits, although the command has just sent that circuit.
 - The warning of a result of 0.1 calls its fidelity estimate the pessimistic fidelity.
 
-Not tried: cut links, damaged backups, a restore that is interrupted while the stores change places, five coordinators, quotas, and upgrades of lists with large members.
+Not tried: cut links, a restore that is interrupted while the stores change places, five coordinators, quotas, and upgrades of lists with large members.
 
 ## From the tests of the fixes
 
