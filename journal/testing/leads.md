@@ -28,7 +28,6 @@ From reading the code:
 - The guide's way to undo a restore omits `seed-salt`.
 - A job that was deleted after a backup is `done` again after the restore, with no files. That holds up a drain, and the guide's `resume --recompute` is refused for a job that has ended.
 - After a restore, `store prune` would tear a checkpoint that cannot be adopted while some machines are off. With `--strays` it would erase the later caps of a ladder that waits.
-- An unfinished run of 0.1 may go on with too good a pessimistic fidelity, as one of b0c0a14 does.
 - A restore that is run as root leaves a store that the user `bondchain` cannot read.
 
 Seen once:
@@ -36,7 +35,7 @@ Seen once:
 - After a restore, a drain stopped at `a file that was saved on it is missing`, though all results were served after a later restore. The cause was not found.
 - With etcd changed to SQLite on a revoked coordinator, `machine serve` for it succeeded, but no result was served in the next 30 s.
 - A finished `run --dir` whose circuit is missing from its disk waits, although the command has just sent that circuit.
-- The warning of a result of 0.1 calls its fidelity estimate the pessimistic fidelity.
+- The warning of a result of 0.1 calls its fidelity estimate the pessimistic fidelity. An unfinished run of 0.1 went on to one of 0.11, for 0.087.
 
 Not tried: cut links, a restore that is interrupted while the stores change places, five coordinators, quotas, and upgrades of lists with large members.
 
