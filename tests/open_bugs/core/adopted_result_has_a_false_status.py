@@ -27,7 +27,7 @@ def scene(cluster, is_control):
     result = need(within(60, lambda: cluster.get(f"/runs/{run}/result")), "there is no result")
     told, right = cluster.status(run)["truncation_error"], result["truncation_error"]
     verdict = "ok" if abs(told - right) <= 1e-3 * right else "BUG"
-    return f"{verdict}: the finished run's status has the truncation error {told:.4g}, and its result {right:.4g}"
+    return f"{verdict}: the last status has the truncation error {told:.4g}, and its result {right:.4g}"
 
 
 play(scene, workers={"m0": (1, 1)}, coordinators=1, grace_s=10)

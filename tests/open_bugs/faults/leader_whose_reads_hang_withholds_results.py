@@ -1,6 +1,6 @@
 """P46, P7a, P32b: a leader whose disk fails lets another lead, and an unreadable copy costs only time.
 
-Reads of the older files in the leader's data folder hang, while writes still succeed. A finished result, which
+Reads of the older files in the leader's data folder hang, while writes succeed. A finished result, which
 is on two sound machines too, cannot be fetched for as long as that lasts. Once four such calls are stuck,
 nobody gets any result, history or list of runs. The leader stays, beside two sound coordinators, and no
 status warns. In the control, reads hang on a follower.
@@ -29,9 +29,11 @@ def scene(cluster, is_control):
     need(any(cluster.disk(leader).glob(f"files/{run}/input/*")), "the leader has no copy")
     time.sleep(1.1)
     stalled_reads.sign(min(set(cluster.coordinators) - {leader}) if is_control else leader).touch()
-    for cluster.token in *tokens, *tokens, cluster.token:
-        if cluster.token in tokens:
-            cluster.get(f"/runs/{run}/observables?limit={random.randrange(10**6)}")
+    own_token = cluster.token
+    for limit, token in enumerate(2 * tokens):
+        cluster.token = token
+        cluster.get(f"/runs/{run}/observables?limit={limit}")
+    cluster.token = own_token
     if within(40, lambda: cluster.get(f"/runs/{run}/result", 5)):
         return "ok: the result is served"
     status = cluster.status(run)

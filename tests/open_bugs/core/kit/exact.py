@@ -121,8 +121,8 @@ def story(name, where, client, note):
     for stage in range(own.randrange(1, 5)):
         form, link = own.choice(FORMS), own.choice(["after", "after", "kept", "fetched"]) if last else "bits"
         is_many = form in ("list", "sweep")
-        would_inherit_bars = form.startswith("shot") and last and last.error_bars
-        link = "kept" if link == "after" and (is_many or would_inherit_bars) else link
+        would_clash = last and (last.error_bars if "shot" in form else form == "ladder" and last.tolerance)
+        link = "kept" if link == "after" and (is_many or would_clash) else link
         steps = draw_steps(own, blocks, model, own.randrange(1, 4), depth, form.startswith("shot"))
         options = {"after": last} if link == "after" else dict(readings)
         options |= {"max_bond": [own.choice([2, 4, 9]), cap] if form == "ladder" else cap}
@@ -189,6 +189,10 @@ def faults_of(c, rng):
     def everything(_):
         kill(*c.hosts)
 
+    def orphans(_):
+        """The nodes write what no leader hears of, so the next one finds leftovers."""
+        c.send(signal.SIGSTOP, *c.coordinators), time.sleep(2), c.kill(*c.hosts), c.up()
+
     def pause(name):
         c.send(signal.SIGSTOP, name), last(), c.send(signal.SIGCONT, name)
 
@@ -219,7 +223,7 @@ def faults_of(c, rng):
     def old(name):
         empty(name, is_old=True)
 
-    return [kill, kill, everything, pause, notice, cut, sick, full, empty, old]
+    return [kill, kill, everything, orphans, pause, notice, cut, sick, full, empty, old]
 
 
 def campaign(folder, seed, seconds, only):
