@@ -17,6 +17,22 @@ From reading the code: the `Estimator` gives 0 for a non-Hermitian observable th
 
 Not tried: etcd, a reverse proxy, raw HTTP, qiskit-machine-learning and qiskit-experiments.
 
+## The core
+
+Seen once, with `tests/open_bugs/stalled_reads.py`:
+
+- A worker whose reads of older files hang is given sites again and again. The run was rolled back twice for it in a minute, and no warning named the disk.
+- When its reads of new files hung too, a checkpoint stood for 40 s, and the run then lost 90,000 gates, though its sites had left that worker.
+
+From reading the code:
+
+- Once a suspended list has lost its controller, status works out its gates as if all members were alike.
+- After a failover, a sweep may take its own unsaved batch for a newer store's, and adopt it at the cost of a restart.
+- A large result is built among the temporary files only if the leader's data folder is full, and not if that is read-only or hangs.
+- A run that is done again by taking files back, or by a cancelled extension, may keep an earlier truncation error in its status.
+
+Not tried: loss of unsynced writes, slow links, jumping clocks, and shots that are set apart during a failover.
+
 ## The operator's tools
 
 From reading the code:

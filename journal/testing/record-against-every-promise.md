@@ -1,0 +1,85 @@
+# A record of clients' calls, against every promise
+
+A model that had written none of the code did this in an hour, at commit b5007318, on five cores. No confirmed data was lost, and no result was wrong.
+It showed five bugs, first suspected from the code. The loads below had either no such fault or no such check.
+
+| Record | Cluster | Faults | What it has |
+|---|---|---|---|
+| [The audit](../../tests/audit/README.md), seeds 711 and 712 | etcd, 3 coordinators, 5 nodes | 50, each of another kind | 28,226 calls, 637 jobs, and what lay on the disks |
+| *Commands*: [load.py](../../tests/open_bugs/core/kit/load.py), seeds 802 and 803 | etcd and 10 nodes; in an altered copy, SQLite and 3 | 13 mixed; 21 restarts after a frozen leader | 55 jobs under random commands, 80 results |
+| *Vectors*: [exact.py](../../tests/open_bugs/core/kit/exact.py), seeds 902 to 904 | etcd or SQLite, 8 nodes | 45 | 423 jobs in chains, on up to 96 qubits. 11,200 numbers are within 1e-8 of its own state vectors, or of a climb's tolerance of 1e-7 |
+
+Counts are the audit's, unless another record is named. "Held" means only that these cases had no breach. [The known issues](../../README.md#known-issues) stand.
+B1 to B14 are the brief's sentences: its six promises, three named failures, and five on scale and design.
+
+## Checked
+
+| Id | Cases | Verdict, and the parts that were not checked |
+|---|---|---|
+| B1, P1, P2, P26 | 846 checkpoints loaded whole; 2,012 copies found | Held. Disks were in memory, so no missing sync would show |
+| B2, B8, P3, P5 | 75 restarts, and 24 in Vectors | Held |
+| B3, B9, P12 | 70 checkpoints against `reference --until`; 54 results after restarts | Held |
+| B4, P13, P13a, P14 | 483 results to the bit, 80 in Commands, and Vectors | Held |
+| B5, B7, P16, P17 | 963 layouts, of which 318 moved cuts in an attempt | Held. Hot spots had bond 64 |
+| B6, P31, P38 | 1,505 paused statuses; only 1 held against its fault | **Broken** by [a list without its start state][list] |
+| P4, P4a, P4b | Late disks, unreadable files and files written off: 4 faults | **Broken**: [no machine is named][list]. No restart fell back |
+| P6 | At most 36 s unsaved | Held, but no run was long enough to break it |
+| P7, P47 | 2 empty and 2 old disks | Held |
+| P7a, P32b, P46 | 5 hung, slow, failing or unreadable disks | **Broken** by [reads that hang][reads]. Work resumed in the five |
+| P8, P85 | 6,012 files of finished runs, with and without racks | Held |
+| P9, P9a, P84 | 24 files given up, in 3 faults | Held |
+| P10 | 1 full and 1 failing disk; 7 full or sick ones in Vectors | Held, but for the warning, which nothing checked |
+| P11, P56 | 481 deletions, and 199 in Vectors; the disks afterwards | **Broken** by [a deleted sweep][stray] and by [a list's start state][copies]. No job came back |
+| P18, P19, P75 | 64 ladders, 18 of them extended; 1 cancelled extension; Commands | Held |
+| P20, P20a, P126 | 151 states. Vectors: 66 jobs `after`, 75 from kept and 53 from fetched states | Held. No unsound state was sent |
+| P21 | 22 reordered, woven or cone results; shuffled qubits in Vectors | Held |
+| P22 | 774 partial results, 28 partial means | Held |
+| P23, P23a, P25 | 791 batches; 90 lists and sweeps, and 93 in Vectors | Held. No list was forged |
+| P23b | 1 cancellation of long shots | Held |
+| P24, P127 | 70 jobs of shots. Vectors replayed 100 from their classical bits | Held |
+| P27, P125 | Vectors: Pauli rotations, measurements, and 224 overlaps | Held for those |
+| P15 | 1 machine of another release | Held |
+| P32, P45, P51, P116 | 637 jobs and all logs; 224 results fetched again in Vectors | Held |
+| P32a, P77 | 1 node short of memory | Held |
+| P32c | 1 cut link | Held |
+| P33, P33a, P44 | 200 stale statuses; each job's last | **Broken**: [a false truncation error][status], also in 1 of 75 results of Commands |
+| P34, P35 | 36 statuses while a machine was absent; all of running jobs | Held |
+| P36, P37 | 50 faults | Held. In seed 803, 8 submissions took 31 to 55 s, with restarts 11 s apart and two clusters on two cores |
+| P39, P40, P40a, P66, P110 | 18 faults that must cost no rollback | Held |
+| P39a, P111 | 1 killed node, and 11 machines in Vectors | Held |
+| P41, P48 | All histories; 6 losses of the quorum | Held |
+| P42, P43a, P114 | 1 killed worker, 1 killed compiler | Held: they cost only time |
+| P52, P54 | 154 submissions sent again, 1 to a new leader; 66 edited circuits under a used key, outside the records | Held |
+| P53, P58, P60 | 28,226 calls, of which 337 changes got no answer | Held |
+| P55, P57 | 159 cancellations, 98 suspensions | Held |
+| P61, P61a, P89 | 297 revoked tokens, 1 split, 1 restore | Held for tokens |
+| P62, P63, P63b | The workers' memory limit; 1 guest that lies about files | Held for those parts |
+| P68 | `verify` after 7 records | No false alarm |
+| P73, P82, P95, P96, P100 | 5 backups; 1,201 files under an older store; repeated pruning | Held. No short id was also a stray's |
+| P74 | 3 late tries | Held |
+| P76 | 8 copies on a host's second name | Held |
+| P78 | 6 spells with no fault | The leader stayed. The times were not measured |
+| P79, P80 | 21 points, and 6,468 values of series in Vectors; 6 drawn seeds | Held |
+| P87, P88, P128 | 3,282 files of machines that left; 1 drain ended | Held |
+| P106, P107 | 1 suspension of long gates | Held |
+| P118 | 1 acceptance as the leader died; 15 in Commands | Held |
+| P119, P119a, P119b | 621 lent parts; 9 lenders killed or hung | Held |
+| P122, P124 | 52 heirs; 1 failover during the copy | Held |
+
+## Not checked
+
+| Why | Id |
+|---|---|
+| It is inside a node or a link, and a client sees only the bits | P6a, P12a, P17a, P17b, P17c, P27b, P30, P97, P98, P104, P105, P109, P120, P121 |
+| It needs exact values of truncated, noisy or unusual circuits | P27a, P27c, P28, P29, P29a, P29b, P29c, P29d, P99, P103, P117 |
+| It needs a harmful or oversized job, or a bug in the leader | P18a, P23c, P49, P49a, P49b, P49c, P49d, P77a, P115 |
+| It needs hostile input, or a look inside a host | P62a, P62b, P62c, P63a, P63c, P63d, P63e, P64, P64a, P64b, P64c, P65, P90, P90a, P90b, P91, P91a, P92 |
+| It needs another release, Slurm, `--dir` or a browser | P15a, P33b, P69, P70, P70a, P70b, P71, P71a, P71b, P81, P83, P93 |
+| It needs more machines or time, or is about design | B10, B11, B12, B13, B14, P46b, P51a, P72, P113 |
+| A record could, but these had no such fault, call or check | P8a, P9b, P43, P45a, P46a, P47a, P47b, P50, P59, P64d, P67, P67a, P73a, P73b, P73c, P86, P94, P101, P102, P108, P112, P123 |
+
+[list]: ../../tests/open_bugs/faults/list_without_its_start_state_blames_sound_nodes.py
+[reads]: ../../tests/open_bugs/faults/leader_whose_reads_hang_withholds_results.py
+[stray]: ../../tests/open_bugs/core/deleted_sweep_stays_on_the_disks.py
+[copies]: ../../tests/open_bugs/saving/list_leaves_its_start_state_on_every_machine.py
+[status]: ../../tests/open_bugs/core/adopted_result_has_a_false_status.py
