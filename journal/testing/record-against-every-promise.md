@@ -66,6 +66,14 @@ B1 to B14 are the brief's sentences: its six promises, three named failures, and
 | P119, P119a, P119b | 621 lent parts; 9 lenders killed or hung | Held |
 | P122, P124 | 52 heirs; 1 failover during the copy | Held |
 
+## A third audit, on too few cores
+
+Seed 713 had ten more kinds of fault, 142 jobs and 97 results. They are not in the counts above. It ran on two cores, and the audit asks for three.
+It added P43 (1 frozen worker of a killed node) and P67 (1 revoked machine that came back), which held. It had two breaches, and was not run again:
+
+- P37: a `submit` command took 35 s, beginning 49 s after the last fault. That is like the known issue of a starved leader.
+- "Lenders were met at their work, but no result counts a lent part." The only lender met was drained before its offer, so perhaps none was lent.
+
 ## Not checked
 
 | Why | Id |
@@ -76,7 +84,7 @@ B1 to B14 are the brief's sentences: its six promises, three named failures, and
 | It needs hostile input, or a look inside a host | P62a, P62b, P62c, P63a, P63c, P63d, P63e, P64, P64a, P64b, P64c, P65, P90, P90a, P90b, P91, P91a, P92 |
 | It needs another release, Slurm, `--dir` or a browser | P15a, P33b, P69, P70, P70a, P70b, P71, P71a, P71b, P81, P83, P93 |
 | It needs more machines or time, or is about design | B10, B11, B12, B13, B14, P46b, P51a, P72, P113 |
-| A record could, but these had no such fault, call or check | P8a, P9b, P43, P45a, P46a, P47a, P47b, P50, P59, P64d, P67, P67a, P73a, P73b, P73c, P86, P94, P101, P102, P108, P112, P123 |
+| A record could, but these had no such fault, call or check | P8a, P9b, P45a, P46a, P47a, P47b, P50, P59, P64d, P67a, P73a, P73b, P73c, P86, P94, P101, P102, P108, P112, P123 |
 
 [list]: ../../tests/open_bugs/faults/list_without_its_start_state_blames_sound_nodes.py
 [reads]: ../../tests/open_bugs/faults/leader_whose_reads_hang_withholds_results.py
