@@ -57,7 +57,7 @@ def named_or_newest(folder: Path, ledger: Ledger, run: str | None) -> str | None
     jobs = ledger.job_ids()
     if run is not None and run in ledger.full_ids:
         disks = (each.data_dir for each in one_host.load_config(folder).machines)
-        on_disks = {job_of(path.name) for disk in disks for path in disk.glob(f"{run}*")} - ledger.gone
+        on_disks = {job_of(path.name) for disk in disks for path in disk.glob(f"{run}*")} - {*ledger.gone}
         try:
             run = ledger.full_id(run, (job for job in on_disks if short_id(job) == run))
         except Refused as refusal:

@@ -28,6 +28,11 @@ class SignsOfNewerStore:
     def is_from_a_backup(self, job: str) -> bool:
         return self._restoration is not None and job_number(job) < self._restoration.first_job
 
+    def own_numbers(self, name: str) -> tuple[int, int]:
+        """The run's last attempt and checkpoint serial that are no such sign."""
+        run = self._runs.get(name)
+        return (0, 0) if run is None or self.is_from_a_backup(name) else (run.attempt, run.checkpoint_serial)
+
     def point_to(self, leftover: str) -> bool:
         """Is there a sign that a newer store has named this folder or file?"""
         run = self._runs.get(run_of(leftover))

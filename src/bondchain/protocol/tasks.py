@@ -287,6 +287,8 @@ class ScanFiles(Task):
 
     known: frozenset[str]
     keeper_epoch: tuple[int, int]  # Of the file keeper that asks.
+    store_id: str = ""  # This and the next are as in `FileOrders`.
+    expected_mark: str = ""
 
 
 class Scanned(NamedTuple):
@@ -297,6 +299,7 @@ class Scanned(NamedTuple):
     drain_id: str = ""  # From the file DRAINED. Empty if there is none.
     is_nearly_full: bool = False
     free_bytes: int | None = None
+    noted_mark: str = ""  # As in `Inventory`.
 
 
 class FetchFile(Task):

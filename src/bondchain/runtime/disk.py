@@ -35,6 +35,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
+from bondchain.runtime.folder_note import FolderNote
 from bondchain.runtime.hang_timer import HangTimer, TimedFile
 from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
@@ -242,8 +243,10 @@ class FileSystem:
 class Disk:
     """Calls block, raise OSError, and return only when their effect is durable."""
 
-    def __init__(self, system: FileSystem, fetch: Fetch | None = None) -> None:
-        self._system, self._fetch = system, fetch
+    def __init__(
+        self, system: FileSystem, fetch: Fetch | None = None, note: FolderNote | None = None
+    ) -> None:
+        self._system, self._fetch, self.note = system, fetch, note
         self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
 
     def open(self, name: str, watch: Watch | None = None) -> IO[bytes]:

@@ -41,6 +41,7 @@ from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Tas
 from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
+from bondchain.runtime.folder_note import DurableFolderNote
 from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
@@ -92,7 +93,7 @@ class NodeProcess:
         self._peers = peers.Peers(trust, self._is_due, wire=slow_link.outward if slow_link else None)
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
         self._fetches = copying.WatchedFetches(partial(copying.fetch_file, trust))
-        self._disk = Disk(self._file_system, self._fetches.fetch)
+        self._disk = Disk(self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name))
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(

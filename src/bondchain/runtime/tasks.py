@@ -119,8 +119,9 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
+            noted = disk.note.after_scan(task.store_id, task.expected_mark, found) if disk.note else ""
             return tasks.Scanned(
-                new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes()
+                new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes(), noted
             )
         case tasks.RecordDrain(drain_id, known):
             if not any(job_number(run_of(name)) for name in disk.scan(known) - known):

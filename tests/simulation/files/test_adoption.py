@@ -12,7 +12,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_new_arithmetic import upgrade
-from tests.simulation.files.test_restored_store import move_aside, saved_copies
+from tests.simulation.files.test_restored_store import move_aside, saved_copies, without_adoption
 from tests.simulation.files.test_taking_back import SERIES
 from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
@@ -258,6 +258,64 @@ def test_deleting_a_job_under_a_backup_leaves_the_newer_stores_result(job, when)
         cluster.world.run_for(30)
         told.put_back(newer)
         assert not told.missing()
+
+
+@pytest.mark.parametrize("job", ["a series", "a ladder", "a list"])
+@pytest.mark.parametrize("fault", ["off", "not mounted"])
+def test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_its_circuit(job, fault):
+    with swaps(job, keep_state=True) as told:
+        cluster, holders = told.cluster, ["m1", "m2"]
+        told.save_more(1)
+        told.suspend()
+        backup, old_disk = told.back_up(), cluster.machines["m0"].volume.image()
+        told.finish()
+        newer = told.put_back(backup, is_restored=False, away=cluster.machines)
+        disks = {name: each.volume.image() for name, each in cluster.machines.items()}
+        for name, each in cluster.machines.items():
+            each.volume.restore({} if name in holders else old_disk)
+        switch_on(cluster, ["m0", *holders * (fault != "off")])
+        command(cluster, Cancel("r1"))
+        assert command(cluster, Delete("r1")) == "r1"
+        cluster.world.run_for(20)
+        assert cluster.files("r1/input")
+        switch_off(cluster, ["m0", *holders * (fault != "off")])
+        for name, disk in disks.items():
+            cluster.machines[name].volume.restore(disk)
+        switch_on(cluster, list(disks))
+        cluster.world.run_for(20)
+        told.put_back(newer)
+        assert not told.missing()
+
+
+def test_and_one_from_the_attempt_that_went_on_to_read_the_result():
+    with scene(machine_count=3) as cluster:
+        told = Swaps(cluster)
+        cluster.world.spawn(
+            Researcher(cluster, JOBS["a plain run"](), tuning=Tuning(checkpoint_every_s=1e9))._submit()
+        )
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        backup = told.back_up()
+        told.finish()
+        with without_adoption():
+            newer = told.put_back(backup, is_restored=False)
+            command(cluster, Cancel("r1"))
+            assert command(cluster, Delete("r1")) == "r1"
+        cluster.world.run_for(20)
+        told.put_back(newer)
+        assert not told.missing()
+
+
+def test_a_job_that_is_deleted_while_two_machines_are_off_goes_once_one_is_back():
+    with swaps() as told:
+        cluster = told.cluster
+        told.save_more(2)
+        told.suspend()
+        told.put_back(told.back_up(), is_restored=False, away=["m1", "m2"])
+        command(cluster, Cancel("r1"))
+        command(cluster, Delete("r1"))
+        switch_on(cluster, ["m1"])
+        cluster.until(lambda: {machine.name for machine, _ in cluster.files("r1/")} <= {"m2"})
+        assert not cluster.status().stray_count
 
 
 def test_and_the_result_of_its_extension(monkeypatch):

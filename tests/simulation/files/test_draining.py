@@ -154,6 +154,25 @@ def test_a_bare_mount_point_is_not_drained_however_long_it_waits(sign, monkeypat
         assert "not mounted" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_nor_under_a_store_that_is_older_than_the_machine_though_files_are_saved_there(is_restored):
+    with scene(machine_count=2) as cluster:
+        save(cluster, "done")
+        backup = dict(cluster.store.keys)
+        if is_restored:
+            backup[note_key(restoration.NOTE)] = msgspec.json.encode(Restoration(0.0, 0.0, first_job=2))
+        cluster.add_machine(), cluster.add_machine()
+        cluster.world.run_for(10)
+        switch_off(cluster, ["m2"])
+        cluster.machines["m2"].volume.restore({})
+        Story.restart_with(SimpleNamespace(cluster=cluster), backup, away=["m1", "m3"])
+        cluster.until(lambda: files_of_runs(cluster, "m2"))
+        switch_on(cluster, ["m1", "m3"])
+        assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
+        declare(cluster, "serving", "m2")
+        assert drain(cluster, "m2").drained
+
+
 def test_a_restored_store_drains_a_blank_folder_only_at_the_operators_word():
     with scene(machine_count=3) as cluster:
         put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=False, is_restored=True)

@@ -60,7 +60,7 @@ class Process:
         self._backlog = []  # What fell due while it was paused.
         on_removal = partial(cluster.observer.see_removal, machine)
         self.mount = Mount(machine.volume, self._between_disk_steps, on_removal)
-        self.disk = Disk(self.mount, self._fetch)
+        self.disk = Disk(self.mount, self._fetch, machine.note)
         self.after(self.world.between(0.001, 0.1), self._keep_ticking)
 
     def after(self, delay_s, action, *arguments):

@@ -22,12 +22,20 @@ from zlib import crc32
 from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import FRESH, MARKS, folder_of, is_sound, store_mark_folder
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Cluster, Ledger
 from bondchain.protocol.names import job_number, job_of
 
 
 def machine_mark_folder(name: str) -> str:
     return f"{MARKS}/machine-{crc32(name.encode()):08x}"
+
+
+def expected_mark(name: str, machine: KnownMachine, cluster: Cluster) -> str:
+    """Of the folder that the machine should have. Empty if any will do.
+
+    A store that has never seen the machine may be an old copy, so it goes by the machine's own note.
+    """
+    return cluster.marks.get(name) or ("" if name in cluster.may_have_new_disks else machine.noted_mark)
 
 
 def fresh_mark_to_write(name: str, roster: Roster) -> str:

@@ -65,24 +65,6 @@ def is_made_up_for(ledger: Ledger, leftover: str) -> bool:
     return needs_no_state or folder.layer < saved.newest_layer
 
 
-def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
-    """Might it hold work that its run has never saved in this store?"""
-    run, saved = ledger.runs[run_of(leftover)], ledger.saved[run_of(leftover)]
-    if run.phase == "done":
-        return False
-    if folder := CheckpointName.parse(leftover):
-        if folder.layer is None:
-            return folder.serial > run.checkpoint_serial
-        return folder.layer > saved.furthest_layer
-    if (label := Label.parse(leftover)) is None:
-        return True
-    if label.kind == "point":
-        return label.numbers[0] > saved.read_through
-    first, stop = label.numbers[:2]
-    saved_count = sum(overlap(Batch(first, stop), each.batch) for each in saved.batches)
-    return saved_count < stop - first
-
-
 def overlap(one: Batch, other: Batch) -> int:
     """How many members they have in common."""
     return max(0, min(one.stop, other.stop) - max(one.first, other.first))

@@ -65,6 +65,7 @@ class KnownMachine(Struct):
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
+    noted_mark: str = ""  # Of the folder that the machine itself remembers, which may be another.
     is_foreign: bool = False
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
@@ -294,7 +295,7 @@ class Machines(dict[str, KnownMachine]):
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
         marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
-        machine.marks = marks
+        machine.marks, machine.noted_mark = marks, inventory.noted_mark
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol import revocations
 from bondchain.protocol.cluster.giving_up import give_up
+from bondchain.protocol.cluster.tombstones import COVERS_ALL
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.leader.jobs import member_spec, outline_of_points
 from bondchain.protocol.ledger import (
@@ -164,7 +165,7 @@ def carry_out(
     wall_s: float,
     is_answering: Callable[[str], bool],
     tag: str = "",
-    may_be_further_elsewhere: Callable[[str], bool] = lambda job: False,
+    tombstone_for: Callable[[str], bytes | None] = lambda job: COVERS_ALL,
 ) -> tuple[Changes, str]:
     """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound.
 
@@ -194,7 +195,7 @@ def carry_out(
             if (job := _find(ledger, name, wall_s).entry).phase in UNFINISHED:
                 raise Refused(f"run {name} has not ended; cancel it first")
             _check_is_not_being_copied(ledger, name)
-            tombstone = {} if may_be_further_elsewhere(name) else {gone_key(name): b"deleted"}
+            tombstone = {gone_key(name): raw} if (raw := tombstone_for(name)) else {}
             return erase(job, ledger.block_keys(name)) | tombstone, name
         case Prune():
             return {Ledger.PRUNED_KEY: msgpack.encode(wall_s)}, ""
@@ -250,7 +251,8 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
     elif state != "gone" or not (is_answering or machine in cluster.revoked):
         machines[machine] = state
     # Its disk may be new. But a drain must still tell that disk from its mount point.
-    marks = {name: mark for name, mark in cluster.marks.items() if name != machine or state == "draining"}
+    renewed = [] if state == "draining" else [machine]
+    marks = {name: mark for name, mark in cluster.marks.items() if name not in renewed}
     served = [machine] if state == "serving" else []
     taken_back = tuple(
         name for name in dict.fromkeys([*cluster.taken_back, *served]) if name not in written_off
@@ -265,6 +267,7 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
         written_off=tuple(written_off),
         taken_back=taken_back,
         marks=marks,
+        may_have_new_disks=tuple(sorted({*cluster.may_have_new_disks, *renewed}.difference(marks))),
         ended_drain_ids=ended,
     )
 

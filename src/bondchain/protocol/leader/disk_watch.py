@@ -9,7 +9,7 @@ folder without that mark is *unexpected*. It may just as well be a new disk, so 
 while an expected folder can take a copy is no file left on unexpected ones alone.
 """
 
-from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
+from bondchain.protocol.cluster.disks import expected_mark, why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
@@ -68,16 +68,17 @@ class DiskWatch:
 
     def note_new_folders(self) -> Changes:
         """These changes can wait for a commit that is made anyway, as one is before any file is saved."""
-        known, now_s = self._ledger.cluster.marks, self._clock.now_s
-        new = {
-            name: mark
-            for name, machine in self._roster.machines.items()
-            if name not in known or now_s - self._unexpected_since_s.get(name, now_s) > NEW_DISK_AFTER_S
-            if name not in known or name not in self._ledger.cluster.machines  # Or it has not served.
-            if machine.is_listed and not machine.guest
-            for mark in sorted(filter(is_sound, machine.marks))
-        }
-        return self._ledger.cluster_with(marks=known | new) if new else {}
+        cluster, now_s, new = self._ledger.cluster, self._clock.now_s, {}
+        for name, machine in self._roster.machines.items():
+            if machine.guest or not machine.is_listed:
+                continue
+            own = max(filter(is_sound, machine.marks), default="")
+            has_lasted = now_s - self._unexpected_since_s.get(name, now_s) > NEW_DISK_AFTER_S
+            if name not in cluster.marks and (first := expected_mark(name, machine, cluster) or own):
+                new[name] = first
+            elif own and has_lasted and name not in cluster.machines:  # Or else it has not served.
+                new[name] = own
+        return self._ledger.cluster_with(marks=cluster.marks | new) if new else {}
 
     def highest_listed_job(self) -> int:
         """The highest number of a job that any disk has shown files of. A guest's word does not count."""

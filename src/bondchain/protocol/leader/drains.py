@@ -7,8 +7,9 @@ of a machine proves anything of its disk. A drain therefore ends in these steps:
     2. each file that the disk lists has been read on two other disks that count (cluster/evacuation.py);
     3. the leader commits an id for the drain, and the file keeper writes it to the file `DRAINED`.
 
-A folder that lacks the mark which the ledger expects never gets to the third step. The disk that belongs
-there may hold what only a newer store knows, so only `machine serve` can say that the folder is a new disk.
+A folder that lacks the expected mark never gets to the third step. That is the mark in the ledger, or else in
+the machine's own note (runtime/folder_note.py). The disk that belongs there may hold what only a newer store
+knows, so only `machine serve` can say that the folder is a new disk.
 
 No copy counts on a disk with that file. If the ledger does not know its id, the store is older than the file
 or the disk has moved, and the leader declares the machine `draining`. If the ledger knows the id and the
@@ -19,6 +20,7 @@ disk that is put back later is still drained.
 
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.disks import expected_mark
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.receivers import Receivers
@@ -76,11 +78,11 @@ class Drain:
     def why_it_may_hide_files(self) -> str:
         """Empty unless its folder may be a bare mount point, whose disk may have a copy that is needed.
 
-        A machine that a backup does not know is expected to have whatever folder it first shows. So after a
-        restore, or while there are strays, a folder without the store's mark needs the operator's word too.
+        A machine that a backup does not know may have lost its own note too. So after a restore, or while
+        there are strays, a folder without the store's mark also needs the operator's word.
         """
         machine, cluster = self._roster.machines[self._name], self._ledger.cluster
-        is_expected = cluster.marks.get(self._name) in (None, *machine.marks)
+        is_expected = expected_mark(self._name, machine, cluster) in ("", *machine.marks)
         if machine.guest or (is_expected and (machine.stores or machine.drain_id)):
             return ""
         if is_expected:

@@ -147,6 +147,7 @@ class Term:
             with self._containment.tolerate("the tidying of folders"):
                 self.tidier.look_at(name)
         with self._containment.tolerate("the sweep of leftovers"):
+            self.tidier.settle_deletions()
             if ask := self.tidier.sweep():
                 self.asks.append(ask)
 
@@ -259,9 +260,8 @@ class Term:
                     last_run = max(ledger.cluster.last_run, self._disks.highest_listed_job())
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 is_answering, tag = self._roster.machines.is_listed, self._roster.tag
-                is_further = self.tidier.may_be_further_elsewhere
                 own, answer = carry_out(
-                    ask.command, ledger, self._clock.wall_s, is_answering, tag, is_further
+                    ask.command, ledger, self._clock.wall_s, is_answering, tag, self.tidier.tombstone_for
                 )
                 if checked(own):
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)

@@ -7,8 +7,9 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
     - this leader has seen its job done or cancelled for a day;
     - or its disk is short of room.
 
-Strays go only at `store prune --strays`. The files of a deleted job become strays if another store may have
-got further with it, as its owner has not seen that work.
+Strays go only at `store prune --strays`. The files of a deleted job are strays too if another store has got
+further with it, as its owner has not seen that work. So they go only once so many disks have been held
+against its tombstone that any such work would have shown (cluster/tombstones.py).
 
 A leader that has been deposed without knowing it would take its successor's files for leftovers. So those
 that are to go are *chosen* first, and *condemned* only once a later commit has shown that we still lead.
@@ -19,16 +20,16 @@ from collections.abc import Collection, Iterator
 
 from msgspec import Struct
 
-from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_on
+from bondchain.protocol.cluster.leftovers import is_made_up_for
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
+from bondchain.protocol.cluster.tombstones import COVERS_ALL, goes_beyond, tombstone_for
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
-from bondchain.protocol.ledger import Ledger, Run, files_of
-from bondchain.protocol.names import job_of, tag_of
+from bondchain.protocol.ledger import Ledger, files_of
+from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import SignsOfNewerStore
-from bondchain.schemas.refusals import NotLeader
 
 LEFTOVERS_STAY_S = 24 * 3600.0
 SWEEP_EVERY_S = 2.0
@@ -51,6 +52,9 @@ class Tidier:
         self._ever_condemned: set[str] = set()  # An order to erase one of these may still be on its way.
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
+        # Of deleted jobs: whether a disk has shown further work, and those for which it is too early to say.
+        self._is_further_elsewhere: dict[str, bool] = {}
+        self._unsettled: set[str] = set()
         self.signs = SignsOfNewerStore(ledger)
         roster.strays = Strays()
 
@@ -76,9 +80,12 @@ class Tidier:
         if machine.is_complete and self._checked_epochs.get(name) != machine.keeper_epoch:
             self._checked_epochs[name] = machine.keeper_epoch  # A new list does not tell of what is gone.
             machine.runs_to_tidy |= dict.fromkeys([*kept.leftovers, *kept.strays])
+        self._hold_against_tombstones(name)
         for run in reversed([*machine.runs_to_tidy]):
             del machine.runs_to_tidy[run]
-            found = find_unneeded(self._ledger, self._roster.tag, run, machine.files.of_run(run), name)
+            job, files = job_of(run), machine.files.of_run(run)
+            is_spared = self._is_further_elsewhere.get(job, job in self._unsettled)
+            found = find_unneeded(self._ledger, self._roster.tag, run, files, name, is_spared)
             _put(kept.leftovers, run, found.leftovers)
             _put(kept.strays, run, found.strays)
             if found.strays and not machine.guest:
@@ -140,27 +147,20 @@ class Tidier:
                 files.update(each for each in listed if each in paths or folder_of(each) in paths)
         return files
 
-    def may_be_further_elsewhere(self, job: str) -> bool:
-        """Is there a sign that another store has saved more of the job than this one has computed?
+    def tombstone_for(self, job: str) -> bytes | None:
+        if job not in self._ledger.runs:  # The same commit takes it in.
+            return COVERS_ALL
+        return tombstone_for(job, self._ledger, self._roster.tag, self.signs)
 
-        Raises NotLeader while the machines that could tell are still listing their files.
-        """
-        ledger = self._ledger
-        if tag_of(job) == self._roster.tag or job not in ledger.runs:
-            return False  # This term has taken it in, so no newer store knows it.
-        if any(map(_rests_on_another_store, ledger.runs_in(job))):
-            return True
-        leftovers, strays = self.leftovers(job), self.strays(job)
-        for name in filter(self._is_trusted, leftovers):
-            further_on = (path for path in leftovers[name] if may_be_further_on(ledger, path))
-            if strays[name] or any(map(self.signs.point_to, further_on)):
-                return True
-        expected = (name for name in ledger.cluster.marks if name not in ledger.cluster.machines)
-        if sum(not self._has_seen(name) for name in expected) < self._roster.machines.copy_count:
-            return False  # Whatever was confirmed has a copy in sight.
-        if not self.has_seen_all:
-            raise NotLeader("the machines have yet to say which files they have; ask again")
-        return self.signs.is_from_a_backup(job)
+    def settle_deletions(self) -> None:
+        """Call it when each machine has been looked at."""
+        if self._unsettled and self._sees_a_copy_of_everything():
+            settled, self._unsettled = self._unsettled, set()
+            for job in settled:
+                self._is_further_elsewhere.setdefault(job, False)
+            self._sort_again(settled)
+            for name in self._roster.machines:
+                self.look_at(name)
 
     def is_erasing(self, job: str | None = None) -> bool:
         """Has a listed machine yet to erase something that is condemned, or a dead file of this job?"""
@@ -192,6 +192,32 @@ class Tidier:
         }
         self._is_sweeping = bool(chosen)
         return Ask(Prune(chosen), self._end_sweep) if chosen else None
+
+    def _hold_against_tombstones(self, name: str) -> None:
+        machine, verdicts = self._roster.machines[name], self._is_further_elsewhere
+        for run in list(machine.runs_to_tidy):
+            tombstone = self._ledger.gone.get(job := job_of(run), COVERS_ALL)
+            if tombstone == COVERS_ALL or verdicts.get(job):
+                continue
+            if not machine.guest and goes_beyond(tombstone, run, machine.files.of_run(run), self._roster.tag):
+                verdicts[job] = True
+                self._sort_again({job})
+            elif job not in verdicts:
+                self._unsettled.add(job)
+
+    def _sees_a_copy_of_everything(self) -> bool:
+        """That any store has confirmed on the disks which this one knows. A mount point shows nothing."""
+        cluster, machines = self._ledger.cluster, self._roster.machines
+        unseen_count = sum(
+            not (self._has_seen(name) and mark in machines[name].marks)
+            for name, mark in cluster.marks.items()
+            if name not in cluster.machines
+        )
+        return unseen_count < machines.copy_count and self.has_seen_all
+
+    def _sort_again(self, jobs: Collection[str]) -> None:
+        for machine in self._roster.machines.values():
+            machine.runs_to_tidy |= {run: None for run in machine.files.runs() if job_of(run) in jobs}
 
     def _end_sweep(self, _: str | Exception) -> None:
         self._is_sweeping = False
@@ -236,11 +262,6 @@ class Tidier:
         saved = self._ledger.saved.get(run_of(listed))
         holders = saved.copies.get(name, ()) if saved and name != listed else ()
         return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
-
-
-def _rests_on_another_store(run: Run) -> bool:
-    """It has adopted that store's work, and has not gone on to compute its own result."""
-    return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
 
 
 def _paths_of(job: str | None, by_run: dict[str, tuple[str, ...]]) -> tuple[str, ...]:

@@ -4,7 +4,7 @@
     ledger/saved/ID     what that run has Saved: checkpoints, points or batches, and who holds them
     ledger/saved/ID/N   the Nth full block of its points, which the key above then leaves out
     ledger/job/ID       a Job, but only if it may have several members. Their runs are ID, ID_64, ...
-    ledger/gone/ID      the *tombstone* of a job that its owner has deleted. It lets all the job's files go
+    ledger/gone/ID      the *tombstone* of a job that its owner has deleted. It lets the job's files go
     ledger/cluster      the last number given to a job, and what the operator has declared about machines
     ledger/store        the store's random id, with which data folders are marked
     ledger/progress     the count of commits; with lineage and terms/N, see leader/commit_count.py

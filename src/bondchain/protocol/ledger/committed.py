@@ -84,7 +84,7 @@ class Ledger(Struct):
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
     store_id: str = ""  # Empty until the first leader has given it one.
     full_ids: dict[str, str] = {}  # Of the jobs, by short id.
-    gone: set[str] = set()  # The jobs that have a tombstone.
+    gone: dict[str, bytes] = {}  # The tombstones, by job: see cluster/tombstones.py.
     progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
     recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
     old_terms: dict[str, int] = {}  # and the same for all terms before those.
@@ -190,10 +190,10 @@ class Ledger(Struct):
                     self.recent_terms = msgspec.msgpack.decode(value, type=RecentTerms).terms if value else {}
                 case ["ledger", "terms", _], bytes(raw):
                     self.old_terms |= msgspec.msgpack.decode(raw, type=dict[str, int])
-                case ["ledger", "gone", job], bytes():
-                    self.gone.add(job)
+                case ["ledger", "gone", job], bytes(raw):
+                    self.gone[job] = raw
                 case ["ledger", "gone", job], None:
-                    self.gone.discard(job)
+                    self.gone.pop(job, None)
                 case ["ledger", "note", name], bytes(raw):
                     self.notes[name] = raw
                 case ["ledger", "note", name], None:

@@ -445,6 +445,7 @@ class Cluster(Struct, frozen=True):
     workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside,
     largest_node_bytes: int = 0  # and the most memory that any of those nodes has had.
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
+    may_have_new_disks: tuple[str, ...] = ()  # By the operator's word. It counts until `marks` has them.
     drain_ids: dict[str, str] = {}  # By machine, that of its last drain: see leader/drains.py.
     ended_drain_ids: dict[str, str] = {}  # Those of them that `machine serve` has ended.
     revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.

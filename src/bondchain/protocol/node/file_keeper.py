@@ -89,7 +89,7 @@ class FileKeeper:
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._set_aside: set[str] = set()  # Those of them that could not be read.
         self._drain_id = ""  # From the file DRAINED.
-        self._fresh_mark = FreshMark()
+        self._fresh_mark, self._noted_mark = FreshMark(), ""
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
         self._changed_during_scan: set[str] = set()  # The scan under way may be wrong about these.
@@ -145,6 +145,7 @@ class FileKeeper:
             fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
             sites_in=dict(self._sites_in),
+            noted_mark=self._noted_mark,
         )
 
     @property
@@ -365,7 +366,8 @@ class FileKeeper:
     def _scan(self) -> None:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
         self._fresh_mark.note_scan_start()
-        self._start_scan(ScanFiles(known, self._orders.keeper_epoch), SCAN_EVERY_S + len(known) / 1000)
+        task = ScanFiles(known, self._orders.keeper_epoch, self._orders.store_id, self._orders.expected_mark)
+        self._start_scan(task, SCAN_EVERY_S + len(known) / 1000)
 
     def _start_scan(self, task: Task, rest_s: float) -> None:
         """Of a scan, or of a task that takes its place. The disk counts as hung if it is overdue."""
@@ -378,6 +380,7 @@ class FileKeeper:
         gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
+        self._noted_mark = scanned.noted_mark
         self._take_drain_id(scanned.drain_id)
         for name in gone:
             self._remove(name)

@@ -1,0 +1,85 @@
+"""What a deletion covers: the work that its store knew of, and no more.
+
+The store may be an old copy, and the disks that would show it may be off. So a job's *tombstone* says how far
+each of its runs had got, and every disk is held against that whenever it turns up: see leader/tidying.py.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct, msgpack
+
+from bondchain.protocol.cluster.leftovers import overlap
+from bondchain.protocol.files import CheckpointName, Label, attempt_of, folder_of, is_sound
+from bondchain.protocol.ledger import Batch, Ledger, Run, Saved
+from bondchain.protocol.names import tag_of
+from bondchain.protocol.restoration import SignsOfNewerStore
+
+COVERS_ALL = b"deleted"  # The tombstone of a job with which no other store can have got further.
+
+
+class Extent(Struct, frozen=True, array_like=True):
+    """How far a run had got."""
+
+    is_done: bool
+    checkpoint_layer: int
+    read_through: int
+    members: tuple[Batch, ...]
+    # Up to these numbers, work that is no result is taken for what a crash has left unconfirmed.
+    attempt: int
+    checkpoint_serial: int
+
+    def covers(self, file: str, own_tag: str) -> bool:
+        if self.is_done:
+            return True
+        if folder := CheckpointName.parse(folder_of(file)):
+            is_reached = folder.layer is not None and folder.layer <= self.checkpoint_layer
+            return is_reached or folder.tag == own_tag or folder.serial <= self.checkpoint_serial
+        writer, label = attempt_of(file), Label.parse(file)
+        if writer is None or writer[1] == own_tag:
+            return True
+        if label is None:
+            return writer[0] <= self.attempt
+        if label.kind == "batch":
+            batch = Batch(*label.numbers[:2])
+            return sum(overlap(batch, each) for each in self.members) == batch.stop - batch.first
+        layer, is_final = label.numbers
+        return layer <= self.read_through or (writer[0] <= self.attempt and not is_final)
+
+
+def tombstone_for(job: str, ledger: Ledger, own_tag: str, signs: SignsOfNewerStore) -> bytes | None:
+    """None if another store is known to have got further, so that all the files are to stay."""
+    entry, runs = ledger.job(job), ledger.runs_in(job)
+    if tag_of(job) == own_tag:
+        return COVERS_ALL
+    if any(map(_rests_on_another_store, runs)):
+        return None
+    if entry.phase == "done" and entry.spec.ladder is None:  # Only a ladder can be extended.
+        return COVERS_ALL
+    return msgpack.encode({run.id: _extent_of(run, ledger.saved[run.id], signs) for run in runs})
+
+
+def goes_beyond(tombstone: bytes, run: str, files: Iterable[str], own_tag: str) -> bool:
+    """Do these files of the run show that another store has got further?"""
+    if tombstone == COVERS_ALL:
+        return False
+    extent = msgpack.decode(tombstone, type=dict[str, Extent]).get(run)
+    return not all(extent and extent.covers(name, own_tag) for name in filter(is_sound, files))
+
+
+def _rests_on_another_store(run: Run) -> bool:
+    """It has adopted that store's work, and has not gone on to compute its own result."""
+    return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
+
+
+def _extent_of(run: Run, saved: Saved, signs: SignsOfNewerStore) -> Extent:
+    given_up = saved.given_up
+    layers = [each.points[-1].layer for each in (saved, given_up) if each.points]
+    layers += [fork.points[-1].layer for fork in given_up.forks if fork.points]
+    members: list[Batch] = []
+    for first, stop in sorted(each.batch for each in saved.batches + given_up.batches):
+        if members and first <= members[-1].stop:
+            members[-1] = Batch(members[-1].first, max(stop, members[-1].stop))
+        else:
+            members.append(Batch(first, stop))
+    read_through, numbers = max(layers, default=-1), signs.own_numbers(run.id)
+    return Extent(run.phase == "done", saved.furthest_layer, read_through, tuple(members), *numbers)

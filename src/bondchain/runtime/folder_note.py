@@ -1,0 +1,72 @@
+"""A machine's own note of which data folder it has had, so that it can tell a bare mount point from its disk.
+
+The ledger has such a mark too, but a store that is put back may be older than the machine. The note lies
+outside the data folder, beside `last-job`. There is one for each store, so a blank one overwrites nothing.
+"""
+
+import logging
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+from bondchain.config.cluster import Config
+from bondchain.protocol.cluster.disks import machine_mark_folder
+from bondchain.protocol.files import WHOLE_NAME, folder_of, is_sound
+from bondchain.runtime.store.founded import flag_path
+from bondchain.system.files import write_whole
+
+log = logging.getLogger(__name__)
+
+
+class FolderNote:
+    """It lasts as long as this object does."""
+
+    def __init__(self, machine: str) -> None:
+        self._machine = machine
+        self._marks: dict[str, str] = {}  # By store.
+
+    def after_scan(self, store_id: str, expected_mark: str, found: Collection[str]) -> str:
+        """Note the first folder, and any that the store has since accepted. Returns the noted mark."""
+        if not store_id.isalnum():
+            return ""
+        if store_id not in self._marks:
+            self._marks[store_id] = self._read(store_id)
+        mark = before = self._marks[store_id]
+        if expected_mark in found:
+            mark = expected_mark
+        elif not (expected_mark or before):
+            own = machine_mark_folder(self._machine)
+            mark = min((name for name in found if folder_of(name) == own and is_sound(name)), default="")
+        if mark != before:
+            self._marks[store_id] = mark
+            self._write(store_id, mark)
+        return mark
+
+    def _read(self, store_id: str) -> str:
+        return ""
+
+    def _write(self, store_id: str, mark: str) -> None:
+        pass
+
+
+class DurableFolderNote(FolderNote):
+    """A machine that cannot keep the file still works, so an error is only logged."""
+
+    def __init__(self, config: Config, machine: str) -> None:
+        super().__init__(machine)
+        self._folder = flag_path(config).parent
+
+    def _path(self, store_id: str) -> Path:
+        return self._folder / f"folder-{self._machine}-{store_id}"
+
+    def _read(self, store_id: str) -> str:
+        with suppress(OSError):
+            if WHOLE_NAME.fullmatch(mark := self._path(store_id).read_text(errors="replace")):
+                return mark
+        return ""
+
+    def _write(self, store_id: str, mark: str) -> None:
+        try:
+            write_whole(self._path(store_id), mark.encode())
+        except OSError as error:
+            log.warning("cannot keep a note in %s (%s). Set BONDCHAIN_NOTES to a folder", self._folder, error)
