@@ -111,6 +111,34 @@ def test_a_run_that_has_gone_on_since_the_backup_keeps_its_work(tmp_path: Path, 
         operate("cluster", "down")
 
 
+def test_a_user_who_is_revoked_under_a_backup_stays_so_once_the_restore_is_undone(tmp_path: Path) -> None:
+    where = "--dir", tmp_path / "cluster"
+
+    def go_back_to(backup: str) -> str:
+        must("cluster", "down", *where)
+        must("store", "restore", tmp_path / backup, "--keep-tokens", *where)
+        return must("cluster", "up", *where, "--nodes", 1)
+
+    def works(token: str) -> bool:
+        as_user = os.environ | {"BONDCHAIN_SERVER": url, "BONDCHAIN_TOKEN": token}
+        return bondchain("queue", env=as_user).returncode == 0
+
+    try:
+        must("cluster", "up", *where, "--nodes", 1)
+        must("token", "create", "ada", *where)
+        must("store", "backup", tmp_path / "earlier", *where)
+        adas, bos = (must("token", "create", user, *where) for user in ("ada", "bo"))
+        must("store", "backup", tmp_path / "later", *where)
+        go_back_to("earlier")
+        must("token", "revoke", "ada", *where)
+        url = go_back_to("later")
+        assert works(bos) and not works(adas)
+        eventually(lambda: "ada" not in must("token", "list", *where).split())
+        assert works(must("token", "create", "ada", *where))
+    finally:
+        bondchain("cluster", "down", *where)
+
+
 def test_another_host_gets_the_serving_store_and_neither_a_dead_nor_a_blank_one(tmp_path: Path) -> None:
     where, store = ("--dir", tmp_path / "cluster"), tmp_path / "cluster/coordinator"
 

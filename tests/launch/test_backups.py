@@ -19,7 +19,8 @@ from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import backups
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
-from bondchain.protocol.ledger import Ledger, note_key
+from bondchain.protocol.leader.commit_count import next_count
+from bondchain.protocol.ledger import Ledger, gone_key, note_key, run_key, saved_key
 from bondchain.runtime.store.backup import open_backup
 from bondchain.runtime.store.counter import Counter
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
@@ -232,13 +233,81 @@ def test_a_store_of_release_0_1_skips_its_numbers_only_when_it_is_migrated(tmp_p
     assert last_job_in(migration.upgraded(keys, lambda prefix: {})) == last_job + 100_000
 
 
-@pytest.mark.xfail(reason="an open bug", raises=AssertionError)
-def test_release_0_1_would_not_give_its_next_job_the_folder_of_a_later_one(tmp_path) -> None:
+def migrated(config: Config) -> Ledger:
+    (ledger := Ledger()).apply(migration.upgraded(peek(config.sqlite_path, Ledger.PREFIX), lambda prefix: {}))
+    return ledger
+
+
+def add_old_run(config: Config, name: str) -> None:
+    run = msgpack.decode(peek(config.sqlite_path, run_key("r1"))[run_key("r1")])
+    run |= {"id": name, "submitted_at": run["submitted_at"] + 1e6}
+    commit(config, {run_key(name): msgpack.encode(run), saved_key(name): msgpack.encode({})})
+
+
+def upgrade(config: Config) -> None:
+    commit(config, migration.changes_for(peek(config.sqlite_path, Ledger.PREFIX), lambda prefix: {}))
+
+
+@pytest.mark.parametrize("sign", ["its folder", "the replaced store", "none on this host"])
+def test_release_0_1_would_neither_use_nor_erase_the_folder_of_a_later_job(tmp_path, sign) -> None:
+    """It gives out the number after its last, and erases the folders up to there that it has no run for."""
     old = store_of_release_0_1(tmp_path)
     last_job = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys)
-    (later := old.machine("m0").data_dir / f"r{last_job + 1}").mkdir(parents=True)
+    before, later = migrated(old), f"r{last_job + 2}"
+    if sign == "its folder":
+        (old.machine("m0").data_dir / later).mkdir(parents=True)
+    elif sign == "the replaced store":
+        add_old_run(old, later)
+    else:
+        shutil.rmtree(old.sqlite_path.parent)
+    for _ in range(2):
+        restore(old, file)
+        passed = range(last_job + 1, last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) + 1)
+        assert last_job + 2 in passed and all(run_key(f"r{number}") in keys for number in passed)
+        after = migrated(old)
+        assert (after.runs, after.saved, after.store_id) == (before.runs, before.saved, before.store_id)
+
+
+@pytest.mark.parametrize("count", [1, None])
+def test_a_backup_of_release_0_1_gets_its_clusters_id_though_its_runs_were_deleted(tmp_path, count) -> None:
+    old = store_of_release_0_1(tmp_path)
+    backups.back_up(old, file := tmp_path / "old.backup")
+    deleted = {
+        key_of(job): None for job in migrated(old).job_ids()[:count] for key_of in (run_key, saved_key)
+    }
+    add_old_run(old, "r99")
+    commit(old, deleted)
+    upgrade(old)
+    store_id = migrated(old).store_id
     restore(old, file)
-    assert not later.with_name(f"r{last_job_in(peek(old.sqlite_path, Ledger.PREFIX)) + 1}").exists()
+    assert "r1" in migrated(old).runs and migrated(old).store_id == store_id
+
+
+def test_nor_does_a_store_without_an_id_pass_for_another_clusters(config, tmp_path) -> None:
+    old, other = store_of_release_0_1(tmp_path), store_of_release_0_1(tmp_path / "other")
+    backups.back_up(old, file := tmp_path / "old.backup")
+    runs = peek(other.sqlite_path, run_key("")).items()
+    commit(other, {key: msgpack.encode(msgpack.decode(raw) | {"submitted_at": 1.0}) for key, raw in runs})
+    for each in config, other:
+        with pytest.raises(BadInput, match="backup of another cluster"):
+            restore(each, file)
+        with pytest.raises(BadInput, match="backup of another store"):
+            backups.back_up(each, file)
+
+
+@pytest.mark.parametrize("sign", ["a later job", "a tombstone", "the count of commits"])
+def test_a_deleted_job_is_no_work_that_a_restored_store_has_lost(tmp_path, sign) -> None:
+    upgrade(old := store_of_release_0_1(tmp_path))
+    if sign == "the count of commits":
+        commit(old, next_count(migrated(old), "term"))
+    backups.back_up(old, nightly := tmp_path / "nightly")
+    job = migrated(old).job_ids()[0 if sign == "a later job" else -1]
+    commit(
+        old, {run_key(job): None, saved_key(job): None, gone_key(job): b"deleted" if "tomb" in sign else None}
+    )
+    backups.back_up(old, tmp_path / "moving")
+    restore(old, tmp_path / "moving")
+    assert run_key(job) not in backups.back_up(old, nightly).ledger_keys
 
 
 def test_a_later_backup_of_an_older_store_does_not_make_that_the_newer_one(tmp_path) -> None:

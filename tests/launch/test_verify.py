@@ -9,6 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
 from bondchain.launch.verify import check_history, verify
 from bondchain.mps.site import read_sites, write_sites
@@ -164,6 +165,20 @@ def run(stopped, tmp_path):
     run = Copy(stopped, tmp_path / "copy")
     assert run.breaches() == ""
     return run
+
+
+def test_a_blank_store_does_not_pass_for_that_of_a_new_cluster(run):
+    run.keys = {}
+    with pytest.raises(BadInput, match="the store is blank"):
+        run.breaches()
+
+
+@pytest.mark.parametrize("phase", ["failed", "cancelled"])
+def test_a_missing_input_of_a_job_that_has_ended_early(run, phase):
+    entry = replace(read_ledger(run.read).runs[run.run], phase=phase)
+    run.keys[f"ledger/run/{run.run}"] = msgspec.msgpack.encode(entry)
+    (path := run.path(entry.input_names[0])).unlink()
+    assert run.breaches() == f"{path} is missing"
 
 
 def test_a_missing_copy(run):

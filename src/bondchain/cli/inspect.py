@@ -21,6 +21,7 @@ from bondchain.launch.inspection import history_in, status_in
 from bondchain.launch.verify import check_reach, is_one_machine, reading_from_outside
 from bondchain.launch.verify import verify as verify_cluster
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.run.stalls import name_some
 from bondchain.results.tables import TextTable, describe_climb
 from bondchain.runtime.store.store import Read
@@ -54,9 +55,9 @@ def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
     if folder and not config_file:
         config = one_host.load_config(folder)
         read: Read = partial(one_host.read_store, folder)
-        checks, is_alone = verify_cluster(config, read), is_one_machine(config, read)
-        if not checks and not config.sqlite_path.exists():
+        if not (config.sqlite_path.exists() or read(Ledger.CLUSTER_KEY)):
             raise BadInput(f"{folder} has no store, so there is nothing to check against.")
+        checks, is_alone = verify_cluster(config, read), is_one_machine(config, read)
         why_unasked = check_reach(config, checks) if one_host.is_running(folder) else ""
     elif config_file and not folder:
         config = Config.load(config_file)

@@ -15,19 +15,20 @@ from bondchain.client import Client
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host
+from bondchain.launch.kinship import are_strangers, is_of_another_store, knows_more
 from bondchain.launch.this_host import (
     coordinators_here,
     has_had_jobs,
     is_listening,
     last_job_here,
     own_folder,
+    runs_here,
     store_marks,
 )
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
-from bondchain.protocol.ledger import Changes, Ledger
-from bondchain.protocol.names import job_number, job_of
-from bondchain.protocol.restoration import last_restoration
+from bondchain.protocol.ledger import Changes, Ledger, gone_key, id_in, run_key
+from bondchain.protocol.names import job_number, tag_of
 from bondchain.runtime.store import folder as folders
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.backup import (
@@ -44,12 +45,13 @@ from bondchain.runtime.store.etcd.origin import OriginNote
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import survey
-from bondchain.runtime.store.restored import last_job_in, restoring_changes
+from bondchain.runtime.store.restored import SKIPPED_NUMBERS, Findings, last_job_in, restoring_changes
 from bondchain.runtime.store.store import Store, StoreError
 from bondchain.runtime.store.writers import is_open
 from bondchain.system import files
 
 PATIENCE_S = 10.0  # With a coordinator that does not answer.
+UNSEEN_JOBS = 1000  # So many may have come after the last that this host knows of.
 
 
 class RestoreOutcome(NamedTuple):
@@ -101,49 +103,13 @@ def _check_may_replace(path: Path, backup: Backup) -> None:
             earlier_keys = earlier.ledger_keys
     except BadInput:
         return
-    if earlier_id := earlier_keys.get(Ledger.STORE_KEY):
-        is_of_another_store = earlier_id != backup.ledger_keys.get(Ledger.STORE_KEY)
-    else:
-        jobs = _submissions_in(earlier_keys)
-        is_of_another_store = bool(jobs) and jobs.isdisjoint(_submissions_in(backup.ledger_keys))
-    if is_of_another_store:
+    if is_of_another_store(earlier_keys, backup.ledger_keys):
         raise BadInput(f"{path} is the backup of another store, and is left as it is.", "name a new file.")
-    if _knows_more(earlier, backup):
+    if knows_more(earlier, backup):
         raise BadInput(
             f"{path} has work that this store lacks, as it has been put back. The file is left as it is.",
             "name a new file. If you miss that work, restore that backup.",
         )
-
-
-def _knows_more(earlier: Backup, backup: Backup) -> bool:
-    """Is there a sign that the store has not come by way of the earlier backup?"""
-    try:
-        before, now = _ledger_in(earlier.ledger_keys), _ledger_in(backup.ledger_keys)
-    except migration.NewerStore:
-        return earlier.head.revision > backup.head.revision
-    if (restored := last_restoration(now)) != last_restoration(before):
-        if restored is None or restored.backup_made_at < earlier.head.made_at:
-            return True
-        if restored.backup_made_at > earlier.head.made_at and not before.runs.keys() <= now.runs.keys():
-            return True  # A later backup may be of an older store.
-    elif earlier.head.revision > backup.head.revision or before.cluster.last_run > now.cluster.last_run:
-        return True
-    ids = {job_number(name): job_of(name) for name in now.runs}
-    return any(
-        ids.get(job_number(name), job_of(name)) != job_of(name)
-        or now.runs.get(name, run).attempt < run.attempt
-        for name, run in before.runs.items()
-    )
-
-
-def _submissions_in(keys: dict[str, bytes]) -> set[tuple[str, float]]:
-    """A store that has no id is known by these."""
-    return {(run.id, run.submitted_at) for run in _ledger_in(keys).runs.values()}
-
-
-def _ledger_in(keys: dict[str, bytes]) -> Ledger:
-    (ledger := Ledger()).apply(migration.upgraded(keys, lambda prefix: {}))
-    return ledger
 
 
 def _copy_etcd(config: Config, file: IO[bytes]) -> None:
@@ -214,10 +180,11 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
         replaced = _keys_of_replaced_store(config)
         origins = filter(None, (OriginNote(each.data_dir / "etcd").read() for each in here))
         last_job = max(last_job_in(replaced), last_job_here(config), *(each.last_job for each in origins))
-        _check_is_of_this_cluster(config, backup, replaced, last_job)
+        store_id = _check_is_of_this_cluster(config, backup, replaced, last_job)
         draft, first_job = None, None
         if founder in here:
-            changes, first_job = restoring_changes(backup, last_job, keep_tokens)
+            found = Findings(last_job, _untagged_jobs(config, backup, replaced), store_id)
+            changes, first_job = restoring_changes(backup, found, keep_tokens)
             stack.callback(folders.drop_draft, founder.data_dir)
             _build(config, draft := folders.new_draft(founder.data_dir), backup, changes)
         for each in here:
@@ -258,24 +225,41 @@ def _check_is_stopped(config: Config, here: Sequence[CoordinatorConfig]) -> None
 
 
 def _keys_of_replaced_store(config: Config) -> dict[str, bytes]:
-    """Those that say which store it is and how far it had got, if it is SQLite and can still be read."""
-    read = partial(sqlite.peek, config.sqlite_path)
+    """Those of its ledger, if it is SQLite and can still be read."""
     with suppress(StoreError):
+        return sqlite.peek(config.sqlite_path, Ledger.PREFIX)
+    read = partial(sqlite.peek, config.sqlite_path)
+    with suppress(StoreError):  # The damage may have spared these.
         return read(Ledger.CLUSTER_KEY) | read(Ledger.STORE_KEY)
     return {}
 
 
+def _untagged_jobs(config: Config, backup: Backup, replaced: dict[str, bytes]) -> set[int]:
+    """With some slack, unless this host has all the disks, or a store that has forgotten nothing."""
+    stored = [id_in(key) for key in replaced if key.startswith(run_key(""))]
+    numbers = {job_number(run) for run in [*stored, *runs_here(config)] if not tag_of(run)}
+    last_job = last_job_in(backup.ledger_keys)
+    if own_folder(config) or (stored and last_job <= last_job_in(replaced) < last_job + SKIPPED_NUMBERS):
+        return numbers
+    return numbers | {number + UNSEEN_JOBS for number in (last_job, *numbers)}
+
+
 def _check_is_of_this_cluster(
     config: Config, backup: Backup, replaced: dict[str, bytes], last_job: int
-) -> None:
-    """As far as this host can tell. A store that has never had a job may be a blank one, and says nothing."""
+) -> str:
+    """As far as this host can tell. A store that has never had a job may be a blank one, and says nothing.
+
+    Returns the cluster's id, if this host knows it.
+    """
     known = store_marks(config)
     if not known and last_job_in(replaced) and Ledger.STORE_KEY in replaced:
         known = {store_mark_folder(replaced[Ledger.STORE_KEY].decode())}
-    store_id = backup.ledger_keys.get(Ledger.STORE_KEY, b"").decode()
-    if store_mark_folder(store_id) in known:
-        return
-    if store_id and known:
+    ids = migration.possible_ids(backup.ledger_keys)
+    if store_id := next((each for each in ids if store_mark_folder(each) in known), ""):
+        return store_id
+    if len(known) == 1 and _has_outlived_all_jobs_of(config, backup, replaced):
+        return known.pop().removeprefix(store_mark_folder(""))
+    if ids and (known or (last_job_in(replaced) and are_strangers(backup.ledger_keys, replaced))):
         raise BadInput(
             "this is the backup of another cluster: the runs on this host belong to a different store. "
             "Nothing was changed.",
@@ -286,6 +270,17 @@ def _check_is_of_this_cluster(
             "this is the backup of a blank store, and the cluster has had jobs. Nothing was changed.",
             "name a backup that has them.",
         )
+    return ""
+
+
+def _has_outlived_all_jobs_of(config: Config, backup: Backup, replaced: dict[str, bytes]) -> bool:
+    """Is the backup from before 0.2, and has the cluster only later jobs, and no tombstone of its own?"""
+    if Ledger.STORE_KEY in backup.ledger_keys:
+        return False
+    stored = [id_in(key) for key in replaced if key.startswith((run_key(""), gone_key("")))]
+    runs = [*stored, *runs_here(config)]
+    may_be_as_old = bool(stored) or not all(map(tag_of, runs))
+    return may_be_as_old and min(map(job_number, runs)) > last_job_in(backup.ledger_keys) > 0
 
 
 def _build(config: Config, draft: Path, backup: Backup, changes: Changes) -> None:

@@ -60,9 +60,15 @@ def last_job_here(config: Config) -> int:
     return 0
 
 
+def runs_here(config: Config) -> list[str]:
+    """Those that have a folder on this host."""
+    return [
+        path.name for folder in _data_folders(config) for path in folder.glob("r*") if job_number(path.name)
+    ]
+
+
 def has_had_jobs(config: Config) -> bool:
-    runs = (path.name for folder in _data_folders(config) for path in folder.glob("r*"))
-    return bool(last_job_here(config) or store_marks(config) or any(map(job_number, runs)))
+    return bool(last_job_here(config) or store_marks(config) or runs_here(config))
 
 
 def _data_folders(config: Config) -> set[Path]:

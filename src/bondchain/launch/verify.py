@@ -15,6 +15,7 @@ from bondchain.client import Client
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch.one_host import read_sqlite
+from bondchain.launch.this_host import has_had_jobs
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.disks import machine_mark_folder
@@ -48,7 +49,13 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
 
     If it `is_spread` over several hosts, the copies of machines that have no folder here are left unread.
     """
+    had_jobs = has_had_jobs(config)  # First, as the first job may come at any moment.
     ledger, check_results = read_ledger(read), []
+    if had_jobs and not (ledger.cluster.last_run or ledger.runs):
+        raise BadInput(
+            "the store is blank, though this cluster has had jobs, so there is nothing to check against.",
+            "stop the cluster, and mount the store's disk or restore the last backup.",
+        )
     check_copies = partial(_check_copies, config, read, _copy_count(config, ledger))
     for job in map(ledger.job, ledger.job_ids()):
         events = [msgspec.json.decode(line) for line in read_history(read, job.id).splitlines()]
@@ -261,7 +268,8 @@ def _check_copies(
     """Check every copy against its name. Returns a sound copy of each file that has one."""
     sound: dict[str, Path] = {}
     faults = []
-    inputs = run.input_names if run.id == job.id and job.phase in ("active", "done") else []
+    needs_inputs = run.id == job.id and job.phase in ("active", "done")
+    inputs = [name for name in run.input_names if needs_inputs or name in saved.copies]
     begun = [each.file for each in saved.begun]
     for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files, *begun]):
         machines = set(saved.copies.get(name, ()))

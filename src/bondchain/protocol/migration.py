@@ -40,6 +40,8 @@ PORTION_BYTES, PORTION_KEYS = 2**20, 1000  # Of one commit. Both are far below e
 MOST_START_FILES = 1000  # Of a job that is not confirmed yet. The leader looks at each in every tick.
 _OLD_DELETIONS_PREFIX = "ledger/deleted/"  # Bits that nothing reads any more.
 _NO_SUCH_KEY = "migration"
+_CHOSEN_ID_KEY = note_key("store-id")
+_NOBODY = "(restore)"  # The owner of placeholders. No user can have this name.
 
 Keys = Mapping[str, bytes | None]
 Read = Callable[[str], Mapping[str, bytes]]  # Gives all keys of the store with a prefix, in order.
@@ -76,7 +78,8 @@ def changes_for(keys: Keys, read: Read) -> Changes:
         return {}
     changes: Changes = {}
     if version < 1:
-        for key, raw in keys.items():
+        changes |= _without_placeholders(keys)
+        for key, raw in {**keys, **changes}.items():
             if raw is not None and (upgrade := _step_for(key)):
                 upgrade(fields := msgpack.decode(raw))
                 changes[key] = msgpack.encode(fields)
@@ -112,12 +115,46 @@ def portions(changes: Changes, old_version: int) -> Iterator[Changes]:
 
 def _store_id(keys: Keys) -> Changes:
     """A store from before 0.2 has none. Its backups must get the same one, or lose their folders."""
-    if keys.get(Ledger.STORE_KEY):
-        return {}
-    runs = (msgpack.decode(raw) for key, raw in keys.items() if raw and key.startswith(run_key("")))
+    return {Ledger.STORE_KEY: ids[0].encode()} if (ids := possible_ids(keys)) else {}
+
+
+def possible_ids(keys: Keys) -> list[str]:
+    """The id that the store has or will get, and then those that it would after deleting its oldest runs."""
+    if given := keys.get(Ledger.STORE_KEY) or keys.get(_CHOSEN_ID_KEY):
+        return [given.decode()]
+    runs = (run for run in _runs_in(keys) if run["spec"]["owner"] != _NOBODY)
     facts = ((run["submitted_at"], run["id"], run["spec"]["owner"], run["spec"]["key"]) for run in runs)
-    oldest = min(facts, default=None)
-    return {Ledger.STORE_KEY: blake3(repr(oldest).encode()).hexdigest(16).encode()} if oldest else {}
+    return [blake3(repr(each).encode()).hexdigest(16) for each in sorted(facts)]
+
+
+def choosing_id(store_id: str) -> Changes:
+    """By this a restore settles which of the `possible_ids` a store from before 0.2 is to get."""
+    return {_CHOSEN_ID_KEY: store_id.encode()}
+
+
+def placeholders(numbers: range, wall_s: float) -> Changes:
+    """Cancelled runs that have saved nothing, for a store from before 0.2.
+
+    Those releases erase the folder of each number that they have passed and have no run for. So only these
+    can keep them from both giving a forgotten job's number again and erasing its files.
+    """
+    changes: Changes = {}
+    inputs = {"program": "", "request": "", "truncation": {"max_bond": 1}}
+    for name in (f"r{number}" for number in numbers):
+        spec = {"owner": _NOBODY, "key": name, "name": "forgotten by a restore", "inputs": inputs}
+        run = {"id": name, "phase": "cancelled", "submitted_at": wall_s, "ended_at": wall_s}
+        changes[run_key(name)] = msgpack.encode(run | {"spec": spec | {"site_count": 1, "gate_count": 1}})
+        changes[saved_key(name)] = msgpack.encode({})
+    return changes
+
+
+def _without_placeholders(keys: Keys) -> Changes:
+    names = [run["id"] for run in _runs_in(keys) if run["spec"]["owner"] == _NOBODY]
+    return {key_of(name): None for name in names for key_of in (saved_key, run_key)}
+
+
+def _runs_in(keys: Keys) -> Iterator[Fields]:
+    return (msgpack.decode(raw) for key, raw in keys.items() if raw and key.startswith(run_key("")))
 
 
 def _skipped_numbers(keys: Keys) -> Changes:

@@ -31,8 +31,9 @@ from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.leader.commands import Command, Recall
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity, Report
-from bondchain.protocol.revocations import known_facts, machines_shut_out, noted_facts
+from bondchain.protocol.revocations import holders_revoked, known_facts, machines_shut_out, noted_facts
 from bondchain.runtime.net.stream import Stream, Trust, call
+from bondchain.schemas.answers import Token
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.system.files import private_opener, sync
 from bondchain.system.supervisor import crash_on_error, start_thread
@@ -175,6 +176,7 @@ class Revocations:
     def __init__(self, host: Host, trust: Trust, secret: bytes, path: Path) -> None:
         self.facts: frozenset[str] = frozenset()
         self.machines: frozenset[str] = frozenset()  # Those that are shut out.
+        self._holders: dict[str, float] = {}
         self._host, self._trust, self._secret = host, trust, secret
         self._file, self._lines = LineFile(path), frozenset[str]()  # The file may have lines of older keys.
         self._lock = threading.Lock()
@@ -189,12 +191,20 @@ class Revocations:
         self._listen_until_s = time.monotonic() + LISTEN_S
         while True:
             self._take_in_own()
+            self._learn(self._covered_tokens())
             self._under_way = {key: each for key, each in self._under_way.items() if not each.done()}
             if lacking := self._lacking_in_store():
                 self._begin("", self._recall, lacking)
             for report in self._reports_that_lack(len(self.facts)):
                 self._begin(report.identity.name, self._swap, report.identity)
             time.sleep(LOOK_EVERY_S)
+
+    def revoked_at(self, user: str, token_id: str) -> float:
+        """Such a token counts only if it was made after this time."""
+        return max(self._holders.get(name, -math.inf) for name in (user, token_id))
+
+    def covers(self, token: Token) -> bool:
+        return token.created_at <= self.revoked_at(token.user, token.id)
 
     def has_listened(self) -> bool:
         """Have the machines had their chance, since we started, to tell what our store may have forgotten?"""
@@ -239,6 +249,12 @@ class Revocations:
         """Those whose lines we have not seen, or which lack any of our first `count` facts."""
         return [each for each in self._reports() if self._count_by_digest.get(each.revocations, -1) < count]
 
+    def _covered_tokens(self) -> list[str]:
+        """Those in our store whose holder was revoked under another, which did not know them."""
+        notes = self._host.known_ledger.notes.copy() if self._holders else {}
+        tokens = ((key, raw) for key, raw in notes.items() if key.startswith("token/"))
+        return [key for key, raw in tokens if self.covers(msgspec.json.decode(raw, type=Token))]
+
     def _lacking_in_store(self) -> frozenset[str]:
         """A blank store is left blank, as it may only stand in for one whose disk is late."""
         ledger = self._host.known_ledger
@@ -280,6 +296,7 @@ class Revocations:
             if new := set(facts) - self.facts:
                 self.facts = self.facts.union(new)
                 self.machines = frozenset(machines_shut_out(self.facts))
+                self._holders = holders_revoked(self.facts)
                 self._lines = self._lines.union(map(self._sealed, new))
                 self._count_by_digest[digest_of(self._lines)] = len(self._lines)
                 self._file.add(self._lines)

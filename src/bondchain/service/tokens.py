@@ -28,6 +28,7 @@ from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.leader.commands import Put, Revoke
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Cluster, Ledger, note_key
+from bondchain.protocol.revocations import revocation_of_holder
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.answers import TOKEN_ID_LENGTH, Caller, Token, digest_of
@@ -116,9 +117,10 @@ class Tokens:
                     "this coordinator may be cut off from the others, so it cannot tell whether a token has "
                     "been revoked. Only the operator's key works here now"
                 ) from None
-        if raw is None or _PREFIX + digest in self._process.revocations.facts:
+        known = msgspec.json.decode(raw, type=Token) if raw else None
+        revocations = self._process.revocations
+        if not known or _PREFIX + digest in revocations.facts or revocations.covers(known):
             raise Unauthorised("the token is wrong, or has been revoked. Ask the operator for a new one")
-        known = msgspec.json.decode(raw, type=Token)
         return Caller(known.user, known.operator)
 
     def session_key(self, token: str) -> str:
@@ -161,14 +163,19 @@ class Tokens:
     def add(self, digest: str, holder: Caller, ticket: int | None = None) -> Token:
         if holder.user == OPERATOR.user and not holder.operator:
             raise Refused(f"the name {OPERATOR.user} is kept for operators")
-        token = Token(digest[:TOKEN_ID_LENGTH], holder.user, holder.operator, time.time())
+        token_id = digest[:TOKEN_ID_LENGTH]
+        revoked_at = self._process.revocations.revoked_at(holder.user, token_id)  # Perhaps by a faster clock.
+        token = Token(
+            token_id, holder.user, holder.operator, max(time.time(), math.nextafter(revoked_at, math.inf))
+        )
         self._process.ask(Put(_PREFIX + digest, msgspec.json.encode(token), (token.user, token.id)), ticket)
         return token
 
     def revoke(self, user_or_id: str, ticket: int | None = None) -> list[Token]:
         """It is counted even if there is no such token, as this may repeat a call that was not confirmed."""
+        everywhere = revocation_of_holder(user_or_id, time.time())  # A newer store may have more tokens.
         found = {digest: each for digest, each in self.all().items() if user_or_id in (each.user, each.id)}
-        self._process.ask(Revoke(tuple(_PREFIX + digest for digest in found), user_or_id), ticket)
+        self._process.ask(Revoke((*(_PREFIX + digest for digest in found), everywhere), user_or_id), ticket)
         count = self._process.term().ledger.cluster.revocation_count
         deadline_s = time.monotonic() + HEARD_WITHIN_S
         while (unaware := self._who_may_not_know(count)) and time.monotonic() < deadline_s:

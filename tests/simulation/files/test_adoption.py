@@ -310,7 +310,8 @@ def test_a_job_that_is_deleted_while_two_machines_are_off_goes_once_one_is_back(
         cluster = told.cluster
         told.save_more(2)
         told.suspend()
-        told.put_back(told.back_up(), is_restored=False, away=["m1", "m2"])
+        switch_off(cluster, list(cluster.machines))
+        switch_on(cluster, ["m0"])
         command(cluster, Cancel("r1"))
         command(cluster, Delete("r1"))
         switch_on(cluster, ["m1"])

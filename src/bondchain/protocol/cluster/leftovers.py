@@ -12,7 +12,7 @@ from xxhash import xxh3_64_hexdigest
 
 from bondchain.protocol.files import CheckpointName, Label, run_of
 from bondchain.protocol.ledger import Batch, BegunBatch, GivenUp, Ledger, Run, SavedBatch, SavedPoint
-from bondchain.protocol.names import job_of
+from bondchain.protocol.names import job_of, tag_of
 from bondchain.results.arithmetic import within
 
 
@@ -33,7 +33,10 @@ def lineage_of(run: Run) -> str:
             inputs.truncation.cutoff,
         ),
     )
-    return xxh3_64_hexdigest(repr(facts).encode())[:12]
+    # Only jobs without a tag need these to tell them apart.
+    settings = inputs.truncation.precision, inputs.truncation.rule_name
+    more = () if tag_of(run.id) or settings == ("auto", "plain") else settings
+    return xxh3_64_hexdigest(repr(facts + more).encode())[:12]
 
 
 def work_in(files: Iterable[str], lineage: str) -> GivenUp:

@@ -5,11 +5,12 @@ would those of any store. So that release can open the restored store too, which
 """
 
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 import msgspec
 
-from bondchain.protocol import restoration
+from bondchain.protocol import migration, restoration
 from bondchain.protocol.ledger import Changes, Ledger, note_key
 from bondchain.runtime.store.backup import Backup
 from bondchain.runtime.store.store import CENSUS_KEY
@@ -18,25 +19,32 @@ from bondchain.schemas.status import Restoration
 
 # A full id is never given twice anyway. This keeps the short ids of forgotten jobs from being given again.
 SKIPPED_NUMBERS = 100_000
+MOST_PLACEHOLDERS = 10_000  # A release before 0.2 holds each in memory, and lists it to the operator.
 
 
-def restoring_changes(backup: Backup, last_known_job: int, keep_tokens: bool) -> tuple[Changes, int]:
-    """Also returns the number of the first job after the restore.
+class Findings(NamedTuple):
+    """What the host can tell of the cluster whose store is replaced."""
 
-    `last_known_job` is the highest number that the store to be replaced is known to have given out.
-    """
-    keys = backup.ledger_keys
-    cluster = _cluster_in(keys)
-    last_job = max(last_job_in(keys), last_known_job) + SKIPPED_NUMBERS
-    record = Restoration(time.time(), backup.head.made_at, first_job=last_job + 1)
-    # A release whose store has no id erases each run up to `last_run` that it lacks. So the migration skips.
-    cluster["last_run"] = last_job if Ledger.STORE_KEY in keys else last_job_in(keys)
+    last_job: int  # The highest number that is known to have been given out.
+    untagged_jobs: Collection[int]  # The numbers of those that a release before 0.3 may have taken in.
+    store_id: str  # Empty if it is not known.
+
+
+def restoring_changes(backup: Backup, found: Findings, keep_tokens: bool) -> tuple[Changes, int]:
+    """Also returns the number of the first job after the restore."""
+    keys, now_s = backup.ledger_keys, time.time()
+    last_job = max(own := last_job_in(keys), found.last_job) + SKIPPED_NUMBERS
+    record = Restoration(now_s, backup.head.made_at, first_job=last_job + 1)
     changes = {
-        Ledger.CLUSTER_KEY: msgspec.msgpack.encode(cluster),
         note_key(restoration.NOTE): msgspec.json.encode(record),
         CENSUS_KEY: None,  # The first leader counts the keys again.
         **({} if keep_tokens else revoking_all(keys)),
     }
+    if Ledger.STORE_KEY not in keys:  # Its release needs a run for each number. The migration skips the rest.
+        last_job = max([own, *(each for each in found.untagged_jobs if each <= own + MOST_PLACEHOLDERS)])
+        changes |= migration.placeholders(range(own + 1, last_job + 1), now_s)
+        changes |= migration.choosing_id(found.store_id) if found.store_id else {}
+    changes[Ledger.CLUSTER_KEY] = msgspec.msgpack.encode(_cluster_in(keys) | {"last_run": last_job})
     return changes, record.first_job
 
 

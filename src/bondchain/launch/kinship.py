@@ -1,0 +1,66 @@
+"""How two copies of a store are related: whether they are one cluster's, and which of them knows more."""
+
+from bondchain.protocol import migration
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.names import job_number, job_of
+from bondchain.protocol.restoration import last_restoration
+from bondchain.runtime.store.backup import Backup
+
+Keys = dict[str, bytes]  # Those of a ledger.
+
+
+def is_of_another_store(earlier: Keys, now: Keys) -> bool:
+    """A store that has no id is known by its jobs."""
+    if earlier_id := earlier.get(Ledger.STORE_KEY):
+        return earlier_id != now.get(Ledger.STORE_KEY)
+    ids = set(migration.possible_ids(earlier))
+    if not ids or ids.intersection(migration.possible_ids(now)):
+        return False
+    return _submissions_in(earlier).items().isdisjoint(_submissions_in(now).items())
+
+
+def are_strangers(one: Keys, other: Keys) -> bool:
+    """They have no job in common, and have given one number to two jobs."""
+    ours, theirs = _submissions_in(one), _submissions_in(other)
+    return ours.items().isdisjoint(theirs.items()) and not ours.keys().isdisjoint(theirs)
+
+
+def knows_more(earlier: Backup, backup: Backup) -> bool:
+    """Is there a sign that the store has not come by way of the earlier backup?"""
+    try:
+        before, now = _ledger_in(earlier.ledger_keys), _ledger_in(backup.ledger_keys)
+    except migration.NewerStore:
+        return earlier.head.revision > backup.head.revision
+    if (restored := last_restoration(now)) != last_restoration(before):
+        if restored is None or restored.backup_made_at < earlier.head.made_at:
+            return True
+        if restored.backup_made_at > earlier.head.made_at and _has_never_had_a_job_of(before, now):
+            return True  # A later backup may be of an older store.
+    elif earlier.head.revision > backup.head.revision or before.cluster.last_run > now.cluster.last_run:
+        return True
+    ids = {job_number(name): job_of(name) for name in now.runs}
+    return any(
+        ids.get(job_number(name), job_of(name)) != job_of(name)
+        or now.runs.get(name, run).attempt < run.attempt
+        for name, run in before.runs.items()
+    )
+
+
+def _has_never_had_a_job_of(before: Ledger, now: Ledger) -> bool:
+    """It may just as well have deleted one. Not every release or deletion leaves a tombstone."""
+    term, count = before.progress
+    if term and (now.old_terms | now.recent_terms | dict([now.progress])).get(term, -1) >= count:
+        return False
+    newest = sorted(before.job_ids(), key=job_number)[-1:]  # Whoever has had it has had the others.
+    return any(job not in now.runs and job not in now.gone for job in newest)
+
+
+def _submissions_in(keys: Keys) -> dict[int, float]:
+    """When each job came, by its number."""
+    ledger = _ledger_in(keys)
+    return {job_number(job): ledger.runs[job].submitted_at for job in ledger.job_ids()}
+
+
+def _ledger_in(keys: dict[str, bytes]) -> Ledger:
+    (ledger := Ledger()).apply(migration.upgraded(keys, lambda prefix: {}))
+    return ledger
