@@ -25,7 +25,7 @@ Only the last was built.
 - **Dashes between the numbers of a name.** A file's size is what follows the last dash, so every copy arrived damaged.
 
 ## What it does not do
-- Names from before there were lineages are neither adopted nor erased unasked. They do not say which arithmetic a result would have to name.
+- Names from before there were lineages are never erased unasked. They do not say which arithmetic a result would have to name, so they are [adopted only at the owner's word](../bugs/backups/old-checkpoints-were-not-adopted.md).
 - A run does not follow the other store into another arithmetic by itself. If its owner moves it at the same checkpoint, the lineages agree, and it adopts.
 - The time that adopted work took is not in its names, so the run's own count leaves it out.
 

@@ -60,6 +60,6 @@ has confirmed may go with it. A planted drain that moves only the runs which the
 - A machine that is off shows as `draining, unreachable`, even if it has been drained, and a dead one is never drained. Its operator says `machine gone`.
 - Each file is read once on two other disks. Leftovers and strays now take room there.
 - A disk that is full or read-only cannot write the file. The leader then says that all its files are safe, and why it is not drained.
-- A bare mount point can get `DRAINED`, [if the store has never seen the machine's disk](../bugs/operating/a-bare-mount-point-was-drained.md) and no disk shows a stray. Nothing can tell it from a new disk. That is why the guide says to look at the disk.
+- A bare mount point can get `DRAINED` if the store has never seen the machine's disk, and [the machine's own note](what-a-store-cannot-see.md) is lost too. That is why the guide says to look at the disk.
 - The file speaks of the moment at which it was written. Files that somebody copies into the folder later are not covered.
 - A leader whose own machine is drained still keeps there the circuits that it needs. Those copies do not count.

@@ -22,6 +22,7 @@ from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.leader.commit_count import next_count
 from bondchain.protocol.ledger import Ledger, gone_key, note_key, run_key, saved_key
 from bondchain.runtime.store.backup import open_backup
+from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.counter import Counter
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
 from bondchain.runtime.store.founded import flag_path
@@ -281,6 +282,16 @@ def test_a_backup_of_release_0_1_gets_its_clusters_id_though_its_runs_were_delet
     store_id = migrated(old).store_id
     restore(old, file)
     assert "r1" in migrated(old).runs and migrated(old).store_id == store_id
+
+
+def test_so_does_a_plain_copy_by_the_mark_in_its_coordinators_folder(tmp_path) -> None:
+    copy, newer = store_of_release_0_1(tmp_path), store_of_release_0_1(tmp_path / "newer")
+    commit(newer, {run_key("r1"): None, saved_key("r1"): None})
+    (tmp_path / store_mark_folder(store_id := migrated(newer).store_id)).mkdir(parents=True)
+    with closing(open_store(copy)) as store:
+        (cache := LedgerCache(store, tmp_path)).catch_up()
+        cache.commit_migration(eventually(lambda: store.lead("leader")))
+    assert migrated(copy).store_id == store_id
 
 
 def test_nor_does_a_store_without_an_id_pass_for_another_clusters(config, tmp_path) -> None:

@@ -9,4 +9,4 @@
 **Test.** `test_a_store_of_release_0_1_skips_its_numbers_only_when_it_is_migrated` in `tests/launch/test_backups.py`.
 
 **Cost.** The old release gives out the later jobs' numbers again, as it does after a plain copy is put back. An independent test of the fix showed two results of that.
-After an upgrade, such a job adopted the result of its namesake, so a lineage now covers the job's inputs. And the old release's new job erases its namesake's readings, which is **still open**.
+After an upgrade, such a job adopted the result of its namesake, so a lineage now covers the job's inputs. And the old release's new job erases its namesake's readings, which has [since been fixed](an-old-release-gave-ids-again.md).

@@ -15,4 +15,4 @@ It now demands that the files outlast the deletion, and that a prune frees the d
 
 **Cost.** Such a deletion frees its room only at `store prune --strays`. A new leader puts off deleting an earlier term's job until the machines have listed their files.
 
-**Left.** A plain copy of the store has no note of a restore. If it sees no disk with the newer work, it writes the tombstone.
+**Left.** A plain copy of the store has no note of a restore. If it sees no disk with the newer work, it wrote the tombstone, which has [since been fixed](a-plain-copy-deleted-a-newer-result.md).

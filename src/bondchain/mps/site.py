@@ -130,9 +130,11 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
         return [_read_site(shard, row) for row in rows if wanted is None or row["index"] in wanted]
 
 
-def read_site_indices(file: IO[bytes]) -> tuple[int, ...]:
+def read_layer_and_indices(file: IO[bytes]) -> tuple[int, ...]:
+    """The largest `layer` among a shard's sites, and then the index of each."""
     with zipfile.ZipFile(file) as shard:
-        return tuple(_read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)["index"].tolist())
+        table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
+    return int(table["layer"].max(initial=0)), *table["index"].tolist()
 
 
 def may_hide_warm_gates(file: IO[bytes], even_without_gates: bool) -> bool:

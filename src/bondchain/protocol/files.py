@@ -205,7 +205,7 @@ class Transfer(Struct, frozen=True):
     is_from_guest: bool = False
     must_read: bool | UnsetType = UNSET  # Even if it is there: see `Replicator.check`.
     permit: str = ""  # To show to the file server: see permits.py.
-    must_tell_sites: bool | UnsetType = UNSET  # Of a shard that no manifest names: see leader/adoption.py.
+    must_summarise: bool | UnsetType = UNSET  # A file that the ledger does not name: see leader/adoption.py.
 
 
 class Listing:

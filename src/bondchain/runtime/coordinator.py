@@ -131,7 +131,7 @@ class CoordinatorProcess:
         self._folder_lock = hold_for_coordinator(me.data_dir)
         self._set_aside: tuple[str, ...] = ()
         self.store = open_store(config, name)
-        self._cache, self._founded = LedgerCache(self.store), FoundedFlag(config)
+        self._cache, self._founded = LedgerCache(self.store, machine.data_dir), FoundedFlag(config)
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.

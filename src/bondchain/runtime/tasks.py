@@ -18,7 +18,7 @@ from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.loans import Round, run_step
 from bondchain.mps.native import kernel, watching
 from bondchain.mps.program import Program
-from bondchain.mps.site import read_site_indices, read_sites, write_sites, zero_site
+from bondchain.mps.site import read_layer_and_indices, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
@@ -135,7 +135,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             return disk.drain_id()
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
-            return _sites_in(transfer.name, disk) if transfer.must_tell_sites else None
+            return _summary_of(transfer.name, disk) if transfer.must_summarise else None
         case tasks.WriteMark(folder):
             return disk.mark(folder)
         case tasks.DeleteFolder(folder):
@@ -168,10 +168,13 @@ def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
     write_sites(watched(file, task.watch), task.sites, is_raw=task.is_raw)
 
 
-def _sites_in(shard: str, disk: Disk) -> tuple[int, ...]:
-    """A file that fits its name, and yet is no shard, has none."""
-    with disk.open(shard) as file, suppress(ValueError, KeyError, zipfile.BadZipFile):
-        return read_site_indices(file)
+def _summary_of(name: str, disk: Disk) -> tuple[int, ...]:
+    """As in `Inventory`. It is empty for a file that fits its name, and yet is neither shard nor point."""
+    with disk.open(name) as file, suppress(ValueError, KeyError, zipfile.BadZipFile, msgspec.DecodeError):
+        if name.endswith(".point"):
+            point = msgspec.msgpack.decode(file.read(), type=Point)
+            return point.layer, int(point.final)
+        return read_layer_and_indices(file)
     return ()
 
 

@@ -4,6 +4,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from bondchain.protocol.cluster.leftovers import lineage_of
 from bondchain.protocol.leader import tidying
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.ledger import files_of
@@ -215,6 +216,45 @@ def test_work_of_another_arithmetic_is_neither_adopted_nor_a_reason_to_erase():
         command(told.cluster, Retune("r1", new_arithmetic=True))
         told.cluster.until(lambda: told.has(work))
         assert [each.gate_index for each in told.cluster.run.earlier] == [before[0].gate_index]
+
+
+@pytest.mark.parametrize("job", ["a plain run", "a series"])
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change(job, has_finished, monkeypatch):
+    monkeypatch.setattr(
+        "bondchain.protocol.run.chain.lineage_of", lambda run: lineage_of(run) * bool(run.earlier)
+    )
+    with swaps(job, keep_state=True) as told:
+        told.save_more(1)
+        told.suspend()
+        backup = told.back_up()
+        told.save_more(4)
+        told.finish() if has_finished else told.suspend()
+        work = work_of(told.ledger)
+        told.put_back(backup)
+        upgrade(told.cluster, "new")
+        attempts = told.attempts()
+        command(told.cluster, Retune("r1", new_arithmetic=True))
+        told.cluster.until(lambda: told.has(work))
+        assert told.attempts() == attempts and told.cluster.run.earlier[-1].fingerprint == "unrecorded"
+        if not has_finished:
+            told.finish()
+
+
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError)
+def test_so_are_its_batches(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.run.batches.lineage_of", lambda run: "")
+    with swaps("a list") as told:
+        told.save_more(1)
+        told.suspend()
+        backup = told.back_up()
+        told.finish()
+        work = work_of(told.ledger)
+        told.put_back(backup)
+        upgrade(told.cluster, "new")
+        command(told.cluster, Retune("r1", new_arithmetic=True))
+        told.cluster.world.run_for(20)
+        assert told.has(work)
 
 
 @pytest.mark.parametrize("lacking", ["a shard", "a reading"])

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 
 from xxhash import xxh3_64_hexdigest
 
-from bondchain.protocol.files import CheckpointName, Label, run_of
+from bondchain.protocol.files import CheckpointName, Label, folder_of, run_of
 from bondchain.protocol.ledger import Batch, BegunBatch, GivenUp, Ledger, Run, SavedBatch, SavedPoint
 from bondchain.protocol.names import job_of, tag_of
 from bondchain.results.arithmetic import within
@@ -37,6 +37,11 @@ def lineage_of(run: Run) -> str:
     settings = inputs.truncation.precision, inputs.truncation.rule_name
     more = () if tag_of(run.id) or settings == ("auto", "plain") else settings
     return xxh3_64_hexdigest(repr(facts + more).encode())[:12]
+
+
+def has_lineage(file: str) -> bool:
+    named = CheckpointName.parse(folder_of(file)) or Label.parse(file)
+    return bool(named and named.lineage)
 
 
 def work_in(files: Iterable[str], lineage: str) -> GivenUp:

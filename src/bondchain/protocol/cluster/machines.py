@@ -96,7 +96,7 @@ class Machines(dict[str, KnownMachine]):
         # See leader/departures.py, for these two. The first has new holders, by run and file.
         self.rescued: dict[str, dict[str, tuple[str, ...]]] = {}
         self.are_last_copies_moving = False
-        self.sites_in: dict[str, tuple[int, ...]] = {}  # Of the shards that this term has asked about.
+        self.summaries: dict[str, tuple[int, ...]] = {}  # Of the files that this term has asked about.
         self._asked_since_s = 0.0  # When the term last changed.
         self._has_several_hosts = False
         self._in_doubt: set[str] | None = None  # See `needs_fresh_mark`. None if it is out of date.
@@ -108,7 +108,7 @@ class Machines(dict[str, KnownMachine]):
 
     def begin_term(self) -> None:
         """Every machine is to list its files anew."""
-        self._asked_since_s, self.rescued, self.sites_in = self._clock.now_s, {}, {}
+        self._asked_since_s, self.rescued, self.summaries = self._clock.now_s, {}, {}
         for machine in self.values():
             machine.listed_s = self._clock.now_s
             self.dismiss_keeper(machine)
@@ -280,7 +280,7 @@ class Machines(dict[str, KnownMachine]):
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
         machine.doubted.difference_update(inventory.read)
-        self.sites_in |= {} if machine.guest else inventory.sites_in
+        self.summaries |= {} if machine.guest else inventory.summaries
         for name in inventory.removed:
             had_it = name in machine.files
             machine.files.discard(name)

@@ -6,18 +6,21 @@ backup has saved meanwhile. Either store may have erased the checkpoints that th
 Names say which leftovers have the run's lineage, and what each holds (cluster/leftovers.py). Only two things
 must be read: the sites in each shard, by a file keeper that has it, and the run's program, which says whether
 a reading is missing. The rest goes as when files that were given up are taken back (cluster/giving_up.py).
+
+The names that earlier releases gave have no lineage, so nothing says which arithmetic computed that work. A
+run adopts it once its owner has let it change its arithmetic, and then calls that of the work "unrecorded".
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from zlib import crc32
 
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.giving_up import give_up, take_back
-from bondchain.protocol.cluster.leftovers import lineage_of, overlap, work_in
+from bondchain.protocol.cluster.leftovers import has_lineage, lineage_of, overlap, work_in
 from bondchain.protocol.cluster.racks import Ring
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.review import REPAIRS_PER_RUN
@@ -30,6 +33,7 @@ from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.ledger import (
     Batch,
     Copies,
+    EarlierArithmetic,
     GivenUp,
     Manifest,
     Run,
@@ -44,6 +48,7 @@ from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 
 LOOK_EVERY_S, HURRY_EVERY_S = 0.5, 0.05  # The second while files are being read or copied.
+UNRECORDED = "unrecorded"
 
 
 class Adoptions:
@@ -94,16 +99,38 @@ class _Adoption:
     def pursue(self, draft: Draft, files: set[str]) -> bool:
         """Adopt the best of these files if it is safe. Say whether that waits for a read or a copy."""
         self.replicator.begin()
-        run, labelled = draft.run, work_in(files, lineage_of(draft.run))
+        run, lineage = draft.run, lineage_of(draft.run)
+        labelled = work_in(files, lineage)
+        found: GivenUp | None
         if run.spec.outline:
             found = _fitting_batches(labelled, draft.saved, run.spec.outline.member_count)
-        elif (of_chain := self._of_chain(draft, labelled.points, files)) is not None:
-            found = of_chain
         else:
+            found = self._of_chain(draft, labelled.points, files, lineage)
+            if found and not found.has_work and (old := self._without_lineage(draft, files)):
+                found, lineage = self._of_chain(draft, self._points_among(old), old, ""), ""
+        if found is None:
             return True
         if found.has_work and self._is_wanted(run, found) and (copies := self._secure(found)):
+            if not lineage:
+                layer = max([each.layer for each in found.manifests] + [each.layer for each in found.points])
+                draft.update(earlier=(*run.earlier, EarlierArithmetic(UNRECORDED, self._layer_starts[layer])))
             self._adopt(draft, found, copies)
         return bool(self.replicator.transfers)
+
+    def _without_lineage(self, draft: Draft, files: set[str]) -> set[str]:
+        """Those that may follow on from all that the run had saved when it left its earlier arithmetic."""
+        run, own = draft.run, restart_point(draft.saved)
+        has_just_moved = run.earlier and run.earlier[-1].gate_index == own.gate_index
+        has_own_id = not run.spec.former_defaults  # A release before 0.2 may have given one id to two jobs.
+        if not (has_just_moved and has_own_id and draft.saved.read_through <= own.layer):
+            return set()
+        old = {name for name in files if not has_lineage(name)}
+        may_follow = own.shards and not any(has_lineage(each.file) for each in own.shards)
+        return old if may_follow and any(map(self._signs.point_to, old)) else set()
+
+    def _points_among(self, files: set[str]) -> list[SavedPoint]:
+        summaries = ((name, self._summary_of(name)) for name in sorted(files) if name.endswith(".point"))
+        return [SavedPoint(each[0], name, bool(each[1])) for name, each in summaries if len(each) == 2]
 
     def _is_wanted(self, run: Run, found: GivenUp) -> bool:
         """Adopting ends the attempt. The little that any crash leaves unconfirmed is not worth that."""
@@ -111,7 +138,9 @@ class _Adoption:
             return True
         return any(map(self._signs.point_to, replace(found, points=()).files))
 
-    def _of_chain(self, draft: Draft, points: Sequence[SavedPoint], files: set[str]) -> GivenUp | None:
+    def _of_chain(
+        self, draft: Draft, points: Sequence[SavedPoint], files: set[str], lineage: str
+    ) -> GivenUp | None:
         """The points that follow the saved ones, and the furthest checkpoint that they lead up to.
 
         None until the program has been read.
@@ -120,7 +149,7 @@ class _Adoption:
         by_layer = {point.layer: point for point in points if point.layer > saved.read_through}
         if not self._is_wanted(run, GivenUp(points=tuple(by_layer.values()))):
             files = set(filter(self._signs.point_to, files))  # No other shards are worth reading.
-        whole = tuple(self._whole_checkpoints(draft, files))
+        whole = tuple(self._whole_checkpoints(draft, files, lineage))
         if not self._layer_starts:
             at_most = GivenUp(whole[:1], tuple(by_layer.values()))
             if not (at_most.has_work and self._is_wanted(run, at_most)):
@@ -142,34 +171,42 @@ class _Adoption:
             for each in whole
             if each.layer <= min(first_unread, len(self._layer_starts) - 1)
         )
-        return GivenUp(tuple(usable)[:1], tuple(following))
+        best = tuple(usable)[:1]
+        if not (lineage or is_read):  # Today's arithmetic is to read all that lies beyond the checkpoint.
+            following = [each for each in following if best and each.layer <= best[0].layer]
+        return GivenUp(best, tuple(following))
 
-    def _whole_checkpoints(self, draft: Draft, files: set[str]) -> Iterator[Manifest]:
+    def _whole_checkpoints(self, draft: Draft, files: set[str], lineage: str) -> list[Manifest]:
         """Those beyond the run's own, the furthest first. They have no gate index yet."""
-        run, own, lineage = draft.run, restart_point(draft.saved), lineage_of(draft.run)
+        run, own, whole = draft.run, restart_point(draft.saved), []
         by_folder = defaultdict[tuple[int, str], list[str]](list)
         for name in sorted(files):
             folder = CheckpointName.parse(folder_of(name))
-            if folder and folder.lineage == lineage and folder.layer and folder.layer > own.layer:
-                by_folder[folder.layer, folder_of(name)].append(name)
-        for (layer, _), names in sorted(by_folder.items(), reverse=True):
+            if folder and folder.lineage == lineage and (folder.layer is None or folder.layer > own.layer):
+                by_folder[folder.layer or 0, folder_of(name)].append(name)
+        for (named_layer, _), names in sorted(by_folder.items(), reverse=True):
+            summaries = {name: each for name in names if len(each := self._summary_of(name)) > 1}
             shards = sorted(
-                (Shard(name, self._sites_in(name)) for name in names), key=lambda each: each.sites
+                (Shard(name, each[1:]) for name, each in summaries.items()), key=lambda each: each.sites
             )
-            if sorted(site for shard in shards for site in shard.sites) == list(range(run.spec.site_count)):
+            layer = named_layer or max((each[0] for each in summaries.values()), default=0)
+            sites = sorted(site for shard in shards for site in shard.sites)
+            if layer > own.layer and sites == list(range(run.spec.site_count)):
                 # The serial in the folder's name is the other store's, and may be that of one of ours.
-                serial, with_sites = run.checkpoint_serial + 1, tuple(each for each in shards if each.sites)
-                yield replace(own, serial=serial, layer=layer, shards=with_sites)
+                whole.append(
+                    replace(own, serial=run.checkpoint_serial + 1, layer=layer, shards=tuple(shards))
+                )
+        return sorted(whole, key=lambda each: -each.layer)
 
-    def _sites_in(self, shard: str) -> tuple[int, ...]:
-        """Empty until a file keeper has told."""
+    def _summary_of(self, file: str) -> tuple[int, ...]:
+        """As in `Inventory`. Empty until a file keeper has told."""
         machines = self._roster.machines
-        if shard not in machines.sites_in and len(self.replicator.transfers) < REPAIRS_PER_RUN:
-            for machine, name in machines.places(shard):
-                if name == shard and not machines.is_guest(machine):
-                    order = Transfer(shard, shard, None, must_read=True, must_tell_sites=True)
-                    self.replicator.transfers[machine, shard] = order
-        return machines.sites_in.get(shard, ())
+        if file not in machines.summaries and len(self.replicator.transfers) < REPAIRS_PER_RUN:
+            for machine, name in machines.places(file):
+                if name == file and not machines.is_guest(machine):
+                    order = Transfer(file, file, None, must_read=True, must_summarise=True)
+                    self.replicator.transfers[machine, file] = order
+        return machines.summaries.get(file, ())
 
     def _read_program(self, run: Run) -> None:
         are_here = [self.replicator.bring(name, self._roster.own_machine) for name in run.program_and_request]

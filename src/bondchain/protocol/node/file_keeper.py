@@ -98,7 +98,7 @@ class FileKeeper:
         self._serial = 0  # Of the newest inventory.
         self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
         self._just_read: set[str] = set()  # Those of them that it had asked to have read.
-        self._sites_in: dict[str, tuple[int, ...]] = {}  # Of those of them whose sites it had asked for.
+        self._summaries: dict[str, tuple[int, ...]] = {}  # Of those of them that it had asked about.
         self._long_on_its_way: tuple[int, float] | None = None  # Its serial, and when it was last sent.
         self._jobs_to_list: dict[str, list[str]] = {}  # With their runs. The last is listed first.
         # What may start next.
@@ -121,7 +121,7 @@ class FileKeeper:
                 self._long_on_its_way = None
                 self._node.has_news |= seen < self._serial
         self._just_read &= self._unheard.keys()
-        self._sites_in = {name: sites for name, sites in self._sites_in.items() if name in self._unheard}
+        self._summaries = {name: each for name, each in self._summaries.items() if name in self._unheard}
         self._failed_fetches &= {transfer.name for transfer in file_orders.transfers}
         self._list_needed_jobs_next()
         self.work()
@@ -144,7 +144,7 @@ class FileKeeper:
             read=tuple(sorted(self._just_read)),
             fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
-            sites_in=dict(self._sites_in),
+            summaries=dict(self._summaries),
             noted_mark=self._noted_mark,
         )
 
@@ -236,7 +236,7 @@ class FileKeeper:
                 if transfer.must_read:
                     self._just_read.add(transfer.name)
                 if isinstance(result, tuple):
-                    self._sites_in[transfer.name] = result
+                    self._summaries[transfer.name] = result
             case WriteMark(), str() as name if key == FRESH:
                 self._fresh_mark.note_write(name)
                 self._not_before_s.pop("scan", None)

@@ -7,9 +7,12 @@ has shut out all earlier leaders, so it leads with exactly what the store holds.
 The copy is always in today's form, even if the store is still in that of an earlier release.
 """
 
+import os
 import time
+from pathlib import Path
 
 from bondchain.protocol import migration
+from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Changes, Ledger, id_in, run_key, saved_key
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
@@ -29,8 +32,9 @@ TRUSTED_FOR_S = 20.0
 class LedgerCache:
     """Call it from one thread. While the coordinator leads, it applies its own commits to `ledger`."""
 
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, data_dir: Path | None = None) -> None:
+        """The marks in the coordinator's `data_dir` tell a store that has no id which one to take."""
+        self._store, self._data_dir = store, data_dir
         self.ledger = Ledger()
         self._keys: set[str] = set()
         self._census: bytes | None = None
@@ -53,12 +57,21 @@ class LedgerCache:
         try:
             self._note_version(keys)
             self._check_no_key_is_missing(changes)
-            self._migration = migration.changes_for(keys, sparing_damage(self._store.read))
+            self._migration = migration.changes_for(
+                keys | self._marked_id(keys), sparing_damage(self._store.read)
+            )
         except StoreError:
             self._revision = 0  # The next reading is a whole one, perhaps of a sound member.
             raise
         self.ledger.apply(changes | self._migration)
         self.note_applied(revision, changes)
+
+    def _marked_id(self, keys: Changes) -> Changes:
+        if self._data_dir and not migration.version_of(keys):
+            for each in migration.possible_ids(keys):
+                if os.path.exists(self._data_dir / store_mark_folder(each)):  # noqa: PTH110 - it never raises
+                    return migration.choosing_id(each)
+        return {}
 
     def commit_migration(self, term: int) -> None:
         """For a new leader that has just caught up. Raises StoreError, and the next leader then goes on."""

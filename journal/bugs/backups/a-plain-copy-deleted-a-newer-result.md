@@ -1,0 +1,11 @@
+# A plain copy of the store deleted a newer result
+
+**Found** by a model, in a reading of the code. On real processes, a job was deleted under a copy while the machines with its result were off. They erased it when they came back.
+
+**Cause.** Without the note of a restore, the leader wrote a tombstone unless a disk in sight showed further work. A result of the very attempt that the copy knew did not count as such either.
+
+**Fix.** [The tombstone says how far the job had got](../../saving/what-a-store-cannot-see.md). A final point or a finished batch beyond that always counts.
+
+**Test.** `test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_its_circuit` and the two after it, in `tests/simulation/files/test_adoption.py`.
+
+**Cost.** While two disks are out of sight, such a deletion frees no room. A result that a crash has left unconfirmed stays as a stray if its job is deleted first.
