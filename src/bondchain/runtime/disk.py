@@ -246,7 +246,7 @@ class Disk:
     def __init__(
         self, system: FileSystem, fetch: Fetch | None = None, note: FolderNote | None = None
     ) -> None:
-        self._system, self._fetch, self.note = system, fetch, note
+        self._system, self._fetch, self.note = system, fetch, note or FolderNote("")
         self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
 
     def open(self, name: str, watch: Watch | None = None) -> IO[bytes]:

@@ -119,7 +119,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            noted = disk.note.after_scan(task.store_id, task.expected_mark, found) if disk.note else ""
+            noted = disk.note.after_scan(task.store_id, task.expected_mark, found) if task.store_id else ""
             return tasks.Scanned(
                 new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes(), noted
             )

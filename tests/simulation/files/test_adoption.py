@@ -228,6 +228,8 @@ def test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change(job,
         told.save_more(1)
         told.suspend()
         backup = told.back_up()
+        if job == "a series":  # The backup's checkpoint then stays, so the run could go on from that.
+            told.cluster.crash(told.cluster.leader(), 1.0)
         told.save_more(4)
         told.finish() if has_finished else told.suspend()
         work = work_of(told.ledger)
@@ -356,7 +358,7 @@ def test_a_job_that_is_deleted_while_two_machines_are_off_goes_once_one_is_back(
         command(cluster, Delete("r1"))
         switch_on(cluster, ["m1"])
         cluster.until(lambda: {machine.name for machine, _ in cluster.files("r1/")} <= {"m2"})
-        assert not cluster.status().stray_count
+        assert not cluster.leader().core.roster.strays.holders
 
 
 def test_and_the_result_of_its_extension(monkeypatch):

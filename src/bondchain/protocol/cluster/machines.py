@@ -295,7 +295,7 @@ class Machines(dict[str, KnownMachine]):
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
         marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
-        machine.marks, machine.noted_mark = marks, inventory.noted_mark
+        machine.marks, machine.noted_mark = marks, "" if machine.guest else inventory.noted_mark
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )

@@ -49,6 +49,7 @@ from bondchain.schemas.shards import Shard
 
 LOOK_EVERY_S, HURRY_EVERY_S = 0.5, 0.05  # The second while files are being read or copied.
 UNRECORDED = "unrecorded"
+OLD_WORK_WITHIN_S = 60.0  # A run that could compute waits no longer for such work to be read.
 
 
 class Adoptions:
@@ -64,7 +65,8 @@ class Adoptions:
     def look_at(self, draft: Draft) -> None:
         name, now_s = draft.run.id, self._roster.clock.now_s
         adoption = self._by_run.get(name)
-        if adoption and now_s - adoption.looked_s < (HURRY_EVERY_S if name in self.busy else LOOK_EVERY_S):
+        rest_s = HURRY_EVERY_S if name in self.busy else LOOK_EVERY_S
+        if adoption and now_s - adoption.looked_s < rest_s and adoption.arithmetic == draft.run.arithmetic:
             return
         self._forget(name)
         if files := self._tidier.files_to_adopt(name):
@@ -72,6 +74,12 @@ class Adoptions:
             self._by_run[name], adoption.looked_s = adoption, now_s
             if adoption.pursue(draft, files):
                 self.busy[name] = adoption.replicator
+
+    def holds_up(self, run: Run) -> bool:
+        """Once a new attempt has saved anything, an earlier release's work no longer follows on."""
+        if run.plan or run.id not in self.busy:
+            return False
+        return self._roster.clock.now_s < (self._by_run[run.id].holds_up_until_s or -math.inf)
 
     def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
         if adoption := self._by_run.get(task.run):
@@ -86,6 +94,8 @@ class _Adoption:
     def __init__(self, roster: Roster, emit: Emit, signs: SignsOfNewerStore) -> None:
         self._roster, self._signs = roster, signs
         self.replicator, self.looked_s = Replicator(roster), -math.inf
+        self.arithmetic: str | None = None  # The run's, at the last look.
+        self.holds_up_until_s: float | None = None
         self._reading = BackgroundRead(roster.clock, emit)
         self._readings: Sequence[int] = ()  # These two are empty until the program has been read.
         self._layer_starts: Sequence[int] = ()
@@ -100,13 +110,14 @@ class _Adoption:
         """Adopt the best of these files if it is safe. Say whether that waits for a read or a copy."""
         self.replicator.begin()
         run, lineage = draft.run, lineage_of(draft.run)
-        labelled = work_in(files, lineage)
+        labelled, self.arithmetic = work_in(files, lineage), run.arithmetic
         found: GivenUp | None
         if run.spec.outline:
             found = _fitting_batches(labelled, draft.saved, run.spec.outline.member_count)
         else:
             found = self._of_chain(draft, labelled.points, files, lineage)
             if found and not found.has_work and (old := self._without_lineage(draft, files)):
+                self.holds_up_until_s = self.holds_up_until_s or self.looked_s + OLD_WORK_WITHIN_S
                 found, lineage = self._of_chain(draft, self._points_among(old), old, ""), ""
         if found is None:
             return True

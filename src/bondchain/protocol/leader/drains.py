@@ -20,12 +20,12 @@ disk that is put back later is still drained.
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import expected_mark
+from bondchain.protocol.cluster.disks import expected_mark, machine_mark_folder
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import DRAINED, Transfer, run_of
+from bondchain.protocol.files import DRAINED, Transfer, folder_of, run_of
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.protocol.restoration import last_restoration
 from bondchain.schemas.status import MachineState, MachineStatus
@@ -89,7 +89,10 @@ class Drain:
             may_be_a_backup = self._roster.strays.holders or last_restoration(self._ledger)
             is_a_disk = not may_be_a_backup or self._name in cluster.taken_back
         else:
-            is_renamed = not machine.marks.isdisjoint(cluster.marks.values())
+            others = {machine_mark_folder(each) for each in self._roster.machines if each != self._name}
+            is_renamed = any(
+                each in cluster.marks.values() or folder_of(each) in others for each in machine.marks
+            )
             is_a_disk = is_renamed or bool(machine.stores and machine.drain_id)
         if not is_a_disk:
             return IS_UNEXPECTED

@@ -367,6 +367,8 @@ class Term:
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
             self._adoptions.look_at(draft)
+            if self._adoptions.holds_up(draft.run):
+                return
         # One that has taken back a fork has its earlier arithmetic, until its job moves it again.
         if draft.run.phase == "active" and draft.run.arithmetic == run.arithmetic:
             self._runs.decide(draft, workers)
