@@ -108,6 +108,9 @@ class Dispatcher:
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
             self._sent[name] = now_s, content
+            if file_orders:  # These can wait for a heartbeat, as only the next scan needs them.
+                mark = self._ledger.cluster.marks.get(identity.machine, "")
+                file_orders = replace(file_orders, store_id=self._ledger.store_id, expected_mark=mark)
             orders = Orders(
                 sequence_number,
                 name,
@@ -132,7 +135,7 @@ class Dispatcher:
         if machine.keeper is None or machine.keeper.name != node.name:
             return None
         if machine.is_foreign:
-            return FileOrders(machine.keeper_epoch, machine.inventory_serial, store_id=self._ledger.store_id)
+            return FileOrders(machine.keeper_epoch, machine.inventory_serial)
         to_fetch = transfers_to_send(transfers, self._roster.clock.now_s)
         to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
         scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
@@ -147,8 +150,6 @@ class Dispatcher:
             fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
-            store_id=self._ledger.store_id,
-            expected_mark=self._ledger.cluster.marks.get(node.machine, ""),
         )
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
