@@ -49,10 +49,14 @@ class Follower:
         self.config = SimpleNamespace(coordinators=coordinators, machines=machines, lease_s=2.0)
         self.store, self.lock, self.known_ledger = CutOffStore(), threading.Lock(), Ledger()
         self.roster, self.term = Roster(Clock(), 10.0, 2), Mock(side_effect=NotLeader)
-        self.revocations = SimpleNamespace(facts=set(), has_listened=lambda: True)
+        self.revocations = SimpleNamespace(
+            facts=set(), covers=lambda token: False, revoked_at=lambda *names: 0.0, has_listened=lambda: True
+        )
         self._serial, clock = 0, self.roster.clock
         sleep = lambda seconds: setattr(clock, "now_s", clock.now_s + seconds)  # noqa: E731
-        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.now_s, sleep=sleep))
+        monkeypatch.setattr(
+            module, "time", SimpleNamespace(monotonic=lambda: clock.now_s, sleep=sleep, time=lambda: 0.0)
+        )
         monkeypatch.setattr(module, "load_operator_token", lambda _: "the operator's")
         monkeypatch.setattr(Tokens, "_keep_confirming", lambda _: None)
         self.tokens = Tokens(self)

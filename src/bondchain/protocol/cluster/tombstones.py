@@ -17,7 +17,7 @@ from bondchain.protocol.restoration import SignsOfNewerStore
 COVERS_ALL = b"deleted"  # The tombstone of a job with which no other store can have got further.
 
 
-class Extent(Struct, frozen=True, array_like=True):
+class KnownWork(Struct, frozen=True, array_like=True):
     """How far a run had got."""
 
     is_done: bool
@@ -55,15 +55,15 @@ def tombstone_for(job: str, ledger: Ledger, own_tag: str, signs: SignsOfNewerSto
         return None
     if entry.phase == "done" and entry.spec.ladder is None:  # Only a ladder can be extended.
         return COVERS_ALL
-    return msgpack.encode({run.id: _extent_of(run, ledger.saved[run.id], signs) for run in runs})
+    return msgpack.encode({run.id: _known_work_of(run, ledger.saved[run.id], signs) for run in runs})
 
 
 def goes_beyond(tombstone: bytes, run: str, files: Iterable[str], own_tag: str) -> bool:
     """Do these files of the run show that another store has got further?"""
     if tombstone == COVERS_ALL:
         return False
-    extent = msgpack.decode(tombstone, type=dict[str, Extent]).get(run)
-    return not all(extent and extent.covers(name, own_tag) for name in filter(is_sound, files))
+    known = msgpack.decode(tombstone, type=dict[str, KnownWork]).get(run)
+    return not all(known and known.covers(name, own_tag) for name in filter(is_sound, files))
 
 
 def _rests_on_another_store(run: Run) -> bool:
@@ -71,7 +71,7 @@ def _rests_on_another_store(run: Run) -> bool:
     return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
 
 
-def _extent_of(run: Run, saved: Saved, signs: SignsOfNewerStore) -> Extent:
+def _known_work_of(run: Run, saved: Saved, signs: SignsOfNewerStore) -> KnownWork:
     given_up = saved.given_up
     layers = [each.points[-1].layer for each in (saved, given_up) if each.points]
     layers += [fork.points[-1].layer for fork in given_up.forks if fork.points]
@@ -82,4 +82,4 @@ def _extent_of(run: Run, saved: Saved, signs: SignsOfNewerStore) -> Extent:
         else:
             members.append(Batch(first, stop))
     read_through, numbers = max(layers, default=-1), signs.own_numbers(run.id)
-    return Extent(run.phase == "done", saved.furthest_layer, read_through, tuple(members), *numbers)
+    return KnownWork(run.phase == "done", saved.furthest_layer, read_through, tuple(members), *numbers)
