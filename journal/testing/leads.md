@@ -40,3 +40,4 @@ Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and u
 - With Qiskit 2.1, 49 tests fail. Their messages show missing interfaces and other refusals, but not each was traced.
 - Five audits with 29 faults and 471 results had no loss or wrong answer. In seeds 41 to 43, ten submissions waited 31 to 55 s, while three audits shared eight cores. Two of those faults passed alone. Those with older stores were not run again.
 - Shortages after leaving a sick disk might set a run aside. From reading.
+- The simulator's `OtherStores.see_removal` may blame an order to erase that arrives after a swap of stores. Seen once, under a planted bug, and not traced to its end.
