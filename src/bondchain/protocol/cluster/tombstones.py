@@ -27,15 +27,17 @@ class KnownWork(Struct, frozen=True, array_like=True):
     # Up to these numbers, work that is no result is taken for what a crash has left unconfirmed.
     attempt: int
     checkpoint_serial: int
+    cancelled_in: str  # That term has served this store, so no other has confirmed more of what it named.
 
     def covers(self, file: str, own_tag: str) -> bool:
         if self.is_done:
             return True
+        own_tags = {own_tag, self.cancelled_in} - {""}
         if folder := CheckpointName.parse(folder_of(file)):
             is_reached = folder.layer is not None and folder.layer <= self.checkpoint_layer
-            return is_reached or folder.tag == own_tag or folder.serial <= self.checkpoint_serial
+            return is_reached or folder.tag in own_tags or folder.serial <= self.checkpoint_serial
         writer, label = attempt_of(file), Label.parse(file)
-        if writer is None or writer[1] == own_tag:
+        if writer is None or writer[1] in own_tags:
             return True
         if label is None:
             return writer[0] <= self.attempt
@@ -55,7 +57,9 @@ def tombstone_for(job: str, ledger: Ledger, own_tag: str, signs: SignsOfNewerSto
         return None
     if entry.phase == "done" and entry.spec.ladder is None:  # Only a ladder can be extended.
         return COVERS_ALL
-    return msgpack.encode({run.id: _known_work_of(run, ledger.saved[run.id], signs) for run in runs})
+    return msgpack.encode(
+        {run.id: _known_work_of(run, ledger.saved[run.id], signs, entry.cancelled_in) for run in runs}
+    )
 
 
 def goes_beyond(tombstone: bytes, run: str, files: Iterable[str], own_tag: str) -> bool:
@@ -71,7 +75,7 @@ def _rests_on_another_store(run: Run) -> bool:
     return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
 
 
-def _known_work_of(run: Run, saved: Saved, signs: SignsOfNewerStore) -> KnownWork:
+def _known_work_of(run: Run, saved: Saved, signs: SignsOfNewerStore, cancelled_in: str) -> KnownWork:
     given_up = saved.given_up
     layers = [each.points[-1].layer for each in (saved, given_up) if each.points]
     layers += [fork.points[-1].layer for fork in given_up.forks if fork.points]
@@ -82,4 +86,6 @@ def _known_work_of(run: Run, saved: Saved, signs: SignsOfNewerStore) -> KnownWor
         else:
             members.append(Batch(first, stop))
     read_through, numbers = max(layers, default=-1), signs.own_numbers(run.id)
-    return KnownWork(run.phase == "done", saved.furthest_layer, read_through, tuple(members), *numbers)
+    return KnownWork(
+        run.phase == "done", saved.furthest_layer, read_through, tuple(members), *numbers, cancelled_in
+    )

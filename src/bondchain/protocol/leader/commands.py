@@ -187,6 +187,8 @@ def carry_out(
             return draft.changes(ledger) | ledger.cluster_with(last_run=number), draft.entry.id
         case Cancel(name):
             _cancel(draft := _find(ledger, name, wall_s))
+            if draft.entry.phase == "cancelled" != ledger.job(name).phase:
+                draft.update(cancelled_in=tag)
             return draft.changes(ledger), name
         case Retune(name):
             _retune(draft := _find(ledger, name, wall_s), command)

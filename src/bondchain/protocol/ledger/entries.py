@@ -219,6 +219,7 @@ class LedgerEntry(Struct, frozen=True):
     held: bool = False  # Its owner has suspended it.
     moved_to: str | None = None  # The job's arithmetic, if that is no longer the one it began with.
     wants_new_arithmetic: bool = False  # Its owner has asked it to move. For both, see leader/binding.py.
+    cancelled_in: str = ""  # The tag of the term that cancelled the job: see cluster/tombstones.py.
     # The rest is about the history, which only a job has.
     event: int = 0  # The serial of its last event.
     forgotten: int = 0  # How many of its first events have been dropped.
