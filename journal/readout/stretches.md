@@ -1,5 +1,7 @@
 # Read all stretches of the chain at once, and check every boundary
 
+*The allowance is now 1e-11 everywhere, and no site is crossed in single precision: [a cat state showed why](../bugs/results/mismatches-add-up-in-a-cat-state.md).*
+
 ## The problem
 
 The first [readout](readout.md) carried each environment along the whole chain, one site after another. On 96

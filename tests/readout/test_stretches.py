@@ -103,7 +103,7 @@ def test_a_canonical_state_is_read_in_one_pass_and_exactly(family, is_local):
 
 
 @pytest.mark.parametrize("family", ["random", "far too small a cap", "fine steps", "kicked cat"])
-def test_a_truncated_state_is_read_to_far_within_its_truncation_error(family, monkeypatch):
+def test_a_truncated_state_is_read_as_by_the_exact_traversal(family, monkeypatch):
     program, sites = state(family)
     settle, kept = stretches.Traversal._settle, []
 
@@ -114,7 +114,7 @@ def test_a_truncated_state_is_read_to_far_within_its_truncation_error(family, mo
     monkeypatch.setattr(stretches.Traversal, "_settle", watched)
     point, passes = reading(program, sites, observables=LOCAL)
     exact, exact_passes = reading(program, sites, observables=LOCAL, exact_readout=True)
-    allowance = stretches.allowance(max(site.discarded for site in sites))
+    allowance = 1e-11
     assert (exact_passes, exact.readout_mismatch) == (1, 0)
     assert passes > 1, "the guess alone would have done"
     assert 0 < max(kept) <= allowance and point.readout_mismatch == pytest.approx(sum(kept), rel=1e-9, abs=0)
@@ -181,16 +181,17 @@ def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():
 
 
 @pytest.mark.parametrize("qubit", [0, QUBITS // 2, QUBITS - 1])
-def test_flaws_that_each_boundary_allows_add_up_in_the_reported_mismatch(qubit):
+@pytest.mark.parametrize("tilt", [1e-13, 1e-11, 1e-8, 1e-5])
+def test_small_flaws_do_not_add_up_to_a_wrong_value(qubit, tilt):
     """Every site of this cat state favours one branch a little, as truncation may."""
     program, sites = state("cat")
     tilted = [
-        replace(site, tensor=BlockTensor.from_dense(site.tensor.dense() * [[1 + 1e-5], [1]]), discarded=0.1)
+        replace(site, tensor=BlockTensor.from_dense(site.tensor.dense() * [[1 + tilt], [1]]), discarded=0.1)
         for site in sites
     ]
     point, _ = reading(program, tilted, observables=(f"Z{qubit}",))
     exact, _ = reading(program, tilted, observables=(f"Z{qubit}",), exact_readout=True)
-    assert point.readout_mismatch / 2 < largest_difference(point, exact) < 1.01 * point.readout_mismatch
+    assert largest_difference(point, exact) <= 1.01 * point.readout_mismatch + 1e-14 < 2e-10
 
 
 def test_a_state_that_has_vanished_far_away_is_seen_to_have():
@@ -206,7 +207,7 @@ def test_a_state_that_has_vanished_far_away_is_seen_to_have():
 
 @pytest.mark.parametrize("most_passes", [1, 2, 16])
 def test_with_nothing_allowed_the_passes_end_in_the_exact_traversal(monkeypatch, most_passes):
-    monkeypatch.setattr(stretches, "allowance", lambda discarded: 0.0)
+    monkeypatch.setattr(stretches, "ALLOWANCE", 0.0)
     monkeypatch.setattr(stretches, "MOST_PASSES", most_passes)
     point, passes = reading(*state("far too small a cap"))
     assert point.observables == reading(*state("far too small a cap"), exact_readout=True)[0].observables
@@ -278,7 +279,7 @@ def test_walks_undo_the_basis_in_which_a_site_is_stored():
     assert point.samples == samples
 
 
-def test_single_precision_sites_are_crossed_in_it_only_where_that_is_allowed(monkeypatch):
+def test_single_precision_sites_are_read_in_double(monkeypatch):
     program, sites = state("random")
     sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(np.complex64))) for s in sites]
     run, precisions = Contractions.run, set()
@@ -292,6 +293,5 @@ def test_single_precision_sites_are_crossed_in_it_only_where_that_is_allowed(mon
     exact, _ = reading(program, sites, observables=LOCAL, exact_readout=True)
     reading(program, sites, entropies=True)
     reading(program, [replace(site, discarded=1e-6) for site in sites])
-    assert precisions == {"complex128"}
     point, _ = reading(program, sites, observables=LOCAL)
-    assert "complex64" in precisions and largest_difference(point, exact) < point.readout_mismatch
+    assert precisions == {"complex128"} and largest_difference(point, exact) < 1e-10

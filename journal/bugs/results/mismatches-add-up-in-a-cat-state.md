@@ -8,10 +8,11 @@
 **Cause.** Truncation takes slightly more from one branch than from the other, all along the chain. Over one stretch that is within the allowance, so each boundary accepts it.
 But a cat state never forgets the weights of its branches, so the mismatches add up. The result gave only the largest.
 
-**Fix.** It gives their sum, over both traversals. The values are as they were. What they leave out is a drift of the weights that truncation itself has made, and that the circuit does not have.
+**A first fix was not enough.** It reported the sum of the mismatches, and left the values wrong.
 
-To hold the sum below one allowance instead would make nearly every long truncated reading serial. A boundary cannot tell from its own passes whether so small a mismatch will be forgotten.
+**Fix.** A boundary may keep 1e-11, however much was truncated. Sites are always crossed in double precision: single had added up to 8e-6, uncounted.
+A boundary cannot tell whether a mismatch will be forgotten, so no looser rule is sound. Dropping stretches altogether would make every reading serial, also that of a canonical state.
 
-**Test.** `test_flaws_that_each_boundary_allows_add_up_in_the_reported_mismatch`. The test of each boundary's allowance had read the reported figure, and now watches the boundaries.
+**Tests.** `test_small_flaws_do_not_add_up_to_a_wrong_value` and `test_a_truncated_state_is_read_as_by_the_exact_traversal`.
 
-**Cost.** In a state that does forget, the figure overstates the error by up to the number of boundaries, which is an eighth of the qubits. It is still no bound.
+**Cost.** A truncated state takes more passes, and one that does not forget is traversed in turn.

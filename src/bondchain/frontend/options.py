@@ -86,10 +86,9 @@ ACCURACY = [
     # fool an estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
     # journal/readout/error-estimates.md.
     JobOption("trust", str, None, "estimate: stop once all estimates meet the tolerance. Default: bars."),
-    # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
-    # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
-    # it took 190 s of a run of 295 s. Turn it on to check a result, or for long strings, amplitudes and cat
-    # states, in which the stretches' mismatches can add up. Journal: journal/readout/stretches.md.
+    # This removes the mismatches of reading in stretches, which are at most 1e-11 each. It is off because the
+    # traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024, it took 190 s of a run of 295 s.
+    # Turn it on to check a result, or to save arithmetic on few cores. Journal: journal/readout/stretches.md.
     JobOption("exact_readout", bool, False, "Read the whole chain in turn, and not its stretches at once."),
     # This gains time and accuracy: one <Z> after 5 steps on 127 qubits, at cap 256, took 0.02 s for 68 s, and
     # was off by 9e-14 for 2e-2. After 20 steps, at cap 64, it took 4.0 s for 7.3 s. It is off because the run

@@ -65,7 +65,7 @@ from scipy.sparse.csgraph import connected_components
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 
-SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
+LIGHT_FROM_LOST = 4e-6  # A bond that has discarded less hides no rounding of a warm gate.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
 LIGHT_PER_GUESS, LIGHT_PER_DISCARDED = 3e5, 1e6  # The light rows' weight in mixed precision, at most.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
@@ -146,9 +146,14 @@ def effective_rank(matrix: Array) -> float:
     return float(16 / np.sum(values**4))
 
 
-def to_discard_for_single(right: Site) -> float:
+def single_blur(bond: int) -> float:
+    """The amplitude by which one gate in single precision may move the state."""
+    return float(5e-7 * bond**0.25)
+
+
+def to_discard_for_single(right: Site, max_bond: int) -> float:
     """How much more the site's left bond must discard to hide one more gate in single precision."""
-    return DISCARDED_PER_BLUR * (right.blurred + SINGLE_BLUR) - right.discarded
+    return DISCARDED_PER_BLUR * (right.blurred + single_blur(max_bond)) - right.discarded
 
 
 def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, max_bond: int) -> bool:
@@ -157,7 +162,7 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     can_overflow = 2 * min(outer_bonds) > max_bond
     fills_registers = right.tensor.data.size >= 2 * 32 * len(weights)
     has_failed_often = (right.single_precision_misses - 1) * 32 > right.earlier_gates + right.clock
-    has_overflowed = np.sum(weights > 1e-10) >= max_bond and to_discard_for_single(right) <= 0
+    has_overflowed = np.sum(weights > 2e-7) >= max_bond and to_discard_for_single(right, max_bond) <= 0
 
     rank = effective_rank(matrix)  # A swap across a full bond mostly moves entanglement.
     growth = 2 if rank > 3.999 and len(weights) >= max_bond else rank
@@ -168,8 +173,8 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
 
 def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     """If not, or if the kernel's checks of its vectors fail, the gate is done again in double precision."""
-    is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-11
-    discards_enough = found.discarded >= to_discard_for_single(right)
+    is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-7
+    discards_enough = found.discarded >= to_discard_for_single(right, max_bond)
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
 
 
@@ -231,7 +236,7 @@ def expected_loss(right: Site, matrix: Array, cutoff: float) -> float:
     A gate loses in proportion to its strength, whether the cap cuts its bond or the cutoff does. The mean
     so far keeps all rounding small beside what the bond has really lost.
     """
-    if right.discarded < DISCARDED_PER_BLUR * SINGLE_BLUR:
+    if right.discarded < LIGHT_FROM_LOST:
         return 0.0  # Too little to hide any rounding.
     by_strength = (effective_rank(matrix) - 1) * max(20 * right.schmidt.min() ** 2, 2e3 * cutoff)
     age = right.earlier_gates + right.clock

@@ -226,7 +226,6 @@ def in_users_bases(paulis: Array, axes: Array) -> Array:
 
 
 def _parts(work: Contractions, tensor: BlockTensor, half: BlockTensor, side: int, flips: bool) -> list[int]:
-    work.is_single = half.is_single
     close = work.close_left if side == LEFT else work.close_right
     diagonal = close(half, tensor, EACH_VALUE)
     return [diagonal, close(half, tensor, FLIPS[side], is_hermitian=False)] if flips else [diagonal]

@@ -314,7 +314,6 @@ def _follow(
     close = {LEFT: work.close_left, RIGHT: work.close_right}
     for place, resting in enumerate(sites, start):
         tensor, far_half = resting.site.tensor, resting.crossed[far].half
-        work.is_single = resting.crossed[LEFT].is_single
         if place == last and ends_in_one_letter:
             assert far_half and carried is not None
             ending = close[far](far_half, tensor, _operator(letters[-1], resting.axis, far))

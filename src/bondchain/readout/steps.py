@@ -67,7 +67,6 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     is_settled: bool = False  # No other pass will follow.
     half: BlockTensor | None = None  # Kept only if something will read it.
     factor: float = 1.0  # By which the environment was rescaled after crossing.
-    is_single: bool = False  # The precision in which it was crossed.
     on_right_bond: Environment | None = None  # Kept only where Schmidt values are wanted.
     arrived: Environment | None = None  # A large site may keep this, to make its half from. See memory.py.
 
@@ -150,7 +149,6 @@ class Pass(_Body):
     number: int = 0  # How many passes the stretch has had before this one.
     is_at_boundary: bool = False  # It has come to the end of its stretch.
     schmidt: Array | None = None  # The Schmidt values of that boundary, if it comes from the right.
-    discarded: float = 0.0  # A fading mean of the weight discarded on the bonds that it has just crossed.
     widest: Extent = Extent()  # This and the next cover all stretches so far, if the pass is settled.
     total_mismatch: float = 0.0
 

@@ -14,8 +14,8 @@ the pass ends, it is compared with what the next stretch assumed. If their *mism
 A stretch is *settled* once the one before it is, and their mismatch is within the allowance. Only then may
 its halves be read. The word of that runs from boundary to boundary with no arithmetic. If a state does not
 forget, or if no stretch guesses, the settled pass does all the crossing itself: the *exact traversal*.
-But a cat state never forgets a change of its branches' weights, even one that is within the allowance at each
-boundary. So a reading reports the sum of the mismatches that were kept.
+A cat state never forgets a change of its branches' weights, so the mismatches of all its boundaries add up.
+That is why the allowance is near rounding, however much was truncated. A reading reports their sum.
 
 Stretches follow from site numbers, and every decision from the sites' values, so no bit depends on a layout.
 The figures behind the constants are in journal/readout/stretches.md.
@@ -45,15 +45,7 @@ FORGETTING, FREE_PASSES = 0.8, 3
 # because the chain is long or the sites are huge (journal/readout/large-bonds.md).
 WIDE_BOND_ABOVE, LONG_CHAIN_ABOVE, HUGE_SITE_ENTRIES = 1024, 256, 2**25
 
-ALLOWED_SHARE = 0.03  # Of the weight that was discarded on each bond near the boundary,
-LEAST_ALLOWANCE, MOST_ALLOWANCE = 1e-11, 3e-3  # but within these bounds.
-FADING = 0.7  # In the mean of those weights, each bond counts this much less than the next nearer one.
-SINGLE_PRECISION_ALLOWANCE = 3e-5  # From here on, a site that is stored in single precision is crossed in it.
-
-
-def allowance(discarded: float) -> float:
-    """The mismatch that a boundary may keep, where truncation has discarded this weight on each bond."""
-    return min(max(ALLOWED_SHARE * discarded, LEAST_ALLOWANCE), MOST_ALLOWANCE)
+ALLOWANCE = 1e-11  # The mismatch that a boundary may keep. Those of 1,500 qubits then add up to 2e-9 at most.
 
 
 def may_guess(plan: ReadoutPlan) -> bool:
@@ -71,8 +63,6 @@ class Traversal:
         """Where the bond is narrower than `least_guessed_bond`, a stretch waits for its true environment."""
         self._side, self._plan = side, plan
         self._least_guessed_bond = least_guessed_bond if may_guess(plan) else math.inf
-        # Single precision would bury small Schmidt values and small correlations.
-        self._allows_single = not (plan.is_exact or plan.local.schmidt_bonds)
         self._keeping = Keeping(plan.draws_samples)
         needed = plan.read_sites | plan.local.schmidt_bonds  # An environment goes no further than these.
         if side == LEFT:
@@ -128,10 +118,8 @@ class Traversal:
     def cross(self, moving: Pass, step: Step, threads: int) -> tuple[StepDone, Pass]:
         """Take the pass over the step's sites. Also returns it as it is after the last."""
         sites = step.sites
-        discarded, tensors = moving.discarded, [resting.site.tensor for resting in sites]
+        tensors = [resting.site.tensor for resting in sites]
         widest = moving.widest | Extent(max(t.shape[2] for t in tensors), max(t.data.size for t in tensors))
-        for resting in sites:
-            discarded = FADING * discarded + (1 - FADING) * float(resting.site.discarded)
         is_only_word = moving.is_settled and moving.environment is None
         if is_only_word:
             crossed, beyond = [replace(each.crossed[self._side], is_settled=True) for each in sites], None
@@ -140,7 +128,7 @@ class Traversal:
 
         last = sites[-1].site
         following = last.index + self.sites.step
-        moving = replace(moving, environment=beyond, discarded=discarded, widest=widest)
+        moving = replace(moving, environment=beyond, widest=widest)
         moving.is_at_boundary = following in self._stretch_starts
         moving.schmidt = last.schmidt if moving.is_at_boundary and self._side != LEFT else None
         # `_settle` has sent the word straight to the next boundary, so it ends here.
@@ -164,9 +152,7 @@ class Traversal:
             kept_half = results.tensor(half) if site.index in self._plan.read_sites else None
             on_right_bond = beyond if self._side == LEFT else arrived
             kept = on_right_bond if site.index in self._plan.local.schmidt_bonds else None
-            made = Crossed(
-                moving.number + 1, moving.is_settled, kept_half, factors[closed], beyond.is_single, kept
-            )
+            made = Crossed(moving.number + 1, moving.is_settled, kept_half, factors[closed], kept)
             if kept_half and is_large(site.tensor):
                 made = replace(made, arrived=arrived)
                 made = self._keeping.after_crossing(resting, self._side, made, step.is_memory_short)
@@ -175,7 +161,7 @@ class Traversal:
         return crossed, arrived
 
     def _half(self, work: Contractions, arrived: Operand, site: Site) -> int:
-        work.is_single, tensor = self._is_crossed_in_single(site), site.tensor
+        tensor = site.tensor
         return work.left_half(arrived, tensor) if self._side == LEFT else work.right_half(tensor, arrived)
 
     def with_half(self, resting: Resting, threads: int) -> Crossed:
@@ -185,10 +171,6 @@ class Traversal:
             return crossed
         half = self._half(work, crossed.arrived, resting.site)
         return replace(crossed, half=work.run(threads).tensor(half))
-
-    def _is_crossed_in_single(self, site: Site) -> bool:
-        is_allowed = self._allows_single and site.tensor.is_single
-        return is_allowed and allowance(site.discarded) >= SINGLE_PRECISION_ALLOWANCE
 
     def join(self, ended: Pass, resting: Resting) -> StepDone:
         """The step at a boundary, for each pass that reaches it: must the next stretch be crossed again?"""
@@ -216,7 +198,7 @@ class Traversal:
             mismatch = environment.distance(assumed, ended.environment, ended.schmidt)
         return replace(
             boundary,
-            better=None if mismatch <= allowance(ended.discarded) else ended.environment,
+            better=None if mismatch <= ALLOWANCE else ended.environment,
             mismatch=mismatch,
             first_mismatch=mismatch if boundary.passes == 1 else boundary.first_mismatch,
             widest=ended.widest,

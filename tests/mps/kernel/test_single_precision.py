@@ -1,6 +1,7 @@
 """Gates in single precision: when the kernel takes them, how good they are, and what it falls back on."""
 
 import io
+from functools import partial
 
 import numpy as np
 import pytest
@@ -15,7 +16,7 @@ from bondchain.mps import gate
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.site import read_sites, write_sites, zero_site
-from bondchain.mps.update import SINGLE_BLUR, may_suit_single, stands_in_single, update
+from bondchain.mps.update import may_suit_single, single_blur, stands_in_single, update
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state, save_state
@@ -114,7 +115,7 @@ def test_weights_far_below_the_rounding_of_the_largest_are_still_told_apart():
     left, right, matrix = after_truncation(left, replace(right, tensor=fading, schmidt=np.ones(64)), matrix)
     _, new_right = apply_gate(left, right, rounded_to_stand(left, right, matrix, 64), 0, Truncation(64))
     expected = by_the_rule(left, right, matrix, 64).schmidt
-    assert new_right.single_precision_gates == 1 and expected[-1] ** 2 < 1e-7 * expected[0] ** 2
+    assert new_right.single_precision_gates == 0 and expected[-1] ** 2 < 1e-7 * expected[0] ** 2
     assert np.allclose(new_right.schmidt, expected, rtol=1e-3, atol=0)
 
 
@@ -214,7 +215,7 @@ def test_the_blur_stays_far_below_what_was_discarded_however_long_the_run(lightl
     assert any(site.single_precision_gates for site in auto)
     assert abs(populations(auto) - populations(double)).max() < 0.1 * max(site.discarded for site in auto)
     for ours, theirs in zip(auto, double, strict=True):
-        assert ours.blurred == pytest.approx(SINGLE_BLUR * ours.single_precision_gates)
+        assert ours.blurred == pytest.approx(single_blur(32) * ours.single_precision_gates)
         assert ours.blurred <= ours.discarded / 10 and theirs.blurred == 0
 
 
@@ -222,7 +223,34 @@ def test_the_blur_counts_as_a_discarded_amplitude():
     left, right, matrix = after_truncation(*random_gate(40, 40, 40))
     _, new = apply_gate(left, right, matrix, 0, Truncation(40))
     lost = (new.discarded - right.discarded) ** 0.5
-    assert new.discarded_amplitude == pytest.approx(lost + SINGLE_BLUR, abs=1e-9)
+    assert new.discarded_amplitude == pytest.approx(lost + single_blur(40), abs=1e-9)
+
+
+def cut_with_weights(weights, cap, seed):
+    """A measure of loss; the best cut, the kernel's and the whole pair; and the new right site."""
+    side, values = len(weights), np.sqrt(np.sort(weights)[::-1] / np.sum(weights))
+    u, v = unitary_group.rvs(side, 2, random_state=seed)
+    left, right, matrix = after_truncation(*sites_of(u * values @ v))
+    new_left, new_right = apply_gate(
+        left, replace(right, schmidt=np.ones(len(right.schmidt))), matrix, 0, Truncation(cap)
+    )
+    best, whole = (by_the_rule(left, right, matrix, each)[:2] for each in (cap, side))
+    ours = new_left.tensor.dense().astype(complex), new_right.tensor.dense().astype(complex)
+    return partial(infidelity, left.schmidt), best, ours, whole, new_right
+
+
+@pytest.mark.parametrize("cap", [32, 64, 256])
+def test_rounding_moves_the_state_no_further_than_is_counted(cap):
+    weights = np.random.default_rng(0).uniform(1, 2, 2 * cap) * np.repeat([1, 1e-4], cap)
+    loss, best, ours, _, right = cut_with_weights(weights, cap, 1)
+    assert right.single_precision_gates == 1 and loss(ours, best) ** 0.5 < right.blurred
+
+
+def test_no_light_state_is_dropped_for_a_lighter_one():
+    for seed in range(60):
+        weights = [1, *np.random.default_rng(seed).uniform(1e-9, 8e-9, 127)]
+        loss, best, ours, whole, _ = cut_with_weights(weights, 110, seed)
+        assert loss(ours, whole) - loss(best, whole) < 1e-11
 
 
 def test_a_saved_state_remembers_its_blur(lightly_truncated, tmp_path):

@@ -7,16 +7,17 @@
 #include "light.c"
 #include "reweighting.c"
 
-#define SINGLE_BLUR 4e-7      /* The amplitude by which one gate in single precision moves the state. */
+#define SINGLE_BLUR 5e-7      /* See single_blur. */
 #define DISCARDED_PER_BLUR 10 /* A bond must have discarded so many times the sum of its blurs. */
 #define SINGLE_FROM 32        /* Narrower blocks fill too few registers to gain. */
-#define CLEAR_WEIGHT 1e-10    /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
+#define CLEAR_WEIGHT 2e-7     /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
 #define STRONG_WEIGHT 2e-4    /* Divided by the cap. If such weights overflow, a gate discards enough. */
 #define CLOCKS_PER_MISS 32    /* A vain try in single precision costs about a third of a gate. */
 #define WARM_BOND_FROM 8      /* Below, a warm split gains little. */
 #define WEAKEST 1e-5          /* Gates count as at least so strong, */
 #define STRONGEST_WARM 4e-3   /* and no stronger ones than this are tried warm. */
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
+#define LIGHT_FROM_LOST 4e-6  /* A bond that has discarded less hides no rounding of a warm gate. */
 #define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
 #define LEAST_CARRYING_SHARE 0.08 /* With less, no Pauli keeps a quarter of its weight in a move. */
@@ -86,6 +87,17 @@ static double effective_rank(const double (*matrix)[2][2][2][2]) {
     return 16 / purity;
 }
 
+/* The amplitude by which one gate in single precision may move the state. Longer sums are rounded more often. */
+INLINE double single_blur(Size bond) { return SINGLE_BLUR * sqrt(sqrt(bond)); }
+
+/* The same for a gate that rounds only the rows of less weight than `light`. */
+static double light_blur(Tensor left, double light) {
+    double weight = 0;
+    for (Size i = 0; i < left.left; i++)
+        if (left.schmidt[i] * left.schmidt[i] < light) weight += left.schmidt[i] * left.schmidt[i];
+    return single_blur(left.left) * sqrt(weight);
+}
+
 static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size cap, double to_discard) {
     bool can_overflow = 2 * MIN(left.left, right.right) > cap;
     if (!can_overflow || right.entry_count < 2 * SINGLE_FROM * right.left) return false;
@@ -102,7 +114,7 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
 
 /* A low guess at the weight that a warm gate will lose. update.py explains it. */
 static double expected_loss(Tensor right, const void *matrix, const Record *bond, double cutoff) {
-    if (bond->discarded < DISCARDED_PER_BLUR * SINGLE_BLUR) return 0; /* Too little to hide any rounding. */
+    if (bond->discarded < LIGHT_FROM_LOST) return 0;
     double strength = effective_rank(matrix) - 1, least = 1;
     for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i] * right.schmidt[i]);
     double lost = MIN(strength * MAX(20 * least, 2e3 * cutoff), 2 * bond->discarded / (age(bond) + 2));
@@ -123,6 +135,7 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     settings.is_thorough = warm_age(bond) % period == 0 || strength * *caution > 0.1;
     settings.is_all_head = settings.is_thorough || warm_age(bond) % 2 == 0;
     Outcome out = apply_gate(left, right, matrix, settings);
+    out.blur = light_blur(left, settings.light);
     *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
     return out;
 }
@@ -137,6 +150,7 @@ static Outcome try_mixed(Tensor left, Tensor right, const void *matrix, Settings
     if (!light.weight) return (Outcome){NO_ROUTE_PASSED};
     settings.light = light.below, settings.least_discarded = light.weight / LIGHT_PER_DISCARDED;
     Outcome out = apply_gate(left, right, matrix, settings);
+    out.blur = light_blur(left, settings.light);
     bond->mixed_gates += out.route == BY_GRAM, bond->mixed_misses += out.route == NO_ROUTE_PASSED;
     return out;
 }
@@ -150,11 +164,12 @@ static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, cons
         Outcome out = try_warm(left, right, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
     }
-    settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;
+    double blur = single_blur(settings.max_bond);
+    settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + blur) - bond->discarded;
     if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= age(bond) &&
         may_suit_single(left, right, matrix, settings.max_bond, settings.least_discarded)) {
         Outcome out = apply_gate_in_single(left, right, matrix, settings);
-        if (out.route != NO_ROUTE_PASSED) return out;
+        if (out.route != NO_ROUTE_PASSED) return out.blur = blur, out;
         bond->single_misses++;
     }
     if (b->allows_single == ALSO_MIXED) {
@@ -296,14 +311,13 @@ static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
 
 /* A bond's running totals are kept by the site on its right. */
 static void add_totals(Record *left, Record *right, const Outcome *out, Times before, Times now) {
-    double blur = out->right.is_single ? SINGLE_BLUR : 0;
     right->discarded += out->discarded;
-    double amplitude = sqrt(out->discarded) + blur;
+    double amplitude = sqrt(out->discarded) + out->blur;
     double earlier = MAX(MAX(left->path_amplitude, right->path_amplitude), right->discarded_amplitude);
     right->interference += 2 * amplitude * (earlier - right->discarded_amplitude);
     left->path_amplitude = right->path_amplitude = earlier + amplitude;
     left->crossed_weight = right->crossed_weight = MAX(left->crossed_weight, right->crossed_weight);
-    right->discarded_amplitude += amplitude, right->blurred += blur;
+    right->discarded_amplitude += amplitude, right->blurred += out->blur;
     right->log_fidelity += out->is_wiped_out ? LOG_OF_NOTHING : log1p(-out->discarded);
     right->wipeouts += out->is_wiped_out;
     if (out->is_by_blocks) right->block_gates++, right->last_block_layer = right->layer;

@@ -35,10 +35,11 @@
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
 #define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of lighter ones underflow. */
-#define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
+#define LEAST_SINGLE_WEIGHT 1e-7  /* Single precision may put smaller shares of the weight out of order. */
 #define OFF_PER_WEIGHT 3e-5       /* There, a kept weight may be off by this share of itself, */
 #define OFF_PER_TOTAL 5e-11       /* and by this share of the whole. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
+#define UNSEEN_SHARE 4e-16        /* Rounding can hide the loss of this share of a component's weight. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
 #define MIXING_ROWS 4 /* So many of a tile's stay in the first-level cache for all four rows of the gate. */
@@ -307,6 +308,16 @@ static Component *lightest(const Gate *g, double *weight) {
     return found;
 }
 
+/* The least that a cut is charged. Where its loss is found as a difference, that may round to nothing. */
+static double unseen_weight(const Gate *g) {
+    double weight = 0;
+    for (const Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
+        const Split *s = &part_of(g, c)->split;
+        if ((s->is_by_gram || s->left.rows) && c->kept < MIN(c->rows, c->columns)) weight += s->weight;
+    }
+    return UNSEEN_SHARE * weight;
+}
+
 /* Keep the fewest weights that the cutoff allows. Returns false if this route cannot tell how many. */
 static bool choose_kept(Gate *g) {
     Component *components = g->plan.components;
@@ -324,7 +335,7 @@ static bool choose_kept(Gate *g) {
         if (kept == 1 || (kept <= most && tail + last > cutoff * total)) break;
         tail += last, c->kept--;
     }
-    g->out.discarded = MAX(tail, 0) / total, g->kept_weight = total - tail;
+    g->out.discarded = fmax(tail, unseen_weight(g)) / total, g->kept_weight = total - tail;
 
     if (IS_SINGLE)
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&

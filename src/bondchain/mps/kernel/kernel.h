@@ -197,6 +197,7 @@ typedef struct {
     Route route;
     Tensor left, right; /* These are the caller's to free. */
     double discarded, strayed[2];
+    double blur; /* The amplitude by which rounding to single precision may have moved the state. */
     bool has_reweighting; /* Then `strayed` has each old site's part of that. */
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */

@@ -1,0 +1,79 @@
+"""Each shortcut, forced on small circuits with angles from 1e-12 to 1, against a state vector."""
+
+import numpy as np
+import pytest
+from scipy.linalg import expm
+
+from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.readout import reading, stretches
+from bondchain.readout.bra import as_bra
+from bondchain.readout.request import Request
+from bondchain.readout.step_queue import read
+from bondchain.readout.steps import Purpose
+from bondchain.reference.loop import run_reference
+from tests.mps.kernel.graded import graded_gate
+from tests.mps.oracles import brickwork, dense, mean, program_of
+from tests.mps.pairs import sites_of, with_spectrum
+
+QUBITS, STRONG_LAYERS = 12, 9
+SHORTCUTS = {
+    "cutoff": Truncation(64, precision="double"),
+    "stretches": Truncation(8, precision="double"),
+    "single": Truncation(32),
+    "warm": Truncation(32, update="auto"),
+}
+
+
+def drawn_gates(angle, seed):
+    """Strong random gates that fill the bonds, and then weak ones."""
+    return [
+        (layer, bond, matrix if layer < STRONG_LAYERS else expm(1j * angle * (matrix + matrix.conj().T)))
+        for layer, bond, matrix in brickwork(QUBITS, STRONG_LAYERS + 6, seed)
+    ]
+
+
+def state_vector(gates):
+    state = np.eye(1, 2**QUBITS, dtype=complex)
+    for _, bond, matrix in gates:
+        state = matrix @ state.reshape(2**bond, 4, -1)
+    return state.reshape([2] * QUBITS)
+
+
+@pytest.mark.parametrize("power", range(13))
+@pytest.mark.parametrize("shortcut", SHORTCUTS)
+def test_a_state_is_within_what_was_counted_and_is_read_as_it_is(shortcut, power, monkeypatch):
+    monkeypatch.setattr(stretches, "STRETCH_SITES", 2)
+    monkeypatch.setitem(reading.LEAST_GUESSED_BOND, Purpose.FINAL, 1)
+    gates = drawn_gates(10.0**-power, seed=power)
+    program, exact = program_of(QUBITS, gates), state_vector(gates)
+    names = tuple(f"{p}{q}{more}" for q in range(QUBITS - 1) for p in "XYZ" for more in ("", f" Z{q + 1}"))
+    result, sites = run_reference(program, SHORTCUTS[shortcut], Request(names))
+    assert shortcut != "single" or result.counts.single_precision_gates
+    assert shortcut != "warm" or power < 4 or result.counts.warm_gates
+
+    held = dense(sites)
+    overlap = np.vdot(exact, held)
+    assert np.linalg.norm(held - overlap * exact) < sum(result.discarded_amplitudes) + 1e-12
+    assert max(abs(result.observables[name] - mean(held, name)) for name in names) < 1e-10
+
+    bra = list(map(as_bra, run_reference(program, Truncation(64, 0, "double"))[1]))
+    request = Request(amplitudes=("0" * QUBITS,), shots=50, seed=power, bra_digest="exact")
+    point = read(reading.Reader(program, request, bra=bra), program.depth, sites)
+    assert complex(point.overlap) == pytest.approx(overlap, abs=1e-11)
+    assert complex(point.amplitudes["0" * QUBITS]) == pytest.approx(held.flat[0], abs=1e-12)
+    assert all(abs(held[tuple(map(int, bits))]) > 1e-8 for bits in point.samples)
+
+
+@pytest.mark.parametrize("cap", [8, 16], ids=["by the cap", "by the cutoff"])
+@pytest.mark.parametrize("amplitude", np.geomspace(1e-12, 1e-8, 9))
+def test_a_loss_below_rounding_is_charged(amplitude, cap):
+    values = np.array([1] * 8 + [amplitude] * 8) / 8**0.5
+    sites = sites_of(with_spectrum(8, 8, lambda _: values))
+    _, right = apply_gate(*sites, np.eye(4), 0, Truncation(cap))
+    assert len(right.schmidt) == 8 and amplitude <= right.discarded_amplitude < 1e-7
+
+
+def test_mixed_precision_counts_its_rounding():
+    left, right, matrix = graded_gate((107,), 1)
+    _, new = apply_gate(left, right, matrix, 0, Truncation(214, 1e-10, "mixed"))
+    assert new.mixed_precision_gates == 1 and 0 < new.blurred < 0.01 * new.discarded_amplitude
