@@ -16,3 +16,4 @@ A boundary cannot tell whether a mismatch will be forgotten, so no looser rule i
 **Tests.** `test_small_flaws_do_not_add_up_to_a_wrong_value` and `test_a_truncated_state_is_read_as_by_the_exact_traversal`.
 
 **Cost.** A truncated state takes more passes, and one that does not forget is traversed in turn.
+Reading 1,500 qubits after 9 random layers at cap 64 took 2.6 s of CPU time, against 1.7 s before and 1.0 s for the exact traversal. These are single runs on a busy host.

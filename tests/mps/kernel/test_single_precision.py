@@ -230,6 +230,8 @@ def cut_with_weights(weights, cap, seed):
     """A measure of loss; the best cut, the kernel's and the whole pair; and the new right site."""
     side, values = len(weights), np.sqrt(np.sort(weights)[::-1] / np.sum(weights))
     u, v = unitary_group.rvs(side, 2, random_state=seed)
+    v[0, 2:] = 0  # As in canonical form, the heaviest state lies in few columns.
+    v = np.linalg.qr(v.T)[0].T
     left, right, matrix = after_truncation(*sites_of(u * values @ v))
     new_left, new_right = apply_gate(
         left, replace(right, schmidt=np.ones(len(right.schmidt))), matrix, 0, Truncation(cap)
