@@ -21,12 +21,12 @@ import numpy as np
 
 from bondchain.circuit.operations import NONE, Operations, RoutedGates, first_equal
 from bondchain.circuit.options import CompileOptions
+from bondchain.mps.allowances import DEVIATION_IN_ALL
 from bondchain.mps.fans import LEFT, NO_FAN, RIGHT
 from bondchain.mps.tensor import Array
 
 ROUNDING = 4e-15  # Our own fusing of gates leaves up to so much in an entry or in a phase.
-MOST_DEVIATION = 1e-12  # Of one pair's phase from its fans'. Large angles round by more than ROUNDING,
-DEVIATION_IN_ALL = 1e-10  # and over the whole circuit that excess may add up to this.
+MOST_DEVIATION = 1e-12  # Of one pair's phase from its fans'. Large angles round by more than ROUNDING.
 LEAST_SHARE_OF_PAIRS = 1 / 8  # A layer with fewer distant gates is not worth a look at every pair.
 NOT_DIAGONAL = -1
 

@@ -9,6 +9,7 @@
     basis.py        the basis in which a site is stored
     charges.py      which charges the gates conserve
     program.py      the compiled circuit, as layers of two-site gates
+    allowances.py   how far its gates may be from the circuit's
     writer.py       writing such a program
     pages.py        the part of a program that one site needs next
     packing.py      the smaller form of a large program's matrices

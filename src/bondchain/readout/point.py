@@ -31,6 +31,7 @@ SITE_TOTALS = (
     "surprise",
     "crossed_weight",
     "undone",
+    "blurred",
 )  # See mps/site.py.
 _VALUE_FIELDS = (
     *("observables", "correlations", "entropies", "spectra", "amplitudes", "samples"),
@@ -128,14 +129,20 @@ class Probes(Struct, frozen=True):
     discarded_amplitudes: bytes  # and the sum of their square roots.
     site_totals: bytes = b""  # Each of SITE_TOTALS, for every site.
     other_order: tuple[int, ...] | None = None  # Of the qubits, unless it is the result's `qubit_order`.
+    readout_mismatch: float = 0.0
+    cleared: float = 0.0  # As in the program's `Symmetry`.
+    rewritten: float = 0.0  # How far the compiler may have moved the state otherwise: see mps/allowances.py.
 
     def __post_init__(self) -> None:
-        """A point from before 0.2 has no totals, so it gets the most that they can have been."""
-        if not self.site_totals:
-            amplitudes = unpack(self.discarded_amplitudes)
+        """A point from before 0.2 has no totals, so it gets the most that they can have been.
+
+        Later ones may lack `blurred`, which is then counted only within their amplitudes.
+        """
+        amplitudes = unpack(self.discarded_amplitudes)
+        if missing := SITE_TOTALS[len(unpack(self.site_totals)) // (len(amplitudes) + 1) :]:
             most = {"path_amplitude": amplitudes.sum(), "reweighted": 1.0, "crossed_weight": 1.0}
-            totals = [[most.get(name, 0.0)] * (len(amplitudes) + 1) for name in SITE_TOTALS]
-            force_setattr(self, "site_totals", pack(totals))
+            totals = [[most.get(name, 0.0)] * (len(amplitudes) + 1) for name in missing]
+            force_setattr(self, "site_totals", self.site_totals + pack(totals))
 
 
 def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:

@@ -13,6 +13,7 @@ from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.mps.allowances import most_rewritten
 from bondchain.mps.charges import symmetry_warnings
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
@@ -236,6 +237,9 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         discarded_amplitudes=pack(point.discarded_amplitudes),
         site_totals=point.site_totals,
         other_order=None if order == last_order else order,
+        readout_mismatch=point.readout_mismatch,
+        cleared=header.symmetry.cleared,
+        rewritten=most_rewritten(header),
     )
 
 

@@ -36,7 +36,7 @@ from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Request
 from bondchain.results.estimates import error_of_the_cap, estimate
-from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Comparison, Evidence, Terms
+from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms
 from bondchain.results.losses import Nearby, losses_over_time
 from bondchain.results.result import Result
 
@@ -49,7 +49,7 @@ def _bars(seen: Evidence) -> Array:
     # A cut is a projection, so it can move a value by twice its weight even if no gate leads there.
     guard = 2 * seen.scale * np.maximum(seen.unseen_amplitude, seen.carried_weight)
     # Even one qubit may have an error that goes as the amplitude, which is the root of the weight.
-    bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard) + seen.lost + ROUNDING * seen.scale
+    bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard) + seen.lost + seen.floor
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
     return np.where(is_withheld, np.nan, _rounded_up(bars))
 

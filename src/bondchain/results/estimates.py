@@ -30,7 +30,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from bondchain.mps.tensor import Array
-from bondchain.results.evidence import ROUNDING, Evidence
+from bondchain.results.evidence import Evidence
 
 MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
 
@@ -59,7 +59,7 @@ def estimate(seen: Evidence, factors: Factors = FACTORS) -> Array:
         factors.cutoff * seen.cutoff_amplitude, factors.inherited * seen.inherited_amplitude
     )
     total = np.hypot(error_of_the_cap(seen, factors), seen.scale * at_any_cap)
-    return np.asarray(np.minimum(total + ROUNDING * seen.scale, seen.furthest))
+    return np.asarray(np.minimum(total + seen.floor, seen.furthest))
 
 
 def error_of_the_cap(seen: Evidence, factors: Factors = FACTORS, most_exponent: float = 1.0) -> Array:

@@ -61,6 +61,7 @@ class Evidence:
     cutoff_amplitude: Array  # How far the cutoff has probably moved the state here.
     inherited_amplitude: Array  # The largest Σ √ε along a chain of gates before a saved start state.
     unseen_amplitude: Array  # Of the losses whose effect on the value the step cannot show.
+    floor: Array  # What the value may be off by apart from truncation: see `floor_of`.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.
     furthest: Array  # No state gives a value that is further from this one.
@@ -120,7 +121,7 @@ class Comparison:
         larger = self.readings[at]
         terms = self.terms.at(larger.probes)
         worst = np.inf if larger.probes.wiped_out else worst_errors(terms, larger.probes)
-        return np.asarray(np.minimum(worst + ROUNDING * terms.scale, terms.furthest_from(larger.values)))
+        return np.asarray(np.minimum(worst, terms.furthest_from(larger.values)))
 
     def _evidence(self, at: int) -> Evidence | None:
         larger, terms = self.readings[at], self.terms
@@ -155,6 +156,7 @@ class Comparison:
             cutoff_amplitude=terms.mean(by_cutoff) / math.sqrt(stretch_count),
             inherited_amplitude=np.full(len(step), _inherited(larger.probes)[1]),
             unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, is_unmoved)),
+            floor=floor_of(terms, larger.probes),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
             furthest=terms.furthest_from(larger.values),
@@ -305,9 +307,28 @@ class Terms:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
 
 
+def floor_of(terms: Terms, probes: Probes) -> Array:
+    """By value: what every approximation other than truncation may have done to it.
+
+    Bars, estimates and tolerances all add this, so a new approximation need only be counted here.
+    """
+    cone, *_ = _light_cones(terms, probes)
+    blurred = largest_between(site_total(probes, "blurred")[1:], *cone)
+    of_shortcuts = terms.scale * (2 * terms.mean(blurred) + probes.readout_mismatch)
+    return np.asarray(floor_at_any_cap(terms, probes) + of_shortcuts)
+
+
+def floor_at_any_cap(terms: Terms, probes: Probes) -> Array:
+    """The part of that which no setting lowers: rounding, and what the compiler took for rounding."""
+    (starts, stops), *_ = _light_cones(terms, probes)
+    compiled = probes.cleared * terms.mean(stops - starts + 1) + probes.rewritten
+    return np.asarray(terms.scale * (ROUNDING + 2 * compiled))
+
+
 def worst_errors(terms: Terms, probes: Probes) -> Array:
-    """By value: the most that the losses in its light cone can have moved it, up to this point in time."""
-    return np.asarray(2 * terms.scale * terms.mean(_worst_amplitude(terms, probes)))
+    """By value: the most that it can be off at this point in time, by the losses in its light cone."""
+    by_losses = 2 * terms.scale * terms.mean(_worst_amplitude(terms, probes))
+    return np.asarray(by_losses + floor_of(terms, probes))
 
 
 def _worst_amplitude(terms: Terms, probes: Probes) -> Array:

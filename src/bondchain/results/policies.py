@@ -106,6 +106,7 @@ class _LadderPolicy(Policy):
         """The largest cap's result, with all of them in its `ladder`. They ascend by cap."""
         is_missed = climb.tolerance_met is False
         warnings = [why_not_met(self._ladder, climb, rungs[-1])] if is_missed else []
+        rungs = [replace(each, probes=[]) for each in rungs]
         asked = rungs[-1].settings.request
         if climb.tolerance_met and (asked.bra_digest or asked.density_matrices or asked.charge_distributions):
             warnings.append(
@@ -181,7 +182,7 @@ class Tolerance(_LadderPolicy):
             if rung.compared_with:
                 result = with_error_bars(results[rung.compared_with], result)
             rungs.append(result)
-        return self._join(self._held_against(climb, rungs[-1]), [replace(each, probes=[]) for each in rungs])
+        return self._join(self._held_against(climb, rungs[-1]), rungs)
 
     def _held_against(self, climb: Climb, result: Result) -> Climb:
         """The stored verdict was reached by the bars of its day, and those of this result are today's."""

@@ -30,7 +30,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import Exposure, with_error_bars
-from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Terms, worst_errors
+from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap, worst_errors
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
@@ -197,7 +197,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
     terms = Terms(result.settings.request, result)
-    least_bar = ROUNDING * max(float(part.scale.max(initial=0)) for part in terms.parts())
+    least_bar = max(float(floor_at_any_cap(part, result.probes[-1]).max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < MARGIN * least_bar:
         return f"{missed} Rounding alone makes a bar of {least_bar:.1e}, so choose a larger tolerance."
     safe_cutoff = max(_safe_cutoff(terms, result.held_count, last.layer, ladder.tolerance), LEAST_CUTOFF)

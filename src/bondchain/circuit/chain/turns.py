@@ -21,11 +21,9 @@ import numpy as np
 from bondchain.circuit.chain.swaps import ROUNDING
 from bondchain.circuit.dynamic.events import mirrored
 from bondchain.circuit.operations import adjoint, distinct, multiply
+from bondchain.mps.allowances import IGNORED_IN_ALL, MOST_IGNORED
 from bondchain.mps.tensor import Array
 
-# A transpiler rounds more than we do. So entries count as 0 up to this size, shared among all the gates,
-IGNORED_IN_ALL = 1e-9
-MOST_IGNORED = 1e-12  # but never above this one, and always up to our own rounding.
 BATCH = 2**14  # More matrices at once would only take memory.
 _PAULIS = np.array([[[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
 _ON_FIRST = np.array([np.kron(pauli, np.eye(2)) for pauli in _PAULIS])

@@ -34,16 +34,12 @@ from bondchain.circuit.symmetry.axes import (
     may_carry_an_axis,
 )
 from bondchain.circuit.symmetry.charges import conserves_count, conserves_parity, find_charges, patterns_of
+from bondchain.mps.allowances import DROPPED_IN_ALL, OWN_ROUNDING
 from bondchain.mps.basis import USERS_AXIS, SiteBases
 from bondchain.mps.charges import Symmetry, name_of
 from bondchain.mps.cost import gate_cost_s
 from bondchain.mps.tensor import Array
 
-# Clearing entries of norm d moves an expectation value by at most 2 d. A transpiler's rounding cannot be told
-# from a weak field, so whoever wrote the circuit, d adds up over all gates to at most:
-DROPPED_IN_ALL = 2e-9
-# Up to this norm a gate's cleared entries do not count: our own fusing of gates leaves as much in any entry.
-OWN_ROUNDING = 1e-15
 TRIAL_GATES_PER_SITE = 8  # Each guess at the bases is tried on so many of the circuit's first gates,
 TRIAL_LAYERS = 32  # as far as they lie in so many layers.
 PREPARING_GATES_PER_SITE = 2  # So many gates may prepare a state in the user's basis.

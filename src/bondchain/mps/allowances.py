@@ -1,0 +1,23 @@
+"""How far a program's gates may be from the circuit's.
+
+Several passes of the compiler take tiny entries for rounding. Each keeps within its allowance here, and the
+error of every value counts them (results/evidence.py). All are norms, which move a value by twice as much.
+"""
+
+from bondchain.mps.program import Header
+
+OWN_ROUNDING = 1e-15  # Our own fusing of gates leaves as much in any entry.
+# A transpiler's rounding cannot be told from a weak field. So what is cleared to show a symmetry adds up to
+# at most this, and so does what the windows of Pauli strings are off by.
+DROPPED_IN_ALL = 2e-9
+# Gates that commute but for entries of this size may change places, or become part of a fan.
+MOST_IGNORED = 1e-12
+IGNORED_IN_ALL = 1e-9  # All gates that change places share this,
+DEVIATION_IN_ALL = 1e-10  # and all that become fans this.
+
+
+def most_rewritten(header: Header) -> float:
+    """How far the compiler may have moved the state, apart from what it counted in `Symmetry.cleared`."""
+    by_routing = min(MOST_IGNORED * header.gate_count, IGNORED_IN_ALL) if header.swap_count else 0.0
+    by_rewriting = DROPPED_IN_ALL * header.symmetry.has_strings + DEVIATION_IN_ALL * header.has_fans
+    return OWN_ROUNDING * header.gate_count + by_routing + by_rewriting
