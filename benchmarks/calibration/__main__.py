@@ -6,7 +6,7 @@
 
 The bars are scored on the `held-out` families, many of which are hard. Smaller circuits of those and of the
 `tuning` families chose the estimates' factors, so the estimates are scored on the `newest`. Factors that are
-changed after looking at those need new families. Scoring fails if the bars meet a tolerance falsely.
+changed after looking at those need new families. Scoring fails if a tolerance is met falsely.
 
 The circuits are in the four files *families.py, and exact.py solves them.
 search.py is a command of its own, which tries to fool the bars with the small circuits of traps.py.
@@ -80,8 +80,8 @@ def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace
     print_estimates(figures)
     if options.plot:
         plot({name: own for name, own in cases.items() if name != "all"}, options.plot)
-    if figures["all"]["tolerance"].get("worst_miss", 0) > 1:
-        sys.exit("The bars met a tolerance falsely.")
+    if any(figures["all"][key].get("worst_miss", 0) > 1 for key in ("tolerance", "tolerance_by_estimates")):
+        sys.exit("A tolerance was met falsely.")
 
 
 def print_estimates(figures: dict[str, Any]) -> None:

@@ -16,12 +16,14 @@ SHARPNESS = 6  # The optimiser needs a smooth count of misses.
 
 
 def fit(families: dict[str, Cases]) -> dict[str, float]:
-    """No family starts from a saved state, so the factor for that stays as it is."""
+    """The factors for a saved state and for direct losses are worst cases, and stay as they are."""
     rng, start = np.random.default_rng(0), asdict(FACTORS)
+    del start["inherited"], start["direct"]
     cases = Cases.join([own.where(rng.choice(len(own.error), SAMPLES)) for own in families.values()])
 
     def loss(logs: np.ndarray) -> float:
-        widths = np.log(estimate(cases, Factors(*np.exp(logs))) / cases.error).reshape(-1, SAMPLES)
+        factors = Factors(**dict(zip(start, np.exp(logs), strict=True)))
+        widths = np.log(estimate(cases, factors) / cases.error).reshape(-1, SAMPLES)
         misses = expit(-SHARPNESS * widths).mean(axis=1)
         return widths.mean() + PENALTY * np.mean(np.maximum(misses - MOST_MISSES, 0) ** 2)
 

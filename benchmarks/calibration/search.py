@@ -3,11 +3,10 @@
     python -m benchmarks.calibration.search --circuits 5000 [--first-seed N] [--only FAMILY ...]
 
 Each circuit runs at two caps, beside its exact values. Of those with a bar, the worst is asked for
-again, with a tolerance that it had missed. The search fails if
+again, with a tolerance that it had missed, once for each trust. The search fails if
 
-- a tolerance is met by a value that is off by more than twice the tolerance,
-- a value is off by more than ten bars,
-- the bars of a family hold less than 95% of its exact values, or
+- a tolerance is met by a value that is off by more than the tolerance,
+- a value is off by more than its bar, or
 - a pessimistic fidelity is above 0.9, and further from the truth than the errors of the values allow.
 
 The error estimates are scored too. Traps do fool those, which is no failure.
@@ -36,7 +35,7 @@ from benchmarks.calibration.scoring import NEGLIGIBLE
 from benchmarks.calibration.traps import FAMILIES, HADAMARD, Trap, spread_evenly
 from bondchain.readout.request import PauliString
 
-MOST_TOLERANCES, MOST_BARS, LEAST_COVERAGE = 2, 10, 0.95
+MANY_ESTIMATES = 10
 _TURNED = {"X": (1, "Z"), "Y": (-1, "Y"), "Z": (1, "X")}  # What a Hadamard gate makes of each letter.
 
 
@@ -60,11 +59,11 @@ class Finding:
 
     @property
     def meets_falsely(self) -> bool:
-        return (self.error_in_tolerances or 0) > MOST_TOLERANCES
+        return (self.error_in_tolerances or 0) > 1
 
     @property
     def is_fooled(self) -> bool:
-        return self.meets_falsely or self.error_in_bars > MOST_BARS or self.is_fidelity_false
+        return self.meets_falsely or self.error_in_bars > 1 or self.is_fidelity_false
 
 
 def strings_of(trap: Trap) -> list[PauliString]:
@@ -110,9 +109,12 @@ def try_trap(family: str, seed: int, truncation: str | None = None) -> Finding:
         worst, error_in_tolerances = np.argmax(errors * (1e-6 + np.isfinite(result.errors))), None
         if errors[worst] > NEGLIGIBLE:
             tolerance = errors[worst] * spread_evenly(rng, 0.03, 1)
-            again = bondchain.run(circuit, 2 * trap.caps[1], texts[worst], tolerance=tolerance, **options)
-            if again.tolerance_met:
-                error_in_tolerances = abs(again.values[0] - exact[worst]) / tolerance
+            for trust in "bars", "estimate":
+                climb = {"tolerance": tolerance, "trust": trust}
+                again = bondchain.run(circuit, 2 * trap.caps[1], texts[worst], **climb, **options)
+                if again.tolerance_met:
+                    miss = abs(again.values[0] - exact[worst]) / tolerance
+                    error_in_tolerances = max(miss, error_in_tolerances or 0)
 
     least_infidelity = (errors.max() / 2) ** 2  # No two states that differ so in a Pauli string overlap more.
     is_fidelity_false = result.fidelity_pessimistic > max(0.9, 1 - least_infidelity / 2 + 1e-9)
@@ -140,17 +142,17 @@ def report(family: str, findings: dict[int, Finding]) -> bool:
         f"{coverage:.1%}",
         f"{width:.1f}",
         f"{max(each.error_in_bars for each in findings.values()):.1f}",
-        sum(each.error_in_bars > MOST_BARS for each in findings.values()),
+        sum(each.error_in_bars > 1 for each in findings.values()),
         sum(each.error_in_tolerances is not None for each in findings.values()),
         sum(each.meets_falsely for each in findings.values()),
         sum(each.is_fidelity_false for each in findings.values()),
         " ".join(map(str, fooled[:8])),
         f"{np.mean(errors <= np.concatenate([each.estimates for each in findings.values()])):.1%}",
         f"{max(each.error_in_estimates for each in findings.values()):,.1f}",
-        sum(each.error_in_estimates > MOST_BARS for each in findings.values()),
+        sum(each.error_in_estimates > MANY_ESTIMATES for each in findings.values()),
     ]
     print("|", " | ".join(map(str, cells)), "|", flush=True)
-    return coverage >= LEAST_COVERAGE and not fooled
+    return not fooled
 
 
 def main() -> None:
@@ -166,7 +168,7 @@ def main() -> None:
     seeds = range(options.first_seed, options.first_seed + math.ceil(options.circuits / len(options.only)))
     print(
         "| Family | Circuits | Values given a bar | Covered | Median bar ÷ error | Worst miss, in bars "
-        "| Circuits off by ten bars | Tolerances met | Met falsely | False fidelities "
+        "| Circuits outside a bar | Tolerances met | Met falsely | False fidelities "
         "| Seeds that fooled it | Covered by estimates | Worst miss, in estimates "
         "| Circuits off by ten estimates |"
     )

@@ -175,16 +175,23 @@ def raised_cutoffs(rng: Random) -> Trap:
     return replace(quenches(rng), options={"cutoff": spread_evenly(rng, 1e-9, 1e-3)})
 
 
-def repeated_turns(rng: Random) -> Trap:
+def repeated_turns(rng: Random, is_masked: bool = False) -> Trap:
     """Three pairs fill the middle bond. Qubit 3 is turned in small steps, each while it is copied across."""
     angle, blur = spread_evenly(rng, 1e-3, 0.05), turn(ZZ=spread_evenly(rng, 1e-3, 0.1))
     gates = []
     for left, strength in enumerate([math.pi / 2, math.pi / 2, angle * spread_evenly(rng, 1, 30)]):
-        gates += [((left,), turn(Y=strength)), ((left, 7 - left), CX)]
+        made_at = 3 if is_masked else left
+        gates += [((made_at,), turn(Y=strength)), ((made_at, 7 - made_at), CX)]
+        gates += [((at, at + 1), SWAP) for to in reversed(range(left, made_at)) for at in (to, 6 - to)]
     copy, blurs = ((3, 4), CX), [((2, 3), blur), ((4, 5), blur)]
     gates += [copy, ((3,), turn(Y=angle)), *blurs, copy, *blurs] * int(rng.integers(4, 60))
     gates += [copy, ((2, 3), turn(XX=rng.random(), YY=rng.random()))]
     return Trap(8, gates, (int(rng.choice([4, 6])), 8))
+
+
+def masked_turns(rng: Random) -> Trap:
+    """The pairs are made in the middle, so the smaller cap loses far more on the bond that cuts the turns."""
+    return repeated_turns(rng, is_masked=True)
 
 
 def close_caps(rng: Random) -> Trap:
@@ -222,6 +229,6 @@ FAMILIES: dict[str, Callable[[Random], Trap]] = {
     for draw in (
         *(cats, nested_pairs, hidden_pairs, near_iswap, drifting_pairs, returning_pairs, carried_pairs),
         *(weak_links, small_steps, raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
-        repeated_turns,
+        *(repeated_turns, masked_turns),
     )
 }

@@ -80,7 +80,7 @@ RUNNING_TOTALS = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is f
 # The running totals that a run takes over from the saved state that it starts from.
 ERRORS = (
     *("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred"),
-    *("path_amplitude", "interference", "surprise"),
+    *("path_amplitude", "interference", "surprise", "crossed_weight"),
 )
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 _SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]

@@ -7,10 +7,10 @@ from bondchain.reference.loop import run_job
 from bondchain.results.evidence import FAR_ENOUGH
 from bondchain.results.ladder import Climb, Ladder, rounded_cap
 from bondchain.results.policies import Decision, policy_for
-from bondchain.results.tolerance import AIM, MARGIN, WEIGHT_EXPONENT
+from bondchain.results.tolerance import AIM, MARGIN
 
-# Until a rung has had one, a bar or an estimate is so much for each layer, times that power of the weight.
-BAR_PER_LAYER, ESTIMATE_PER_LAYER = 0.13, 0.3
+BAR_PER_LAYER = 0.3  # Until a rung has had one, a bar is so much for each layer, times the root of the weight.
+BARS_AT_THE_ESTIMATE = 3  # Where `--trust estimate` ends, the bars are about so many times the tolerance.
 MOST_TELLING_ERROR = 0.2  # A wider one is limited by the range of the values, and not by the cap.
 OVERSHOOT = 1.15  # Steps are of a third at least, so the last cap is so many times the least that would do.
 
@@ -32,14 +32,14 @@ def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> lis
 
 
 def _sufficient_cap(study: Study, tolerance: float, goes_by_bars: bool, climb: Climb) -> float:
-    """Bars and estimates fall as powers of the weight that the worst gate discards, at any cap."""
+    """Bars fall as the root of the weight that the worst gate discards, at any cap."""
     bonds, depth = study.extrapolation, max(1, study.program.depth)
-    power, aim = (0.5, AIM * tolerance / MARGIN) if goes_by_bars else (WEIGHT_EXPONENT, AIM * tolerance)
-    weight, error = 1.0, depth * (BAR_PER_LAYER if goes_by_bars else ESTIMATE_PER_LAYER)
+    aim = AIM * tolerance * (1 / MARGIN if goes_by_bars else BARS_AT_THE_ESTIMATE)
+    weight, bar = 1.0, depth * BAR_PER_LAYER
     for rung in climb.rungs:
-        if (own := rung.largest_bar if goes_by_bars else rung.largest_estimate) and own < MOST_TELLING_ERROR:
-            weight, error = bonds.most_discarded(rung.max_bond), own
-    return OVERSHOOT * bonds.cap_that_discards(weight * min(aim / error, 1e9) ** (1 / power))
+        if rung.largest_bar and rung.largest_bar < MOST_TELLING_ERROR:
+            weight, bar = bonds.most_discarded(rung.max_bond), rung.largest_bar
+    return OVERSHOOT * bonds.cap_that_discards(weight * min(aim / bar, 1e9) ** 2)
 
 
 def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:

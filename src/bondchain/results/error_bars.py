@@ -2,24 +2,8 @@
 
 An error estimate (estimates.py) goes by the *step* that a value takes between the caps. But both caps can
 lose the same correlation, and gates can bring it anywhere. So a bar is the estimate of the cap's error and a
-*guard*, added in squares. The guard is not fitted. Cuts of shares ε move the state by at most the *amplitude*
-Σ √ε, and a Pauli string by twice that. It counts in full where the step says nothing of a loss:
-
-- what the cutoff took, or what a saved start state had lost, since the caps share those;
-- any loss, if the caps are close, or if a qubit of the string has not moved although weight was lost;
-- a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
-- a loss inside a string that is longer than the probes. It may have been the string's own correlation;
-- a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;
-- a bond's loss anywhere in the light cone, as far as both caps have lost alike there;
-- the part of a gate inside any string that was *undone*. A gate of angle θ adds a weight θ² to the state. A
-  cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is much.
-
-Any other loss may hide a weak pair that both caps drop, and that gates bring together. No weight tells that
-from a harmless loss, so every loss in the light cone counts with a quarter of its worst.
-
-Cuts side by side add in squares, as later gates or a long string can gather them into one value. Cuts
-that follow each other along the chain add as amplitudes. Gates can make them add up further still, so no
-bar is below an eighth of the worst that all losses can do together. A tolerance reckons with all of that.
+*guard*, added in squares. The guard is not fitted. It is the worst that can come of the losses which both caps
+may share: shared_losses.py says which those are.
 
 No bar is given where too much has been discarded, or where it would be too wide to say anything. evidence.py
 measures all that the rule needs. A bar is no bound: benchmarks/calibration scores it, and tries to fool it.
@@ -44,12 +28,15 @@ LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficient
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
 
 
+def guard(seen: Evidence) -> Array:
+    """A cut is a projection, so it can move a value by twice its weight even if no gate leads there."""
+    return np.asarray(2 * seen.scale * np.maximum(seen.unseen_amplitude, seen.carried_weight))
+
+
 def _bars(seen: Evidence) -> Array:
     """NaN where there is none. Each term of a sum that is lost counts in full."""
-    # A cut is a projection, so it can move a value by twice its weight even if no gate leads there.
-    guard = 2 * seen.scale * np.maximum(seen.unseen_amplitude, seen.carried_weight)
     # Even one qubit may have an error that goes as the amplitude, which is the root of the weight.
-    bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard) + seen.lost + seen.floor
+    bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard(seen)) + seen.lost + seen.floor
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
     return np.where(is_withheld, np.nan, _rounded_up(bars))
 

@@ -16,9 +16,13 @@ mixed in.
     blocked       (Σ √ε)²                     a full bond stops a flow, and cuts the same part ε off each time
     cutoff        Σ √ε / √(sites travelled)   the cutoff takes the same at every cap
     inherited     Σ √ε                        a saved start state had lost this
+    direct        Σ √ε                        both caps cut alike, or drop a pair, or swaps gather the cutoff's
+    undone        Σ ε / θ                     a full bond takes back a weak gate of angle θ inside the string
+    inside        √weight                     a long string's own correlation is cut
 
 For "fading" and "blocked", losses count that have travelled to the observable from far away (losses.py).
-The estimate is the rest and these five, each with a factor, added in squares. evidence.py measures them.
+The estimate is the rest and these, each with a factor, added in squares. evidence.py and shared_losses.py
+measure them.
 
 A circuit can be built to fool the estimate. The error bar guards against that (error_bars.py).
 The factors were fitted to circuits with exact answers, and then scored on others (docs/accuracy.md). Whoever
@@ -47,7 +51,10 @@ class Factors:
     fading: float = 2.0
     blocked: float = 0.15
     cutoff: float = 1.0
-    inherited: float = 1.0
+    inherited: float = 2.0
+    direct: float = 2.0
+    undone: float = 0.7
+    inside: float = 0.1
 
 
 FACTORS = Factors()
@@ -55,10 +62,14 @@ FACTORS = Factors()
 
 def estimate(seen: Evidence, factors: Factors = FACTORS) -> Array:
     """For each value. Where the caps tell nothing, it is the furthest that the value can be off."""
-    at_any_cap = np.hypot(
-        factors.cutoff * seen.cutoff_amplitude, factors.inherited * seen.inherited_amplitude
-    )
-    total = np.hypot(error_of_the_cap(seen, factors), seen.scale * at_any_cap)
+    of_first_order = [
+        factors.cutoff * seen.cutoff_amplitude,
+        factors.inherited * seen.inherited_amplitude,
+        factors.direct * seen.direct_amplitude,
+        factors.undone * seen.undone,
+        factors.inside * seen.inside_amplitude,
+    ]
+    total = np.hypot(error_of_the_cap(seen, factors), seen.scale * np.linalg.norm(of_first_order, axis=0))
     return np.asarray(np.minimum(total + seen.floor, seen.furthest))
 
 

@@ -30,6 +30,7 @@ from bondchain.results.losses import (
     spread,
     unexplained,
 )
+from bondchain.results.shared_losses import LightCones, SharedLosses
 
 # A term is *lost* once more weight than this has been discarded near it. Cutting one Bell pair discards 0.5,
 # and can turn a 1 into a 0 at both caps alike.
@@ -37,10 +38,7 @@ LOST_WEIGHT = 0.33
 FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says little about its error.
 # A qubit is *unmoved* if its step is below these shares of the weight lost around it, or of its probes' step.
 UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
-LONE_CUTS = 1.1  # A bond that has lost its weight in fewer equal cuts than this had really only one.
-# Every loss counts with at least this share of the worst that it can do by itself, and with half this share
-# of the worst that all can do together. That is therefore at most 8 bars.
-LEAST_SHARE = 0.25
+FROZEN_PER_PROBE = 0.01  # A value that moves so much less than its probes may be held back by a full bond.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 VALUES_AT_ONCE = 2**19  # The rule takes some 50 numbers for each, so more values are taken a part at a time.
 
@@ -59,8 +57,11 @@ class Evidence:
     carried_ratio: Array  # As `ratio`, of the carried weights.
     reweighting: Array  # The weight that truncations far away may have moved here: see point.py.
     cutoff_amplitude: Array  # How far the cutoff has probably moved the state here.
-    inherited_amplitude: Array  # The largest Σ √ε along a chain of gates before a saved start state.
-    unseen_amplitude: Array  # Of the losses whose effect on the value the step cannot show.
+    inherited_amplitude: Array  # How far the losses of a saved start state have probably moved it.
+    direct_amplitude: Array  # Of the losses that both caps share, and that probably move the value in full.
+    undone: Array  # What the cuts took back of the weak gates inside it.
+    inside_amplitude: Array  # The root of the largest weight lost inside a string that no probe spans.
+    unseen_amplitude: Array  # The worst of the losses that both caps may share: see shared_losses.py.
     floor: Array  # What the value may be off by apart from truncation: see `floor_of`.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.
@@ -139,13 +140,12 @@ class Comparison:
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
-        # Cuts add up as amplitudes only while the state stays much the same, which is about as long as an
-        # error takes to travel one site. Those stretches of time add in squares.
-        stretch_count = max(1, larger.probes.travelled)
-        by_cutoff = np.minimum(_light_cones(terms, larger.probes)[1], self._most_by_cutoff(larger.probes))
+        shared = SharedLosses(terms.light_cones(larger.probes), smaller.probes, self._cutoff, is_unmoved)
+        probe = terms.probe_step(paulis - smaller_paulis)
+        frozen = (step < FROZEN_PER_PROBE * probe) * terms.mean(shared.of_one_bond)
         return Evidence(
             step=step,
-            probe=terms.probe_step(paulis - smaller_paulis),
+            probe=probe,
             size=np.abs(larger.values - terms.constants) + step,
             locality=terms.mean(1 / (terms.last - terms.first + 1)),
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
@@ -153,18 +153,17 @@ class Comparison:
             carried_amplitude=terms.mean(losses.amplitude(*ends)),
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
-            cutoff_amplitude=terms.mean(by_cutoff) / math.sqrt(stretch_count),
-            inherited_amplitude=np.full(len(step), _inherited(larger.probes)[1]),
-            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, is_unmoved)),
+            cutoff_amplitude=terms.mean(shared.likely_by_cutoff()),
+            inherited_amplitude=terms.mean(shared.likely_inherited()),
+            direct_amplitude=np.maximum(terms.mean(shared.direct()), frozen),
+            undone=terms.mean(shared.undone()),
+            inside_amplitude=terms.mean(shared.inside_long_strings()),
+            unseen_amplitude=terms.mean(shared.guard(self._are_caps_close)),
             floor=floor_of(terms, larger.probes),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
             furthest=terms.furthest_from(larger.values),
         )
-
-    def _most_by_cutoff(self, probes: Probes) -> float:
-        """The amplitude along a chain of gates if the cutoff takes all that it may, once in every layer."""
-        return probes.layer * math.sqrt(self._cutoff)
 
     def _lost_branch(self, run: _RunAtPoint, reweightings: Array) -> Array:
         """By term: what gates and the reading have seen move, and all that a saved start had lost."""
@@ -174,34 +173,6 @@ class Comparison:
         inherited = site_total(probes, "inherited_amplitude")[1:] ** 2
         inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
         return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)
-
-    def _unseen_amplitude(self, probes: Probes, smaller: Probes, is_unmoved: Array) -> Array:
-        """By term. The opening of error_bars.py lists the cases."""
-        first, last = self.terms.first, self.terms.last
-        weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
-        cone, path, most = _light_cones(self.terms, probes)
-        gathered = _length_between(amplitudes, *cone).clip(path, most)
-
-        by_cutoff = np.minimum(path, self._most_by_cutoff(probes))
-        below_the_cap = amplitudes * (weights <= probes.layer * self._cutoff)
-        by_cutoff = np.maximum(by_cutoff, np.minimum(gathered, _length_between(below_the_cap, *cone)))
-        by_bond, inherited_path = _inherited(probes)
-        inherited = np.maximum(inherited_path, _length_between(by_bond, *cone))
-        beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
-        ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
-        lost_alike = np.minimum(path, largest_between(amplitudes * ratios**2, *cone))
-        # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
-        are_lone = amplitudes**2 < LONE_CUTS * weights
-        lone_cut = np.minimum(gathered, _length_between(amplitudes * are_lone, *cone))
-        crossed = largest_between(site_total(probes, "crossed_weight"), first, last + 1)
-        swapped = np.minimum(path, np.sqrt(crossed))
-        undone = largest_between(site_total(probes, "undone")[1:], first, last)
-        # Any loss may hide a weak pair, which gates can bring together and gather with others.
-        chained = _along_chains(amplitudes, site_total(probes, "path_amplitude"))
-        hidden = np.minimum(LEAST_SHARE * np.maximum(path, _length_between(chained, *cone)), most)
-        hidden = np.maximum(hidden, LEAST_SHARE / 2 * _worst_amplitude(self.terms, probes))
-        anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
-        return np.asarray(np.max([*anywhere, hidden, beyond_probes, lost_alike, undone], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
@@ -271,6 +242,9 @@ class Terms:
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
         self.scale = self._total(np.abs(self._coefficients))
 
+    def light_cones(self, probes: Probes) -> LightCones:
+        return LightCones(self.first, self.last, self.letter_counts, probes)
+
     def furthest_from(self, values: Array) -> Array:
         """No state gives values that are further from these, as a Pauli string lies between -1 and 1."""
         return np.asarray(self.scale + np.abs(values - self.constants).clip(max=self.scale))
@@ -312,56 +286,21 @@ def floor_of(terms: Terms, probes: Probes) -> Array:
 
     Bars, estimates and tolerances all add this, so a new approximation need only be counted here.
     """
-    cone, *_ = _light_cones(terms, probes)
-    blurred = largest_between(site_total(probes, "blurred")[1:], *cone)
+    blurred = terms.light_cones(probes).largest(site_total(probes, "blurred")[1:])
     of_shortcuts = terms.scale * (2 * terms.mean(blurred) + probes.readout_mismatch)
     return np.asarray(floor_at_any_cap(terms, probes) + of_shortcuts)
 
 
 def floor_at_any_cap(terms: Terms, probes: Probes) -> Array:
     """The part of that which no setting lowers: rounding, and what the compiler took for rounding."""
-    (starts, stops), *_ = _light_cones(terms, probes)
-    compiled = probes.cleared * terms.mean(stops - starts + 1) + probes.rewritten
+    compiled = probes.cleared * terms.mean(terms.light_cones(probes).site_counts) + probes.rewritten
     return np.asarray(terms.scale * (ROUNDING + 2 * compiled))
 
 
 def worst_errors(terms: Terms, probes: Probes) -> Array:
     """By value: the most that it can be off at this point in time, by the losses in its light cone."""
-    by_losses = 2 * terms.scale * terms.mean(_worst_amplitude(terms, probes))
+    by_losses = 2 * terms.scale * terms.mean(terms.light_cones(probes).worst())
     return np.asarray(by_losses + floor_of(terms, probes))
-
-
-def _worst_amplitude(terms: Terms, probes: Probes) -> Array:
-    """By term: how far those losses move the state, if every cut adds to all that led to it.
-
-    Lay each cut along a line, from the path that led to it, to that plus its amplitude. The m cuts that cover
-    one point are on no common chain, and so add up to √m. By Cauchy and Schwarz, the integral of √m is at
-    most the root of the whole path times the sum of all amplitudes.
-    """
-    cone, path, most = _light_cones(terms, probes)
-    root_of_sum = _length_between(np.sqrt(unpack(probes.discarded_amplitudes)), *cone)
-    by_bond, inherited_path = _inherited(probes)  # Gates before the save may have gathered it from anywhere.
-    inherited = math.sqrt(inherited_path * by_bond.sum())
-    return np.asarray(np.clip(np.sqrt(path) * root_of_sum, path, most) + inherited)
-
-
-def _light_cones(terms: Terms, probes: Probes) -> tuple[tuple[Array, Array], Array, Array]:
-    """By term: the slice of bonds whose losses can reach it, the most on one chain of gates, and on all."""
-    first, last, amplitudes = terms.first, terms.last, unpack(probes.discarded_amplitudes)
-    cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(amplitudes))
-    path = largest_between(site_total(probes, "path_amplitude"), first, last + 1)
-    path = np.minimum(path, Nearby(amplitudes).within(probes.travelled, first, last))
-    # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
-    return cone, path, path * np.sqrt(terms.letter_counts * (2 * probes.travelled + 1))
-
-
-def _inherited(probes: Probes) -> tuple[Array, float]:
-    """At most what a saved start state had lost: each bond's amplitude, and the largest path."""
-    by_site = site_total(probes, "inherited_amplitude")
-    by_bond = np.minimum(by_site[1:], unpack(probes.discarded_amplitudes))
-    # It may be that of a trajectory, whose outcomes have magnified what it lost.
-    factor = magnification_of(site_total(probes, "surprise").sum()) ** 0.5
-    return factor * by_bond, factor * float(by_site.max())
 
 
 def _table_places(table: Table, first_owner: int, owner_count: int) -> Array:
@@ -374,23 +313,6 @@ def _table_places(table: Table, first_owner: int, owner_count: int) -> Array:
     rows, columns = np.array(table.qubits, np.int64)[at_rows], np.array(table.columns, np.int64)[at_columns]
     places = [owners, np.minimum(rows, columns), np.maximum(rows, columns)]
     return np.asarray(np.stack(places, axis=1)[rows != columns])
-
-
-def _length_between(numbers: Array, starts: Array, stops: Array) -> Array:
-    """The root of the sum of squares of each of these slices."""
-    running = np.append(0.0, np.cumsum(numbers**2))
-    return np.asarray(np.sqrt(running[stops] - running[starts]))
-
-
-def _along_chains(amplitudes: Array, paths: Array) -> Array:
-    """By bond: amplitudes that may be added in squares, though a pair has moved while it was cut.
-
-    Cuts of amplitude a on n bonds in a row add up to the path p = na, whose square is n times ap. In
-    brickwork a path only goes to and fro, so what the two neighbouring bonds have lost is left out of it.
-    """
-    beside = np.pad(amplitudes, 1)
-    from_afar = np.minimum(paths[:-1], paths[1:]) - beside[:-2] - beside[2:]
-    return np.asarray(np.sqrt(amplitudes * np.maximum(amplitudes, from_afar)))
 
 
 def _are_unmoved(paulis: Array, smaller_paulis: Array, smaller_weight: Carried, reweighted: Array) -> Array:

@@ -137,7 +137,7 @@ class Climb(Struct, frozen=True):
     tolerance_met: bool | None = None  # Known at the end, if there is a tolerance.
     likely_cap: int | None = None  # A guess at the cap that would meet it, even if that is not allowed,
     likely_cost: float | None = None  # and at that rung's time, as a multiple of the last whole rung's.
-    estimate_met_at: int | None = None  # The first cap at which all estimates were below the tolerance.
+    estimate_met_at: int | None = None  # The first cap at which `--trust estimate` would have ended.
 
     @property
     def is_past_estimate(self) -> bool:

@@ -11,9 +11,10 @@ Most of the time goes into the last rung, so the cap doubles until the goal look
 of the weight discarded near the observables is extrapolated along the square root of the cap, and the errors
 as a power of that weight. journal/readout/tolerance.md and error-estimates.md have the measurements.
 
-Even a bar now and then misses. And a climb ends at the first bar that is small enough, so it favours those
-that are too small. The second stage therefore ends only at bars that leave a `MARGIN`, and only if the worst
-that the losses can do is below `MOST_TOLERANCES`.
+A climb ends at the first errors that look small enough, so it favours those that are too small. The first
+stage therefore leaves room for every loss that both caps may share (shared_losses.py). The
+second ends only at bars that leave a `MARGIN`, and only if the worst that all losses can do is below the
+tolerance too.
 """
 
 import math
@@ -26,19 +27,20 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
+from bondchain.mps.tensor import Array
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
-from bondchain.results.error_bars import Exposure, with_error_bars
-from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap, worst_errors
+from bondchain.results.error_bars import Exposure, guard, with_error_bars
+from bondchain.results.estimates import estimate
+from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms, floor_at_any_cap, worst_errors
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
-MOST_TOLERANCES = 2  # No value may be off by so many tolerances, even if all losses conspire.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
-WEIGHT_EXPONENT = 0.8  # Bars and estimates shrink about as this power of the discarded weight.
+WEIGHT_EXPONENT = 0.5  # The errors that decide shrink about as this power of the discarded weight.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 HOPELESS = 60.0  # Twice the cap seldom makes up for bars that miss the tolerance by such a factor.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
@@ -119,12 +121,14 @@ class CapSearch:
         partner = cap if cut_nothing else max(suitable, default=None)
         if partner is None:
             return _EndedRung(Rung(cap, last.layer), weight)
-        result = with_error_bars(self._result(partner, points), self._result(cap, points))
+        smaller = self._result(partner, points)
+        result = with_error_bars(smaller, self._result(cap, points))
         name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
         worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
         rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
-        errors = {trust: deciding_error(result, trust) for trust in get_args(Trust)}
-        return _EndedRung(replace(rung, largest_estimate=errors["estimate"]), weight, cut_nothing, errors)
+        errors = {trust: deciding_error(smaller, result, trust) for trust in get_args(Trust)}
+        rung = replace(rung, largest_estimate=largest_estimate(result))
+        return _EndedRung(rung, weight, cut_nothing, errors)
 
     def _result(self, cap: int, points: PointsByCap) -> Result:
         return assemble(self._header, replace(self._truncation, max_bond=cap), self._request, points[cap], "")
@@ -169,30 +173,40 @@ def _largest(rows: _Rows, groups_of_tables: Iterable[Iterable[_Rows]]) -> Bar:
     return max((each for row in (*rows, *of_tables) for each in row), key=_width, default=None)
 
 
-def deciding_error(result: Result, trust: Trust) -> Bar:
-    """What must be below the tolerance."""
-    if trust == "estimate":
-        return largest_estimate(result)
-    if (bar := largest_bar(result)) is None:
+def with_shared_losses(seen: Evidence) -> Array:
+    """By value: its estimate, or the worst of what both caps may share if that is more."""
+    return np.asarray(np.maximum(estimate(seen), guard(seen) + seen.floor))
+
+
+def deciding_error(smaller: Result, result: Result, trust: Trust) -> Bar:
+    """What must be below the tolerance. The result has its bars from `smaller`, and both have probes."""
+    if (largest := largest_estimate(result) if trust == "estimate" else largest_bar(result)) is None:
         return None
-    terms = Terms(result.settings.request, result)
-    last = result.probes[-1]  # Losses and light cones only grow.
-    worst = max(float(worst_errors(part, last).max(initial=0)) for part in terms.parts())
-    return max(MARGIN * bar, worst / MOST_TOLERANCES)
+    if trust == "bars":
+        last = result.probes[-1]  # Losses and light cones only grow.
+        parts = Terms(result.settings.request, result).parts()
+        return max(MARGIN * largest, *(float(worst_errors(part, last).max(initial=0)) for part in parts))
+    for part in Comparison(smaller, result).parts():
+        for seen in filter(None, map(part.evidence, range(len(part.readings)))):
+            largest = max(largest, float(with_shared_losses(seen).max(initial=0)))
+    return largest
 
 
-def meets_tolerance(result: Result, ladder: Ladder) -> bool:
-    return ladder.tolerance is not None and _width(deciding_error(result, ladder.trust)) < ladder.tolerance
+def meets_tolerance(smaller: Result, result: Result, ladder: Ladder) -> bool:
+    return _width(deciding_error(smaller, result, ladder.trust)) < (ladder.tolerance or 0)
 
 
 def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     assert ladder.tolerance is not None
     last, cutoff = climb.rungs[-1], result.settings.cutoff
     bar = "some values have not converged"
-    if ladder.trust == "estimate" and last.largest_estimate is not None:
+    but = "are small enough, but at worst what was cut can move a value by more than the tolerance"
+    if ladder.trust == "estimate" and _width(last.largest_estimate) < ladder.tolerance:
+        bar = f"the error estimates {but}"
+    elif ladder.trust == "estimate" and last.largest_estimate is not None:
         bar = f"an error estimate is {last.largest_estimate:.1e}"
     elif MARGIN * _width(last.largest_bar) < ladder.tolerance:
-        bar = "the bars are small enough, but at worst what was cut can move a value by twice the tolerance"
+        bar = f"the bars {but}"
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
@@ -241,7 +255,7 @@ def _rungs(ended: Sequence[_EndedRung]) -> tuple[Rung, ...]:
 
 
 def _climbed(ended: Sequence[_EndedRung], tolerance: float) -> Climb:
-    met = (each.rung.max_bond for each in ended if _width(each.rung.largest_estimate) < tolerance)
+    met = (each.rung.max_bond for each in ended if _width(each.errors.get("estimate")) < tolerance)
     return Climb(_rungs(ended), estimate_met_at=next(met, None))
 
 
