@@ -14,7 +14,7 @@ from tests.command import BONDCHAIN, bondchain, result_of, shared_cluster
 from tests.results.test_error_bars import quench
 
 # The estimates meet this at once. The whole climb would take most of an hour, so no stop comes too late.
-CAP, TOLERANCE = 2048, 0.01
+CAP, TOLERANCE = 2048, 0.02
 SETTINGS = "--max-bond", str(CAP), "--tolerance", str(TOLERANCE), "--observe", "Z0", "--cutoff", "1e-6"
 COMPARED = "observables", "error_estimates", "error_bars", "rungs", "state_digest", "trust", "tolerance_met"
 

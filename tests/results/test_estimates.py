@@ -7,6 +7,7 @@ import pytest
 from qiskit import QuantumCircuit
 
 import bondchain
+from benchmarks.calibration.search import try_trap
 from bondchain.errors import BadInput
 from bondchain.primitives import Estimator
 from tests.results.test_error_bars import LOCAL, STRINGS, SUMS, exact, operator, quench, run, weak_link
@@ -102,18 +103,54 @@ def test_what_a_saved_start_state_had_lost_counts_too(tmp_path):
     assert_tight(result.values, result.estimated_errors, exact(quench(11), LOCAL), 100)
 
 
+@pytest.mark.parametrize("family", ["carried_pairs", "repeated_turns", "masked_turns"])
+def test_small_losses_that_add_up_as_amplitudes_count_so(family):
+    findings = [try_trap(family, seed) for seed in range(5)]
+    assert np.concatenate([each.errors <= each.estimates for each in findings]).mean() >= 0.95
+
+
+@pytest.mark.parametrize(
+    ("family", "seed"),
+    [("weak_links", 15), ("weak_links", 7), ("quenches", 78), ("nested_pairs", 89), ("drifting_pairs", 108)],
+)
+def test_no_value_is_far_outside_its_estimate_where_the_caps_tell_little(family, seed):
+    assert try_trap(family, seed).error_in_estimates < 5
+
+
+@pytest.mark.parametrize("steps", [1, 10])
+def test_a_pair_that_both_caps_drop_meets_no_tolerance_by_the_estimates(steps):
+    """Five Bell pairs fill a bond of 32, and a weak pair lies around them."""
+    circuit = QuantumCircuit(12)
+    circuit.h(range(1, 6))
+    circuit.cx(range(5, 0, -1), range(6, 11))
+    for _ in range(steps):
+        circuit.rxx(0.02 / steps, 0, 11)
+        circuit.barrier()
+    result = run(circuit, 128, "X0 Y11", tolerance=1e-3, trust="estimate", keep_order=True, at_barriers=True)
+    assert abs(result.ladder[1].values[0]) < 1e-3
+    assert result.tolerance_met and result.values[0] == pytest.approx(-np.sin(0.02), abs=1e-3)
+
+
+def test_the_warning_says_why_small_errors_were_not_enough():
+    with pytest.warns(UserWarning, match="the error estimates are small enough, but at worst"):
+        assert run(quench(14), 32, "Z6", tolerance=0.01, trust="estimate").tolerance_met is False
+    wide = quench(14, 40)
+    with pytest.warns(UserWarning, match="the bars are small enough, but at worst"):
+        assert run(wide, 32, "Z20", tolerance=2.1 * run(wide, 32, "Z20").errors[0]).tolerance_met is False
+
+
 def test_trusting_the_estimate_gives_the_first_rungs_of_the_default_climb():
     guarded, quick = (run(quench(14), 128, LOCAL, tolerance=1e-3, trust=each) for each in (None, "estimate"))
     assert (guarded.trust, quick.trust) == ("bars", "estimate")
     assert guarded.tolerance_met and quick.tolerance_met and "met by the error estimates" in repr(quick)
     assert quick.max_bond < guarded.max_bond and quick.rungs == guarded.rungs[: len(quick.rungs)]
     assert np.abs(quick.values - exact(quench(14), LOCAL)).max() < quick.estimated_errors.max() < 1e-3
-    assert quick.errors.max() > 1e-3
+    assert quick.errors.max() > 1e-3 / 2
 
 
 def test_a_tolerance_that_only_the_bars_miss_says_so():
     with pytest.warns(UserWarning, match="estimates were below it at cap 32, where --trust estimate stops"):
-        assert run(quench(14), 32, "Z6", tolerance=1e-2).tolerance_met is False
+        assert run(quench(14), 32, "Z6", tolerance=0.06).tolerance_met is False
 
 
 def test_the_estimator_gives_them_and_can_trust_them():

@@ -73,23 +73,18 @@ def test_the_exact_value_is_that_of_a_state_vector(counts):
     assert mean(Statevector(circuit), "Y", [13]) == pytest.approx(exact, rel=1e-5)
 
 
-@pytest.mark.parametrize(("pair_count", "stop_count"), [(1, 10), (1, 40), (10, 10)])
-def test_cuts_that_follow_each_other_on_many_bonds_add_up_as_amplitudes(pair_count, stop_count):
-    circuit, name, exact = moving_pairs(pair_count, stop_count)
+@pytest.mark.parametrize("counts", [(1, 10), (1, 40), (10, 10), (25, 1, 5)], ids=str)
+def test_cuts_that_follow_each_other_on_many_bonds_add_up_as_amplitudes(counts):
+    circuit, name, exact = moving_pairs(*counts)
     result = run(circuit, [2, 4], name)
     error = abs(result.values[0] - exact)
-    assert error > 3e-3 and not result.errors[0] < error / 5
+    assert 3e-3 < error < result.estimated_errors[0] <= result.errors[0] < 2 * error
 
 
+@pytest.mark.parametrize("trust", ["bars", "estimate"])
 @pytest.mark.parametrize("counts", [(1, 10), (16, 2), (16, 3), (25, 1, 5)], ids=str)
-def test_they_meet_no_tolerance_falsely(counts):
+def test_they_meet_no_tolerance_falsely(counts, trust):
     circuit, name, exact = moving_pairs(*counts)
-    tolerance = abs(exact) / 2.05
-    result = run(circuit, 4, name, tolerance=tolerance)
-    assert abs(result.values[0] - exact) > 2 * tolerance and not result.tolerance_met
-
-
-def test_the_warning_says_why_small_bars_were_not_enough():
-    circuit, name, exact = moving_pairs(16, 2)
-    missed, met = (run(circuit, 4, name, tolerance=abs(exact) / times) for times in (2.2, 1.5))
-    assert "the bars are small enough, but at worst" in missed.warnings[-1] and met.tolerance_met
+    tolerance = abs(exact) / 1.02
+    result = run(circuit, 4, name, tolerance=tolerance, trust=trust)
+    assert abs(result.values[0] - exact) > tolerance and not result.tolerance_met

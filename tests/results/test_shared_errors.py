@@ -154,7 +154,8 @@ def test_or_before_the_state_was_saved(tmp_path):
     circuit.cz(0, 1)
     name, tolerance = f"Y{2 * PAIR_COUNT - 1}", -exact / 2.2
     result = run(circuit, 64, name, tolerance=tolerance, start_state=tmp_path / "state")
-    assert 1e-3 < abs(result.values[0] - exact) < 8.1 * result.errors[0] and not result.tolerance_met
+    assert 1e-3 < abs(result.values[0] - exact) < result.estimated_errors[0] <= result.errors[0]
+    assert not result.tolerance_met
 
 
 def two_heavier_pairs() -> QuantumCircuit:
@@ -217,7 +218,7 @@ def test_so_can_what_the_cap_has_cut(steps):
     circuit.ryy(0.03, last - 1, last)
     result = run(circuit, [2, 4], f"Y{last}")
     error = abs(result.values[0] + np.sin(6e-4 * np.sqrt(PAIR_COUNT)))  # But for terms of higher order.
-    assert error > 5e-3 and not result.errors[0] < error / 4  # Only a worse miss meets a tolerance falsely.
+    assert 5e-3 < error < result.errors[0]
 
 
 def test_even_from_behind_weak_branches():
@@ -228,7 +229,17 @@ def test_even_from_behind_weak_branches():
     circuit.ryy(0.1, last - 1, last)
     result = run(circuit, [2, 4], f"Y{last}")
     error = abs(result.values[0] + np.sin(6e-4 * np.sqrt(PAIR_COUNT)) * np.cos(0.1))
-    assert error > 5e-3 and not result.errors[0] < error / 4
+    assert 5e-3 < error < result.errors[0]
+
+
+@pytest.mark.parametrize("steps", [2, 5, 20])
+def test_one_pair_that_is_dropped_in_steps_behind_weak_branches_is_within_its_bar(steps):
+    circuit = hidden_pair(steps, three_weak_branches(), (3, 4))
+    circuit.swap(range(4), range(1, 5))
+    circuit.rxx(0.1, 4, 5)
+    circuit.ryy(0.1, 4, 5)
+    result = run(circuit, [2, 4], "Y5")
+    assert 5e-4 < abs(result.values[0] - mean(Statevector(circuit), "Y", [5])) < result.errors[0] < 1e-3
 
 
 def test_and_into_one_long_string():
@@ -351,13 +362,13 @@ def test_nor_if_each_of_those_gates_hands_it_on_in_another_basis(monkeypatch):
     assert try_trap("near_iswap", 0).error_in_bars < 1
 
 
-@pytest.mark.parametrize("seed", [7, 28])
+@pytest.mark.parametrize("seed", [7, 28, 84])
 def test_nor_by_many_weak_gates(seed):
     assert not try_trap("drifting_pairs", seed).is_fooled
 
 
 @pytest.mark.parametrize("seed", [2022, 2145])
-def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
+def test_no_value_at_a_weak_link_is_outside_its_bar(seed):
     assert not try_trap("weak_links", seed).is_fooled
 
 
@@ -373,7 +384,7 @@ def test_nor_by_a_bar_that_is_just_below_it_and_misses_by_over_twice_its_width()
     )
     circuit = circuit_of(trap, trap.gates, is_first=True)
     result = run(circuit, 16, "Z85 Z86", tolerance=tolerance)
-    assert not result.tolerance_met or abs(result.values[0] - exact) < 2 * tolerance
+    assert not result.tolerance_met or abs(result.values[0] - exact) < tolerance
 
 
 def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
@@ -381,7 +392,7 @@ def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
     circuit, tolerance = circuit_of(trap, trap.gates, is_first=True), 0.0153
     result = run(circuit, 8, "X10 X11", tolerance=tolerance)
     error = abs(result.values[0] - mean(Statevector(circuit), "XX", [10, 11]))
-    assert not result.tolerance_met or error < 2 * tolerance
+    assert not result.tolerance_met or error < tolerance
 
 
 def returning_pair(seed: int) -> QuantumCircuit:
@@ -394,14 +405,14 @@ def test_a_small_cap_cannot_rule_out_a_pair_by_the_lack_of_a_cliff():
     strings = [(p + q, left) for p in "XYZ" for q in "XYZ" for left in (9, 10)]
     result = run(circuit, (2, 4), [f"{p}{left} {q}{left + 1}" for (p, q), left in strings])
     exact = [mean(state, letters, [left, left + 1]) for letters, left in strings]
-    assert np.all(abs(result.values - exact) < 4 * result.errors)
+    assert np.all(abs(result.values - exact) < result.errors)
 
 
 def test_no_tolerance_is_met_falsely_by_a_pair_that_is_cut_a_little_at_a_time():
     circuit, tolerance = returning_pair(1487), 0.004
     result = run(circuit, 8, "X10 Y11", tolerance=tolerance)
     error = abs(result.values[0] - mean(Statevector(circuit), "XY", [10, 11]))
-    assert not result.tolerance_met or error < 2 * tolerance
+    assert not result.tolerance_met or error < tolerance
 
 
 def pair_behind_a_weak_branch(angle: float, branch_angle: float, steps: int, hop: float) -> QuantumCircuit:
@@ -425,10 +436,11 @@ def pair_behind_a_weak_branch(angle: float, branch_angle: float, steps: int, hop
 @pytest.mark.parametrize(
     ("angle", "branch", "tolerance"), [(1e-4, (0.34, 4, 0.7), 4e-5), (1.1e-4, (0.94, 3, 0.67), 4.5e-5)]
 )
-def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance):
+@pytest.mark.parametrize("trust", ["bars", "estimate"])
+def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance, trust):
     """The second was tuned against a rule that counted an eighth of every loss."""
-    result = run(pair_behind_a_weak_branch(angle, *branch), 24, "X10 Y11", tolerance=tolerance)
-    assert not result.tolerance_met or abs(result.values[0] + np.sin(angle)) < 2 * tolerance
+    result = run(pair_behind_a_weak_branch(angle, *branch), 24, "X10 Y11", tolerance=tolerance, trust=trust)
+    assert_not_confident(result, -np.sin(angle), least_error=tolerance)
 
 
 def test_a_cut_moves_a_small_value_to_which_no_gate_leads_from_it():

@@ -12,7 +12,7 @@ from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
-BY_BARS, BY_ESTIMATE = Ladder((64,), 1e-3), Ladder((64,), 1e-3, "estimate")
+BY_BARS, BY_ESTIMATE = Ladder((64,), 2.5e-3), Ladder((64,), 2.5e-3, "estimate")
 ACCEPT = Retune("r1", accept_estimate=True)
 
 

@@ -9,7 +9,7 @@ it discarded near the observable. If each further step is f times the last, the 
 One value's step can be small by accident, so the steps of all two-qubit Paulis around it, the *probes*, are
 mixed in.
 
-**What no step shows** is an error that both caps share. These kinds turn up in everyday circuits:
+**What no step shows** is an error that both caps share. The estimate has a term for each of these kinds:
 
     lost branch   the weight that has moved   one branch of a superposition loses weight, however far away
     fading        weight · size of the value  the value shrinks as the state loses weight
@@ -37,6 +37,8 @@ from bondchain.mps.tensor import Array
 from bondchain.results.evidence import Evidence
 
 MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
+FROZEN_PER_PROBE = 1e-3  # A value whose step is below this share of its probes' is the same at both caps.
+STIRRED_SHARE = 1 / 8  # Of a full bond's amplitude, where the probes have moved by as much.
 
 
 @dataclass(frozen=True)
@@ -65,12 +67,24 @@ def estimate(seen: Evidence, factors: Factors = FACTORS) -> Array:
     of_first_order = [
         factors.cutoff * seen.cutoff_amplitude,
         factors.inherited * seen.inherited_amplitude,
-        factors.direct * seen.direct_amplitude,
+        factors.direct * np.maximum(seen.direct_amplitude, _held_back(seen)),
         factors.undone * seen.undone,
         factors.inside * seen.inside_amplitude,
     ]
     total = np.hypot(error_of_the_cap(seen, factors), seen.scale * np.linalg.norm(of_first_order, axis=0))
     return np.asarray(np.minimum(total + seen.floor, seen.furthest))
+
+
+def _held_back(seen: Evidence) -> Array:
+    """How much of a full bond's amplitude probably acts on the value, though the smaller cap lost more there.
+
+    All of it, if the value is frozen while the state around it differs. Otherwise a share, as far as the
+    probes show that losses of this size reach the value.
+    """
+    amplitude = seen.full_bond_amplitude
+    stirred = seen.probe / np.maximum(seen.scale * amplitude, seen.probe + 1e-300)
+    is_frozen = seen.step < FROZEN_PER_PROBE * seen.probe
+    return np.asarray(amplitude * np.where(is_frozen, 1, STIRRED_SHARE * stirred**2))
 
 
 def error_of_the_cap(seen: Evidence, factors: Factors = FACTORS, most_exponent: float = 1.0) -> Array:

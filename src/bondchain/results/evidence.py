@@ -38,7 +38,6 @@ LOST_WEIGHT = 0.33
 FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says little about its error.
 # A qubit is *unmoved* if its step is below these shares of the weight lost around it, or of its probes' step.
 UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
-FROZEN_PER_PROBE = 0.01  # A value that moves so much less than its probes may be held back by a full bond.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 VALUES_AT_ONCE = 2**19  # The rule takes some 50 numbers for each, so more values are taken a part at a time.
 
@@ -59,6 +58,7 @@ class Evidence:
     cutoff_amplitude: Array  # How far the cutoff has probably moved the state here.
     inherited_amplitude: Array  # How far the losses of a saved start state have probably moved it.
     direct_amplitude: Array  # Of the losses that both caps share, and that probably move the value in full.
+    full_bond_amplitude: Array  # The most that the cap has taken from one bond in its light cone.
     undone: Array  # What the cuts took back of the weak gates inside it.
     inside_amplitude: Array  # The root of the largest weight lost inside a string that no probe spans.
     unseen_amplitude: Array  # The worst of the losses that both caps may share: see shared_losses.py.
@@ -141,11 +141,9 @@ class Comparison:
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
         shared = SharedLosses(terms.light_cones(larger.probes), smaller.probes, self._cutoff, is_unmoved)
-        probe = terms.probe_step(paulis - smaller_paulis)
-        frozen = (step < FROZEN_PER_PROBE * probe) * terms.mean(shared.of_one_bond)
         return Evidence(
             step=step,
-            probe=probe,
+            probe=terms.probe_step(paulis - smaller_paulis),
             size=np.abs(larger.values - terms.constants) + step,
             locality=terms.mean(1 / (terms.last - terms.first + 1)),
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
@@ -155,7 +153,8 @@ class Comparison:
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
             cutoff_amplitude=terms.mean(shared.likely_by_cutoff()),
             inherited_amplitude=terms.mean(shared.likely_inherited()),
-            direct_amplitude=np.maximum(terms.mean(shared.direct()), frozen),
+            direct_amplitude=terms.mean(shared.direct()),
+            full_bond_amplitude=terms.mean(shared.of_one_full_bond()),
             undone=terms.mean(shared.undone()),
             inside_amplitude=terms.mean(shared.inside_long_strings()),
             unseen_amplitude=terms.mean(shared.guard(self._are_caps_close)),

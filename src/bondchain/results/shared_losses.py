@@ -64,6 +64,10 @@ class LightCones:
     def largest(self, by_bond: Array) -> Array:
         return largest_between(by_bond, self._starts, self._stops)
 
+    def of_one_bond(self, amplitudes: Array) -> Array:
+        """The largest of these, as far as gates lead from it to the string."""
+        return np.asarray(np.minimum(self.largest(amplitudes), self.path))
+
     def total(self, by_bond: Array) -> Array:
         running = np.append(0.0, np.cumsum(by_bond))
         return np.asarray(running[self._stops] - running[self._starts])
@@ -89,7 +93,6 @@ class SharedLosses:
         self._cones, self._is_unmoved = cones, is_unmoved
         probes, weights, amplitudes = cones.probes, cones.weights, cones.amplitudes
         self._by_cutoff = np.minimum(cones.path, probes.layer * math.sqrt(cutoff))
-        self.of_one_bond = np.minimum(cones.path, cones.largest(amplitudes))
 
         ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + _NO_WEIGHT)
         # After n cuts of ε, the amplitude is n√ε and the weight is nε.
@@ -108,7 +111,8 @@ class SharedLosses:
         cones = self._cones
         suspected = cones.total(self._suspected_shares * cones.amplitudes) + self._crossed_total
         gathered = cones.worst_of(np.minimum(suspected, cones.total(cones.amplitudes)))
-        one_chain = cones.path if are_caps_close else np.maximum(self.of_one_bond, self._by_cutoff)
+        one_bond = cones.of_one_bond(cones.amplitudes)
+        one_chain = cones.path if are_caps_close else np.maximum(one_bond, self._by_cutoff)
         of_all = np.where(self._is_unmoved, 1, LEAST_SHARE) * cones.worst()
         return np.asarray(np.maximum(np.maximum(gathered, one_chain) + cones.inherited, of_all))
 
@@ -127,10 +131,13 @@ class SharedLosses:
     def direct(self) -> Array:
         """Of the losses that count in full, those that often do their worst."""
         cones = self._cones
-        cut_alike = np.minimum(cones.path, cones.largest(self._alike * cones.amplitudes))
+        cut_alike = cones.of_one_bond(self._alike * cones.amplitudes)
         carried = self._crossed_share * cones.worst_of(cones.total(self._is_apart * cones.amplitudes))
-        one_pair = np.minimum(cones.path, np.sqrt(cones.largest(cones.weights * ~self._is_below_cap)))
+        one_pair = cones.of_one_bond(np.sqrt(cones.weights) * ~self._is_below_cap)
         return np.asarray(np.max([cut_alike, carried, self._is_unmoved * one_pair], axis=0))
+
+    def of_one_full_bond(self) -> Array:
+        return self._cones.of_one_bond(self._cones.amplitudes * ~self._is_below_cap)
 
     def undone(self) -> Array:
         """A gate of angle θ inside the string adds a weight θ² to the state.

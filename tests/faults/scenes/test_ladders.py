@@ -10,7 +10,7 @@ from tests.command import bondchain, result_of, workload
 from tests.faults.cluster import Cluster
 from tests.faults.scene import IMPATIENT_S, JOB, Scene
 
-SETTINGS = "--max-bond", 200, "--tolerance", 1e-4, "--every-layers", 10
+SETTINGS = "--max-bond", 200, "--tolerance", 6e-4, "--every-layers", 10
 SAME = "rungs", "tolerance_met", "observables", "error_bars", "series", "state_digest"
 
 

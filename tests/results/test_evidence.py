@@ -1,0 +1,63 @@
+"""The floor: what bars, estimates and tolerances count of the approximations other than truncation."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Statevector
+
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
+from bondchain.frontend.job import JobDescription
+from bondchain.mps.gate import Truncation
+from bondchain.readout.point import SITE_TOTALS, Probes, pack
+from bondchain.readout.request import Request
+from bondchain.results.error_bars import with_error_bars
+from bondchain.results.evidence import Comparison
+from bondchain.results.losses import site_total
+from tests.results.test_error_bars import quench
+from tests.results.test_shared_errors import mean, run
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+def probed(circuit: QuantumCircuit, cap: int):
+    job = JobDescription(circuit, Truncation(cap), Request(("2 Z6",), probes=True))
+    return Execution(job, Display(quiet=True)).in_this_process()
+
+
+@pytest.mark.parametrize("trust", ["bars", "estimate"])
+@pytest.mark.parametrize("is_saved", [False, True], ids=["in this run", "before the state was saved"])
+def test_a_field_that_the_compiler_cleared_counts(tmp_path, trust, is_saved):
+    circuit, settings = QuantumCircuit(4), {"cutoff": 0}
+    for _ in range(12):
+        circuit.rx(1.5e-10, 1)
+        circuit.cz([0, 2, 1], [1, 3, 2])
+    exact = mean(Statevector(circuit), "Y", [1])
+    if is_saved:
+        run(circuit, 64, "Z0", save_state=tmp_path / "state", **settings)
+        circuit, settings["start_state"] = QuantumCircuit(4), tmp_path / "state"
+        circuit.cz(2, 3)
+    result = run(circuit, 64, "Y1", tolerance=1e-9, trust=trust, **settings)
+    assert 1e-9 < abs(result.values[0] - exact) < result.estimated_errors[0] <= result.errors[0] < 1e-7
+    assert result.tolerance_met is False
+
+
+def test_so_does_the_mismatch_of_the_readout():
+    result = probed(quench(2), 16)
+    assert with_error_bars(result, result).errors[0] < 1e-10
+    result = replace(result, probes=[replace(each, readout_mismatch=1e-4) for each in result.probes])
+    found = with_error_bars(result, result)
+    assert 2e-4 <= found.estimated_errors[0] <= found.errors[0] < 3e-4
+
+
+def test_and_the_blur_of_single_precision():
+    result = probed(quench(20), 32)
+    blurred = site_total(result.probes[-1], "blurred").max()
+    assert Comparison(result, result).evidence(0).floor[0] >= 4 * blurred > 0
+
+
+def test_a_point_that_was_stored_without_its_blur_keeps_its_other_totals():
+    totals = np.arange(18).reshape(6, 3)
+    probes = Probes(1, 1, True, False, 1, b"", pack([0, 0]), pack([0, 0]), pack(totals))
+    assert [site_total(probes, name).tolist() for name in SITE_TOTALS[:7]] == [*totals.tolist(), [0, 0, 0]]
