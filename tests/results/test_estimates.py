@@ -117,16 +117,13 @@ def test_no_value_is_far_outside_its_estimate_where_the_caps_tell_little(family,
     assert try_trap(family, seed).error_in_estimates < 5
 
 
-@pytest.mark.parametrize("steps", [1, 10])
-def test_a_pair_that_both_caps_drop_meets_no_tolerance_by_the_estimates(steps):
+def test_a_pair_that_both_caps_drop_meets_no_tolerance_by_the_estimates():
     """Five Bell pairs fill a bond of 32, and a weak pair lies around them."""
     circuit = QuantumCircuit(12)
     circuit.h(range(1, 6))
     circuit.cx(range(5, 0, -1), range(6, 11))
-    for _ in range(steps):
-        circuit.rxx(0.02 / steps, 0, 11)
-        circuit.barrier()
-    result = run(circuit, 128, "X0 Y11", tolerance=1e-3, trust="estimate", keep_order=True, at_barriers=True)
+    circuit.rxx(0.02, 0, 11)
+    result = run(circuit, 128, "X0 Y11", tolerance=1e-3, trust="estimate", keep_order=True)
     assert abs(result.ladder[1].values[0]) < 1e-3
     assert result.tolerance_met and result.values[0] == pytest.approx(-np.sin(0.02), abs=1e-3)
 

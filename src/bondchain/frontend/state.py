@@ -155,7 +155,7 @@ class State:
         place = old.index(at) if at < len(old) else at
         order = [qubit + int(count) * (qubit >= int(at)) for qubit in old]
         order[place:place] = range(at, at + count)
-        of_no_run = saved.StateLabel(parent=self.label.parent, lacks_phase=self.label.lacks_phase)
+        of_no_run = self.label._replace(made_by="", end=None)
         return _in_memory(editing.with_zero_sites(self._own_sites(), count, place), order, of_no_run)
 
     def in_order(self, order: Sequence[int] = ()) -> "State":

@@ -4,6 +4,7 @@ Several passes of the compiler take tiny entries for rounding. Each keeps within
 error of every value counts them (results/evidence.py). All are norms, which move a value by twice as much.
 """
 
+from bondchain.mps.basis import MOST_DISTANCE
 from bondchain.mps.program import Header
 
 OWN_ROUNDING = 1e-15  # Our own fusing of gates leaves as much in any entry.
@@ -16,8 +17,13 @@ IGNORED_IN_ALL = 1e-9  # All gates that change places share this,
 DEVIATION_IN_ALL = 1e-10  # and all that become fans this.
 
 
-def most_rewritten(header: Header) -> float:
-    """How far the compiler may have moved the state, apart from what it counted in `Symmetry.cleared`."""
+def compiler_error(header: Header) -> float:
+    """How far the compiler may have moved the state, in this program and those that made its start state."""
+    on_one_qubit = header.symmetry.cleared
+    cleared = on_one_qubit * header.site_count / 2  # Each gate has counted for both its qubits.
+    if on_one_qubit <= DROPPED_IN_ALL:  # A program that owns up to more has not kept to the allowance.
+        cleared = min(cleared, DROPPED_IN_ALL)
     by_routing = min(MOST_IGNORED * header.gate_count, IGNORED_IN_ALL) if header.swap_count else 0.0
-    by_rewriting = DROPPED_IN_ALL * header.symmetry.has_strings + DEVIATION_IN_ALL * header.has_fans
-    return OWN_ROUNDING * header.gate_count + by_routing + by_rewriting
+    rewritten = DROPPED_IN_ALL * header.symmetry.has_strings + DEVIATION_IN_ALL * header.has_fans
+    own = OWN_ROUNDING * header.gate_count + cleared + by_routing + rewritten
+    return min(header.start_compiler_error + own, MOST_DISTANCE)

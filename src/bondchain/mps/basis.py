@@ -11,9 +11,10 @@ one pair of sectors are multiples of one matrix. So a run that starts from it tu
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import Annotated
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from bondchain.mps.site import Site
@@ -22,6 +23,8 @@ from bondchain.mps.tensor import Array, Block, BlockTensor
 Axis = tuple[float, float, float]
 USERS_AXIS: Axis = 0.0, 0.0, 1.0
 ROUNDING = 1e-14  # A block that is so much smaller than its twin is zero.
+MOST_DISTANCE = 2.0  # Between two normalised states.
+Distance = Annotated[float, Meta(ge=0, le=MOST_DISTANCE)]
 
 
 class StartOutline(Struct, frozen=True):
@@ -31,6 +34,7 @@ class StartOutline(Struct, frozen=True):
     axes: tuple[Axis, ...] = ()  # The bases of its blocks. Empty for the user's basis, or for a dense state.
     has_counts: bool = False  # In the user's basis, each of its sectors has a definite count of ones.
     lacks_phase: bool = False  # It comes from a trajectory, whose global phase means nothing.
+    compiler_error: Distance = 0.0  # Of the programs that made it: see allowances.py.
 
 
 class SiteBases(Struct, frozen=True):

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
 from bondchain.mps import packing, pages
-from bondchain.mps.basis import USERS_AXIS, Axis, basis_matrices
+from bondchain.mps.basis import USERS_AXIS, Axis, Distance, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.dynamic import table as recipe_table
 from bondchain.mps.dynamic.drawing import drawn_ahead
@@ -100,6 +100,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     places: tuple[int, ...] = ()
     start_lacks_phase: bool = False  # For these two, see `StartOutline.lacks_phase`.
     bra_lacks_phase: bool = False
+    start_compiler_error: Distance = 0.0  # See `StartOutline.compiler_error`.
 
     @property
     def is_dynamic(self) -> bool:

@@ -9,7 +9,9 @@ from bondchain.results.ladder import Climb, Ladder, rounded_cap
 from bondchain.results.policies import Decision, policy_for
 from bondchain.results.tolerance import AIM, MARGIN
 
-BAR_PER_LAYER = 0.3  # Until a rung has had one, a bar is so much for each layer, times the root of the weight.
+BAR_PER_LAYER = (
+    0.3  # Until a rung has had one, a bar is so much for each layer, times the root of the weight.
+)
 BARS_AT_THE_ESTIMATE = 3  # Where `--trust estimate` ends, the bars are about so many times the tolerance.
 MOST_TELLING_ERROR = 0.2  # A wider one is limited by the range of the values, and not by the cap.
 OVERSHOOT = 1.15  # Steps are of a third at least, so the last cap is so many times the least that would do.

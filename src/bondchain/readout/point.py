@@ -130,8 +130,7 @@ class Probes(Struct, frozen=True):
     site_totals: bytes = b""  # Each of SITE_TOTALS, for every site.
     other_order: tuple[int, ...] | None = None  # Of the qubits, unless it is the result's `qubit_order`.
     readout_mismatch: float = 0.0
-    cleared: float = 0.0  # As in the program's `Symmetry`.
-    rewritten: float = 0.0  # How far the compiler may have moved the state otherwise: see mps/allowances.py.
+    compiler_error: float = 0.0  # See mps/allowances.py.
 
     def __post_init__(self) -> None:
         """A point from before 0.2 has no totals, so it gets the most that they can have been.

@@ -18,6 +18,7 @@ import msgspec
 from msgspec import Struct
 
 from bondchain.errors import BadInput
+from bondchain.mps.allowances import compiler_error
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -86,7 +87,7 @@ def _write(draft: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[by
             why_no_state = "its qubits are on their way to distant gates, and its program does not show where"
         else:
             label = StateLabel(order, request.start_digest or "", lacks_phase=program.header.lacks_phase)
-            write_shards(draft, sites(), label)
+            write_shards(draft, sites(), label._replace(compiler_error=compiler_error(program.header)))
     (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
     for path in draft.rglob("*"):
         sync(path)

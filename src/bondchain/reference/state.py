@@ -21,7 +21,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
+from bondchain.mps.basis import USERS_AXIS, Axis, Distance, StartOutline, axis_of, in_basis
 from bondchain.mps.fans import has_definite_counts
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.native import single_threaded
@@ -81,12 +81,14 @@ class StateLabel(NamedTuple):
     is_one_qubit: bool = False  # Its second site is only a spare.
     lacks_phase: bool = False  # Its run, or an earlier one, was a trajectory.
     end: End | None = None  # How that run ended.
+    compiler_error: float = 0.0  # As in that run's result.
 
     @classmethod
     def of(cls, result: Result) -> "StateLabel":
         lacks_phase = result.trajectory_count > 0 or result.start_lacks_phase
         digests = result.start_digest, result.state_digest
-        return cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
+        label = cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
+        return label._replace(compiler_error=result.compiler_error)
 
     def is_of(self, result: Result) -> bool:
         """Is this the label of the state that the result's run ended in?"""
@@ -143,6 +145,7 @@ class StateSurvey(Struct, frozen=True):
         else:
             outline = StartOutline(label.order, has_counts=has_definite_counts(patterns))
         outline = replace(outline, lacks_phase=label.lacks_phase or any(each.has_drawn for each in sites))
+        outline = replace(outline, compiler_error=label.compiler_error)
         whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
         digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
         bonds = tuple(pattern.shape[0] for pattern in patterns[1:])
@@ -225,6 +228,7 @@ def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list
     paths, texts = [], {"parent": label.parent, "made_by": label.made_by}
     texts |= {"spare_site": "1" * label.is_one_qubit, "no_phase": "1" * label.lacks_phase}
     texts["end"] = json.encode(label.end).decode("latin-1") if label.end else ""
+    texts["compiler_error"] = repr(label.compiler_error) if label.compiler_error else ""
     for shard in _in_shards(sites):
         paths.append(folder / saved_shard_name(shard[0].index))
         with paths[-1].open("wb") as file:
@@ -271,10 +275,11 @@ def _opened_shard(path: Path) -> Iterator[IO[bytes]]:
 
 
 def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
-    names = "parent", "made_by", "spare_site", "no_phase", "end"
-    parent, made_by, spare, no_phase, end = read_texts(file, *names)
+    names = "parent", "made_by", "spare_site", "no_phase", "end", "compiler_error"
+    parent, made_by, spare, no_phase, end, error = read_texts(file, *names)
     ended = json.decode(end, type=End) if end else None
-    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase), ended)
+    compiler_error = json.decode(error or "0", type=Distance)
+    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase), ended, compiler_error)
 
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:

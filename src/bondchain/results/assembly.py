@@ -13,7 +13,7 @@ from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps.allowances import most_rewritten
+from bondchain.mps.allowances import compiler_error
 from bondchain.mps.charges import symmetry_warnings
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
@@ -71,6 +71,7 @@ def assemble(
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
+        compiler_error=compiler_error(header),
         settings=_settings(truncation, request),
         timing=replace(
             timing,
@@ -238,8 +239,7 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         site_totals=point.site_totals,
         other_order=None if order == last_order else order,
         readout_mismatch=point.readout_mismatch,
-        cleared=header.symmetry.cleared,
-        rewritten=most_rewritten(header),
+        compiler_error=compiler_error(header),
     )
 
 

@@ -13,7 +13,6 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.numbering import quantities_on_sites
@@ -292,8 +291,7 @@ def floor_of(terms: Terms, probes: Probes) -> Array:
 
 def floor_at_any_cap(terms: Terms, probes: Probes) -> Array:
     """The part of that which no setting lowers: rounding, and what the compiler took for rounding."""
-    compiled = probes.cleared * terms.mean(terms.light_cones(probes).site_counts) + probes.rewritten
-    return np.asarray(terms.scale * (ROUNDING + 2 * compiled))
+    return np.asarray(terms.scale * (ROUNDING + 2 * probes.compiler_error))
 
 
 def worst_errors(terms: Terms, probes: Probes) -> Array:

@@ -42,7 +42,6 @@ class LightCones:
         self.weights, self.amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
         self._starts = np.maximum(first - probes.travelled, 0)
         self._stops = np.minimum(last + probes.travelled, len(self.weights))
-        self.site_counts = self._stops - self._starts + 1
         # The largest amplitude along one chain of gates that ends in the string.
         within_reach = Nearby(self.amplitudes).within(probes.travelled, first, last)
         self.path: Array = np.minimum(self.on_string("path_amplitude"), within_reach)
