@@ -10,7 +10,7 @@ from bondchain.results.policies import Decision, policy_for
 from bondchain.results.tolerance import AIM, MARGIN
 
 BAR_PER_LAYER = (
-    0.3  # Until a rung has had one, a bar is so much for each layer, times the root of the weight.
+    0.3  # Until a rung has had one, a bar is so much for each layer, times the weight's root.
 )
 BARS_AT_THE_ESTIMATE = 3  # Where `--trust estimate` ends, the bars are about so many times the tolerance.
 MOST_TELLING_ERROR = 0.2  # A wider one is limited by the range of the values, and not by the cap.

@@ -2,8 +2,8 @@
 
 An error estimate (estimates.py) goes by the *step* that a value takes between the caps. But both caps can
 lose the same correlation, and gates can bring it anywhere. So a bar is the estimate of the cap's error and a
-*guard*, added in squares. The guard is not fitted. It is the worst that can come of the losses which both caps
-may share: shared_losses.py says which those are.
+*guard*, added in squares. The guard is not fitted. It is the worst that can come of the losses which both
+caps may share: shared_losses.py says which those are.
 
 No bar is given where too much has been discarded, or where it would be too wide to say anything. evidence.py
 measures all that the rule needs. A bar is no bound: benchmarks/calibration scores it, and tries to fool it.

@@ -16,7 +16,7 @@ mixed in.
     blocked       (Σ √ε)²                     a full bond stops a flow, and cuts the same part ε off each time
     cutoff        Σ √ε / √(sites travelled)   the cutoff takes the same at every cap
     inherited     Σ √ε                        a saved start state had lost this
-    direct        Σ √ε                        both caps cut alike, or drop a pair, or swaps gather the cutoff's
+    direct        Σ √ε                        both caps cut alike, or drop a pair that swaps may carry
     undone        Σ ε / θ                     a full bond takes back a weak gate of angle θ inside the string
     inside        √weight                     a long string's own correlation is cut
 
@@ -37,7 +37,7 @@ from bondchain.mps.tensor import Array
 from bondchain.results.evidence import Evidence
 
 MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
-FROZEN_PER_PROBE = 1e-3  # A value whose step is below this share of its probes' is the same at both caps.
+FROZEN_PER_PROBE = 1e-5  # A value whose step is below this share of its probes' is the same at both caps.
 STIRRED_SHARE = 1 / 8  # Of a full bond's amplitude, where the probes have moved by as much.
 
 

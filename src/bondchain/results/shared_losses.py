@@ -141,12 +141,12 @@ class SharedLosses:
     def undone(self) -> Array:
         """A gate of angle θ inside the string adds a weight θ² to the state.
 
-        A cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is much.
+        A cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation: much, at a weak link.
         """
         cones = self._cones
         return largest_between(site_total(cones.probes, "undone")[1:], cones.first, cones.last)
 
     def inside_long_strings(self) -> Array:
-        """A loss inside a string that is longer than the probes may have been the string's own correlation."""
+        """A loss inside a string that is longer than the probes may have been its own correlation."""
         first, last = self._cones.first, self._cones.last
         return np.asarray((last - first > 1) * np.sqrt(largest_between(self._cones.weights, first, last)))
