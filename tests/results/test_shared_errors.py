@@ -195,10 +195,7 @@ def hidden_pair(steps: int, block: QuantumCircuit, bond: tuple[int, int]) -> Qua
 
 
 def gathered_on_the_last_qubit(pair: QuantumCircuit) -> QuantumCircuit:
-    last = 6 * PAIR_COUNT - 1
-    circuit = QuantumCircuit(last + 1)
-    for first in range(0, last, 6):
-        circuit.compose(pair, range(first, first + 6), inplace=True)
+    circuit = side_by_side(pair, PAIR_COUNT)
     for count in range(1, PAIR_COUNT):
         cos, sin = np.sqrt(1 / (count + 1)), np.sqrt(count / (count + 1))
         circuit.swap(range(6 * count - 1, 6 * count + 4), range(6 * count, 6 * count + 5))
@@ -450,3 +447,35 @@ def test_a_cut_moves_a_small_value_to_which_no_gate_leads_from_it():
 @pytest.mark.parametrize("seed", [500182, 500344])
 def test_a_pair_that_both_caps_cut_alike_counts_in_full(seed):
     assert try_trap("nested_pairs", seed).error_in_bars < 1
+
+
+def masked_turns() -> QuantumCircuit:
+    """Two pairs fill a bond of 4, which then cuts twelve small turns of qubit 2.
+
+    A bond of 2 loses five times as much there, so nothing points to a loss that both caps share.
+    """
+    block = QuantumCircuit(6)
+    for angle, moves in (np.pi / 2, 2), (0.014, 1):
+        block.rxx(angle, 2, 3)
+        for move in range(moves):
+            block.swap([2 - move, 3 + move], [1 - move, 4 + move])
+    for _ in range(12):
+        block.cx(2, 3), block.ry(2e-3, 2), block.rzz(0.01, [1, 3], [2, 4])
+        block.cx(2, 3), block.rzz(0.01, [1, 3], [2, 4])
+    block.cx(2, 3)
+    return block
+
+
+def side_by_side(block: QuantumCircuit, count: int) -> QuantumCircuit:
+    circuit = QuantumCircuit(6 * count)
+    for first in range(0, 6 * count, 6):
+        circuit.compose(block, range(first, first + 6), inplace=True)
+    return circuit
+
+
+@pytest.mark.parametrize("count", [1, 16])
+def test_a_string_gathers_what_full_bonds_have_cut_beside_each_of_its_qubits(count):
+    block = masked_turns()
+    block.ry(count**-0.5, 2), block.cx(1, 2)
+    result = run(side_by_side(block, count), [2, 4], " ".join(f"Z{at}" for at in range(2, 6 * count, 6)))
+    assert_not_confident(result, mean(Statevector(block), "Z", [2]) ** count, least_error=0.015)

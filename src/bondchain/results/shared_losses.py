@@ -38,7 +38,7 @@ class LightCones:
     """The losses of one cap that can have reached each string, up to one point in time."""
 
     def __init__(self, first: Array, last: Array, letter_counts: Array, probes: Probes) -> None:
-        self.first, self.last, self.probes = first, last, probes
+        self.first, self.last, self.letter_counts, self.probes = first, last, letter_counts, probes
         self.weights, self.amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
         self._starts = np.maximum(first - probes.travelled, 0)
         self._stops = np.minimum(last + probes.travelled, len(self.weights))
@@ -108,10 +108,13 @@ class SharedLosses:
     def guard(self, are_caps_close: bool) -> Array:
         """The step between close caps says nothing of any loss, so a whole chain of gates counts in full."""
         cones = self._cones
+        total = cones.total(cones.amplitudes)
         suspected = cones.total(self._suspected_shares * cones.amplitudes) + self._crossed_total
-        gathered = cones.worst_of(np.minimum(suspected, cones.total(cones.amplitudes)))
-        one_bond = cones.of_one_bond(cones.amplitudes)
-        one_chain = cones.path if are_caps_close else np.maximum(one_bond, self._by_cutoff)
+        gathered = cones.worst_of(np.minimum(suspected, total))
+        # With no gate at all, a string of k letters can gather the pairs of k bonds, as much as √(k/2) of one.
+        one_bond = cones.of_one_bond(cones.amplitudes) * np.sqrt(np.maximum(1, cones.letter_counts / 2))
+        one_bond = np.minimum(one_bond, cones.worst_of(total))
+        one_chain = np.maximum(one_bond, cones.path if are_caps_close else self._by_cutoff)
         of_all = np.where(self._is_unmoved, 1, LEAST_SHARE) * cones.worst()
         return np.asarray(np.maximum(np.maximum(gathered, one_chain) + cones.inherited, of_all))
 
