@@ -9,7 +9,7 @@ import numpy as np
 
 from benchmarks.calibration.collect import Ladder
 from bondchain.results.error_bars import errors_over_time, with_error_bars
-from bondchain.results.evidence import Comparison, Evidence, worst_errors
+from bondchain.results.evidence import Comparison, Evidence
 from bondchain.results.result import Result
 from bondchain.results.tolerance import MARGIN, with_shared_losses
 
@@ -157,8 +157,7 @@ def deciding_errors(comparison: Comparison, trust: str) -> np.ndarray:
     if trust == "estimate":
         shared = [with_shared_losses(comparison.evidence(at)) for at in range(len(estimates))]
         return np.maximum(estimates, shared)
-    worst = np.array([worst_errors(comparison.terms, each.probes) for each in comparison.readings])
-    return np.maximum(MARGIN * bars, worst)
+    return MARGIN * bars
 
 
 def tolerance_misses(ladder: Ladder, trust: str = "bars") -> list[float]:

@@ -128,12 +128,9 @@ def test_a_pair_that_both_caps_drop_meets_no_tolerance_by_the_estimates():
     assert result.tolerance_met and result.values[0] == pytest.approx(-np.sin(0.02), abs=1e-3)
 
 
-def test_the_warning_says_why_small_errors_were_not_enough():
+def test_the_warning_says_why_small_estimates_were_not_enough():
     with pytest.warns(UserWarning, match="the error estimates are small enough, but at worst"):
         assert run(quench(14), 32, "Z6", tolerance=0.01, trust="estimate").tolerance_met is False
-    wide = quench(14, 40)
-    with pytest.warns(UserWarning, match="the bars are small enough, but at worst"):
-        assert run(wide, 32, "Z20", tolerance=2.1 * run(wide, 32, "Z20").errors[0]).tolerance_met is False
 
 
 def test_trusting_the_estimate_gives_the_first_rungs_of_the_default_climb():
@@ -147,7 +144,7 @@ def test_trusting_the_estimate_gives_the_first_rungs_of_the_default_climb():
 
 def test_a_tolerance_that_only_the_bars_miss_says_so():
     with pytest.warns(UserWarning, match="estimates were below it at cap 32, where --trust estimate stops"):
-        assert run(quench(14), 32, "Z6", tolerance=0.06).tolerance_met is False
+        assert run(quench(14), 32, "Z6", tolerance=0.12).tolerance_met is False
 
 
 def test_the_estimator_gives_them_and_can_trust_them():

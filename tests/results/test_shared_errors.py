@@ -479,3 +479,15 @@ def test_a_string_gathers_what_full_bonds_have_cut_beside_each_of_its_qubits(cou
     block.ry(count**-0.5, 2), block.cx(1, 2)
     result = run(side_by_side(block, count), [2, 4], " ".join(f"Z{at}" for at in range(2, 6 * count, 6)))
     assert_not_confident(result, mean(Statevector(block), "Z", [2]) ** count, least_error=0.015)
+
+
+@pytest.mark.parametrize("trust", ["bars", "estimate"])
+def test_so_does_one_qubit_that_takes_their_parity_with_no_swap(trust):
+    block, count = masked_turns(), 16
+    block.swap([1, 3], [2, 4]), block.rxx(-0.014, 2, 3)  # Undoes the two pairs.
+    block.swap([0, 4, 1, 3], [1, 5, 2, 4]), block.rxx(-np.pi / 2, 2, 3)
+    block.ry(0.25, 0), block.rx(0.025, [1, 4])
+    circuit, exact = side_by_side(block, count), mean(Statevector(block), "Z" * 6, list(range(6))) ** count
+    circuit.cx(range(6 * count - 1), range(1, 6 * count))
+    result = run(circuit, 4, f"Z{6 * count - 1}", tolerance=0.05, trust=trust)
+    assert_not_confident(result, exact, least_error=0.05)

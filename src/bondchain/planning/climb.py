@@ -9,10 +9,7 @@ from bondchain.results.ladder import Climb, Ladder, rounded_cap
 from bondchain.results.policies import Decision, policy_for
 from bondchain.results.tolerance import AIM, MARGIN
 
-BAR_PER_LAYER = (
-    0.3  # Until a rung has had one, a bar is so much for each layer, times the weight's root.
-)
-BARS_AT_THE_ESTIMATE = 3  # Where `--trust estimate` ends, the bars are about so many times the tolerance.
+BAR_PER_LAYER = 0.5  # Until a rung has had one, a bar is so much for each layer, times the weight's root.
 MOST_TELLING_ERROR = 0.2  # A wider one is limited by the range of the values, and not by the cap.
 OVERSHOOT = 1.15  # Steps are of a third at least, so the last cap is so many times the least that would do.
 
@@ -36,7 +33,7 @@ def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> lis
 def _sufficient_cap(study: Study, tolerance: float, goes_by_bars: bool, climb: Climb) -> float:
     """Bars fall as the root of the weight that the worst gate discards, at any cap."""
     bonds, depth = study.extrapolation, max(1, study.program.depth)
-    aim = AIM * tolerance * (1 / MARGIN if goes_by_bars else BARS_AT_THE_ESTIMATE)
+    aim = AIM * tolerance / (MARGIN if goes_by_bars else 1)  # Most of a bar is its guard.
     weight, bar = 1.0, depth * BAR_PER_LAYER
     for rung in climb.rungs:
         if rung.largest_bar and rung.largest_bar < MOST_TELLING_ERROR:

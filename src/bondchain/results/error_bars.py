@@ -2,11 +2,11 @@
 
 An error estimate (estimates.py) goes by the *step* that a value takes between the caps. But both caps can
 lose the same correlation, and gates can bring it anywhere. So a bar is the estimate of the cap's error and a
-*guard*, added in squares. The guard is not fitted. It is the worst that can come of the losses which both
-caps may share: shared_losses.py says which those are.
+*guard*, added in squares. The guard is not fitted. It is the worst that the larger cap's losses can do,
+as far as they can reach the value (light_cones.py).
 
 No bar is given where too much has been discarded, or where it would be too wide to say anything. evidence.py
-measures all that the rule needs. A bar is no bound: benchmarks/calibration scores it, and tries to fool it.
+measures all that the rule needs. A bar is no proof: benchmarks/calibration scores it, and tries to fool it.
 """
 
 import math
@@ -30,7 +30,7 @@ WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wi
 
 def guard(seen: Evidence) -> Array:
     """A cut is a projection, so it can move a value by twice its weight even if no gate leads there."""
-    return np.asarray(2 * seen.scale * np.maximum(seen.unseen_amplitude, seen.carried_weight))
+    return np.asarray(2 * seen.scale * np.maximum(seen.worst_amplitude, seen.carried_weight))
 
 
 def _bars(seen: Evidence) -> Array:

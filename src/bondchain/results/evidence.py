@@ -19,6 +19,7 @@ from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, Table, parse_observables, parse_table
 from bondchain.results.fields import ResultFields
+from bondchain.results.light_cones import LightCones
 from bondchain.results.losses import (
     Carried,
     Losses,
@@ -29,7 +30,7 @@ from bondchain.results.losses import (
     spread,
     unexplained,
 )
-from bondchain.results.shared_losses import LightCones, SharedLosses
+from bondchain.results.shared_losses import SharedLosses
 
 # A term is *lost* once more weight than this has been discarded near it. Cutting one Bell pair discards 0.5,
 # and can turn a 1 into a 0 at both caps alike.
@@ -60,7 +61,7 @@ class Evidence:
     full_bond_amplitude: Array  # The most that the cap has taken from one bond in its light cone.
     undone: Array  # What the cuts took back of the weak gates inside it.
     inside_amplitude: Array  # The root of the largest weight lost inside a string that no probe spans.
-    unseen_amplitude: Array  # The worst of the losses that both caps may share: see shared_losses.py.
+    worst_amplitude: Array  # Of all the losses that can reach it: see light_cones.py.
     floor: Array  # What the value may be off by apart from truncation: see `floor_of`.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.
@@ -72,12 +73,12 @@ class _RunAtPoint:
     probes: Probes
     losses: Losses
     values: Array
+    number: int  # Its place among the run's probes.
 
 
 def _points_with_values(result: ResultFields) -> list[_RunAtPoint]:
     """Those of the result's series. With no series, there is only the last."""
-    history = zip(result.probes, losses_over_time(result.probes), strict=True)
-    by_gate_index = {probes.gate_index: (probes, losses) for probes, losses in history if probes.has_values}
+    by_gate_index = {probes.gate_index: at for at, probes in enumerate(result.probes) if probes.has_values}
     if not by_gate_index:
         return []
     if series := result.plain_series:
@@ -88,7 +89,9 @@ def _points_with_values(result: ResultFields) -> list[_RunAtPoint]:
         parts = [list(result.observables.values())]
         parts += [table.values for table in result.plain_correlations.values()]
     rows = np.hstack([np.array(part).reshape(len(gate_indices), -1) for part in parts])
-    return [_RunAtPoint(*by_gate_index[index], row) for index, row in zip(gate_indices, rows, strict=True)]
+    history, losses = result.probes, losses_over_time(result.probes)
+    numbers = [by_gate_index[index] for index in gate_indices]
+    return [_RunAtPoint(history[at], losses[at], row, at) for at, row in zip(numbers, rows, strict=True)]
 
 
 class Comparison:
@@ -99,7 +102,7 @@ class Comparison:
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._cutoff = larger.settings.cutoff
-        self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
+        self._history = larger.probes
 
     def parts(self) -> Iterator["Comparison"]:
         """One for each part of the terms."""
@@ -120,8 +123,13 @@ class Comparison:
         """What the larger cap tells by itself: the most that each value can be off at this point."""
         larger = self.readings[at]
         terms = self.terms.at(larger.probes)
-        worst = np.inf if larger.probes.wiped_out else worst_errors(terms, larger.probes)
+        cones = self._light_cones(terms, larger)
+        amplitude = np.maximum(terms.mean(cones.worst()), terms.mean_near(larger.losses.weight))
+        worst = np.inf if larger.probes.wiped_out else 2 * terms.scale * amplitude + floor_of(terms, cones)
         return np.asarray(np.minimum(worst, terms.furthest_from(larger.values)))
+
+    def _light_cones(self, terms: "Terms", run: _RunAtPoint) -> LightCones:
+        return LightCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
 
     def _evidence(self, at: int) -> Evidence | None:
         larger, terms = self.readings[at], self.terms
@@ -139,7 +147,8 @@ class Comparison:
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
-        shared = SharedLosses(terms.light_cones(larger.probes), smaller.probes, self._cutoff, is_unmoved)
+        cones = self._light_cones(terms, larger)
+        shared = SharedLosses(cones, smaller.probes, self._cutoff, is_unmoved)
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
@@ -156,8 +165,8 @@ class Comparison:
             full_bond_amplitude=terms.mean(shared.of_one_full_bond()),
             undone=terms.mean(shared.undone()),
             inside_amplitude=terms.mean(shared.inside_long_strings()),
-            unseen_amplitude=terms.mean(shared.guard(self._are_caps_close)),
-            floor=floor_of(terms, larger.probes),
+            worst_amplitude=terms.mean(cones.worst()),
+            floor=floor_of(terms, cones),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
             furthest=terms.furthest_from(larger.values),
@@ -240,9 +249,6 @@ class Terms:
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
         self.scale = self._total(np.abs(self._coefficients))
 
-    def light_cones(self, probes: Probes) -> LightCones:
-        return LightCones(self.first, self.last, self.letter_counts, probes)
-
     def furthest_from(self, values: Array) -> Array:
         """No state gives values that are further from these, as a Pauli string lies between -1 and 1."""
         return np.asarray(self.scale + np.abs(values - self.constants).clip(max=self.scale))
@@ -279,12 +285,13 @@ class Terms:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
 
 
-def floor_of(terms: Terms, probes: Probes) -> Array:
+def floor_of(terms: Terms, cones: LightCones) -> Array:
     """By value: what every approximation other than truncation may have done to it.
 
     Bars, estimates and tolerances all add this, so a new approximation need only be counted here.
     """
-    blurred = terms.light_cones(probes).largest(site_total(probes, "blurred")[1:])
+    probes = cones.probes
+    blurred = cones.largest(site_total(probes, "blurred")[1:])
     of_shortcuts = terms.scale * (2 * terms.mean(blurred) + probes.readout_mismatch)
     return np.asarray(floor_at_any_cap(terms, probes) + of_shortcuts)
 
@@ -292,12 +299,6 @@ def floor_of(terms: Terms, probes: Probes) -> Array:
 def floor_at_any_cap(terms: Terms, probes: Probes) -> Array:
     """The part of that which no setting lowers: rounding, and what the compiler took for rounding."""
     return np.asarray(terms.scale * (ROUNDING + 2 * probes.compiler_error))
-
-
-def worst_errors(terms: Terms, probes: Probes) -> Array:
-    """By value: the most that it can be off at this point in time, by the losses in its light cone."""
-    by_losses = 2 * terms.scale * terms.mean(terms.light_cones(probes).worst())
-    return np.asarray(by_losses + floor_of(terms, probes))
 
 
 def _table_places(table: Table, first_owner: int, owner_count: int) -> Array:

@@ -11,10 +11,8 @@ Most of the time goes into the last rung, so the cap doubles until the goal look
 of the weight discarded near the observables is extrapolated along the square root of the cap, and the errors
 as a power of that weight. journal/readout/tolerance.md and error-estimates.md have the measurements.
 
-A climb ends at the first errors that look small enough, so it favours those that are too small. The first
-stage therefore leaves room for every loss that both caps may share (shared_losses.py). The
-second ends only at bars that leave a `MARGIN`, and only if the worst that all losses can do is below the
-tolerance too.
+No estimate can see every loss that both caps share. So the first stage also asks that the worst which the
+losses can do, the bars' *guard*, be below the tolerance. The second ends only at bars that leave a `MARGIN`.
 """
 
 import math
@@ -33,7 +31,7 @@ from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import Exposure, guard, with_error_bars
 from bondchain.results.estimates import estimate
-from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms, floor_at_any_cap, worst_errors
+from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
@@ -183,9 +181,7 @@ def deciding_error(smaller: Result, result: Result, trust: Trust) -> Bar:
     if (largest := largest_estimate(result) if trust == "estimate" else largest_bar(result)) is None:
         return None
     if trust == "bars":
-        last = result.probes[-1]  # Losses and light cones only grow.
-        parts = Terms(result.settings.request, result).parts()
-        return max(MARGIN * largest, *(float(worst_errors(part, last).max(initial=0)) for part in parts))
+        return MARGIN * largest
     for part in Comparison(smaller, result).parts():
         for seen in filter(None, map(part.evidence, range(len(part.readings)))):
             largest = max(largest, float(with_shared_losses(seen).max(initial=0)))
@@ -200,13 +196,10 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     assert ladder.tolerance is not None
     last, cutoff = climb.rungs[-1], result.settings.cutoff
     bar = "some values have not converged"
-    but = "are small enough, but at worst what was cut can move a value by more than the tolerance"
     if ladder.trust == "estimate" and _width(last.largest_estimate) < ladder.tolerance:
-        bar = f"the error estimates {but}"
+        bar = "the error estimates are small enough, but at worst what was cut can move a value by more"
     elif ladder.trust == "estimate" and last.largest_estimate is not None:
         bar = f"an error estimate is {last.largest_estimate:.1e}"
-    elif MARGIN * _width(last.largest_bar) < ladder.tolerance:
-        bar = f"the bars {but}"
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
@@ -236,7 +229,7 @@ def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance:
     """With this cutoff, the worst that it can do fits into every bar that meets the tolerance.
 
     It takes an amplitude of at most its root from each bond in each layer. The bonds of a light cone add in
-    squares (evidence.py), and a sum's terms by the size of their coefficients.
+    squares (light_cones.py), and a sum's terms by the size of their coefficients.
     """
     widest_per_root = 0.0
     for terms in all_terms.parts():

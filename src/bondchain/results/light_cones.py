@@ -1,0 +1,89 @@
+"""The worst that one cap's losses can do to a Pauli string. This is the *guard* of its error bar.
+
+Cuts of shares ε move the state by at most their *amplitude*, Σ √ε, and a Pauli string by twice that. Most do
+far less. But a cut may take a weak pair of qubits that every cap of a ladder drops, and gates may bring many
+such pairs onto one string, which is then off by the whole worst case. Nothing that a run measures tells those
+from harmless cuts (journal/readout/shared-losses.md). So each loss counts in full, if it can get there:
+
+    layer      x x x x x x x x x        x  cuts that count
+      |        . . x x x x x . .        .  cuts that came too late to travel so far
+      v        . . . . * . . . .        *  the string
+"""
+
+import math
+from collections.abc import Sequence
+from itertools import pairwise
+
+import numpy as np
+
+from bondchain.mps.fidelity import magnification_of
+from bondchain.mps.tensor import Array
+from bondchain.readout.point import Probes, unpack
+from bondchain.results.losses import Nearby, largest_between, site_total
+
+EDGE_REACH = 1.0  # A light cone has no sharp edge. A loss so many bonds outside it counts e times less.
+
+
+class LightCones:
+    """The losses of one cap that can have reached each string, up to the last point of a history."""
+
+    def __init__(self, first: Array, last: Array, letter_counts: Array, history: Sequence[Probes]) -> None:
+        self.first, self.last, self._history = first, last, history
+        self.probes = probes = history[-1]
+        self.weights, self.amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
+        self._starts = np.maximum(first - probes.travelled, 0)
+        self._stops = np.minimum(last + probes.travelled, len(self.weights))
+        # The largest amplitude along one chain of gates that ends in the string.
+        within_reach = Nearby(self.amplitudes).within(probes.travelled, first, last)
+        self.path: Array = np.minimum(self.on_string("path_amplitude"), within_reach)
+        # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
+        self._most = self.path * np.sqrt(letter_counts * (2 * probes.travelled + 1))
+
+        # A saved state may be that of a trajectory, whose outcomes have magnified what it lost.
+        factor = magnification_of(site_total(probes, "surprise").sum()) ** 0.5
+        by_site = site_total(probes, "inherited_amplitude")
+        self.inherited_path = factor * float(by_site.max())
+        # Gates before the save may have gathered its losses from anywhere on the chain.
+        inherited_sum = factor * np.minimum(by_site[1:], self.amplitudes).sum()
+        self.inherited = math.sqrt(self.inherited_path * max(self.inherited_path, inherited_sum))
+
+    def on_string(self, name: str) -> Array:
+        """The largest of one of the sites' totals."""
+        return largest_between(site_total(self.probes, name), self.first, self.last + 1)
+
+    def largest(self, by_bond: Array) -> Array:
+        return largest_between(by_bond, self._starts, self._stops)
+
+    def of_one_bond(self, amplitudes: Array) -> Array:
+        """The largest of these, as far as gates lead from it to the string."""
+        return np.asarray(np.minimum(self.largest(amplitudes), self.path))
+
+    def total(self, by_bond: Array) -> Array:
+        running = np.append(0.0, np.cumsum(by_bond))
+        return np.asarray(running[self._stops] - running[self._starts])
+
+    def worst_of(self, total: Array) -> Array:
+        """How far cuts whose amplitudes have this sum move the state, if each adds to all that led to it.
+
+        Lay each cut along a line, from the path that led to it, to that plus its amplitude. The m cuts that
+        cover one point are on no common chain, and so add up to √m. By Cauchy and Schwarz, the integral of √m
+        is at most the root of the whole path times the sum of all amplitudes.
+        """
+        return np.asarray(np.minimum(np.sqrt(np.minimum(self.path, total) * total), self._most))
+
+    def worst(self) -> Array:
+        """The same of all losses, with those of a saved start state."""
+        return np.asarray(self.worst_of(self._total_in_time()) + self.inherited)
+
+    def _total_in_time(self) -> Array:
+        """The sum of the amplitudes that were lost early enough to arrive.
+
+        Going back, each span of time has twice as many points. Its losses count as gone at its start.
+        """
+        count, total = len(self._history), np.zeros(len(self.first))
+        ends = [self._history[-(2**power)] for power in range(count.bit_length())]
+        marks = [(each.travelled, unpack(each.discarded_amplitudes)) for each in ends]
+        for (_, after), (travelled, before) in pairwise([*marks, (0, np.zeros(1))]):
+            lost = Nearby(np.maximum(after - before, 0), EDGE_REACH)
+            total += lost.within(self.probes.travelled - travelled, self.first, self.last)
+        return total
