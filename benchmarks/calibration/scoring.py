@@ -11,7 +11,7 @@ from benchmarks.calibration.collect import Ladder
 from bondchain.results.error_bars import errors_over_time, with_error_bars
 from bondchain.results.evidence import Comparison, Evidence
 from bondchain.results.result import Result
-from bondchain.results.tolerance import MARGIN, with_shared_losses
+from bondchain.results.tolerance import MARGIN
 
 NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
 GROSS_ERROR, GROSS_BARS = 0.03, 3  # No value is to be off by both.
@@ -155,8 +155,8 @@ def deciding_errors(comparison: Comparison, trust: str) -> np.ndarray:
     """[point, value]: what must be below a tolerance."""
     bars, estimates = errors_over_time(comparison)
     if trust == "estimate":
-        shared = [with_shared_losses(comparison.evidence(at)) for at in range(len(estimates))]
-        return np.maximum(estimates, shared)
+        worst = [comparison.worst_errors(at) for at in range(len(estimates))]
+        return np.maximum(estimates, worst)
     return MARGIN * bars
 
 

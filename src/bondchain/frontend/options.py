@@ -85,7 +85,9 @@ ACCURACY = [
     # times by the bars, which also missed far more tolerances. It is off because circuits can be built to
     # fool an estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
     # journal/readout/error-estimates.md.
-    JobOption("trust", str, None, "estimate: stop once all estimates meet the tolerance. Default: bars."),
+    JobOption(
+        "trust", str, None, "estimate: stop once estimates and guards meet the tolerance. Default: bars."
+    ),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
     # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
     # it took 190 s of a run of 295 s. Turn it on to check a result, or for long strings, amplitudes and cat

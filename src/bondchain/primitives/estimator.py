@@ -56,7 +56,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     With a tolerance, `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN
     where a value has not converged. A bar is meant to hold the exact value 95 times in 100. Else they are 0.
     Beside the bars, the data has the tighter `error_estimates`. With `trust="estimate"`, those are the `stds`
-    too, and a precision is met once they are below it.
+    too, and a precision is met once they, and the worst that truncation can have done, are below it.
 
     The values of a dynamic or noisy circuit are means over 1 / precision² trajectories, all at `max_bond`,
     and `stds` are their standard errors. That of a Pauli string is then about the precision or less. Here a

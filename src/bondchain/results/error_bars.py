@@ -28,15 +28,10 @@ LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficient
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
 
 
-def guard(seen: Evidence) -> Array:
-    """A cut is a projection, so it can move a value by twice its weight even if no gate leads there."""
-    return np.asarray(2 * seen.scale * np.maximum(seen.worst_amplitude, seen.carried_weight))
-
-
 def _bars(seen: Evidence) -> Array:
     """NaN where there is none. Each term of a sum that is lost counts in full."""
     # Even one qubit may have an error that goes as the amplitude, which is the root of the weight.
-    bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard(seen)) + seen.lost + seen.floor
+    bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), seen.guard) + seen.lost + seen.floor
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
     return np.where(is_withheld, np.nan, _rounded_up(bars))
 
@@ -65,7 +60,8 @@ def errors_over_time(comparison: Comparison) -> Errors:
             if reading.probes.wiped_out or not (seen := part.evidence(at)):
                 estimates[at] = _rounded_up(part.worst_errors(at))
                 continue
-            bars[at], estimates[at] = _bars(seen), _rounded_up(estimate(seen))
+            bars[at] = _bars(seen)
+            estimates[at] = np.fmin(_rounded_up(estimate(seen)), bars[at])
             has_lost_its_bar |= np.isnan(bars[at])
             bars[at, has_lost_its_bar] = np.nan
     return errors

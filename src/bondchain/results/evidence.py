@@ -61,7 +61,7 @@ class Evidence:
     full_bond_amplitude: Array  # The most that the cap has taken from one bond in its light cone.
     undone: Array  # What the cuts took back of the weak gates inside it.
     inside_amplitude: Array  # The root of the largest weight lost inside a string that no probe spans.
-    worst_amplitude: Array  # Of all the losses that can reach it: see light_cones.py.
+    guard: Array  # The most that the larger cap's losses can have moved the value.
     floor: Array  # What the value may be off by apart from truncation: see `floor_of`.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.
@@ -124,9 +124,8 @@ class Comparison:
         larger = self.readings[at]
         terms = self.terms.at(larger.probes)
         cones = self._light_cones(terms, larger)
-        amplitude = np.maximum(terms.mean(cones.worst()), terms.mean_near(larger.losses.weight))
-        worst = np.inf if larger.probes.wiped_out else 2 * terms.scale * amplitude + floor_of(terms, cones)
-        return np.asarray(np.minimum(worst, terms.furthest_from(larger.values)))
+        guard = np.inf if larger.probes.wiped_out else _guard(terms, cones, larger.losses)
+        return np.asarray(np.minimum(guard + floor_of(terms, cones), terms.furthest_from(larger.values)))
 
     def _light_cones(self, terms: "Terms", run: _RunAtPoint) -> LightCones:
         return LightCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
@@ -165,7 +164,7 @@ class Comparison:
             full_bond_amplitude=terms.mean(shared.of_one_full_bond()),
             undone=terms.mean(shared.undone()),
             inside_amplitude=terms.mean(shared.inside_long_strings()),
-            worst_amplitude=terms.mean(cones.worst()),
+            guard=_guard(terms, cones, losses),
             floor=floor_of(terms, cones),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
@@ -283,6 +282,11 @@ class Terms:
 
     def _total(self, by_term: Array) -> Array:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
+
+
+def _guard(terms: Terms, cones: LightCones, losses: Losses) -> Array:
+    """A cut is a projection, so it can move a value by twice its weight even if no gate leads there."""
+    return np.asarray(2 * terms.scale * np.maximum(terms.mean(cones.worst()), terms.mean_near(losses.weight)))
 
 
 def floor_of(terms: Terms, cones: LightCones) -> Array:

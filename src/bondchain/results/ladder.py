@@ -38,7 +38,7 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
 
     caps: Annotated[tuple[Cap, ...], Meta(min_length=1, max_length=MOST_CAPS)]  # Ascending.
     tolerance: float | None = None
-    trust: Trust = "bars"  # Every bar must be below half the tolerance, or else every estimate below it.
+    trust: Trust = "bars"  # Every bar must be below half the tolerance, or else all guards below it.
 
     @property
     def max_bond(self) -> int:

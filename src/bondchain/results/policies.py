@@ -182,12 +182,11 @@ class Tolerance(_LadderPolicy):
             if rung.compared_with:
                 result = with_error_bars(results[rung.compared_with], result)
             rungs.append(result)
-        return self._join(self._held_against(climb, results, rungs[-1]), rungs)
+        return self._join(self._held_against(climb, rungs[-1]), rungs)
 
-    def _held_against(self, climb: Climb, results: Mapping[int, Result], result: Result) -> Climb:
+    def _held_against(self, climb: Climb, result: Result) -> Climb:
         """The stored verdict was reached by the bars of its day, and those of this result are today's."""
-        partner = climb.rungs[-1].compared_with
-        if not climb.tolerance_met or (partner and meets_tolerance(results[partner], result, self._ladder)):
+        if not climb.tolerance_met or meets_tolerance(result, self._ladder):
             return climb
         last = replace(
             climb.rungs[-1], largest_bar=largest_bar(result), largest_estimate=largest_estimate(result)

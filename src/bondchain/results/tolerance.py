@@ -25,20 +25,18 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
-from bondchain.mps.tensor import Array
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
-from bondchain.results.error_bars import Exposure, guard, with_error_bars
-from bondchain.results.estimates import estimate
-from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms, floor_at_any_cap
+from bondchain.results.error_bars import Exposure, with_error_bars
+from bondchain.results.evidence import FAR_ENOUGH, Comparison, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
-WEIGHT_EXPONENT = 0.5  # The errors that decide shrink about as this power of the discarded weight.
+WEIGHT_EXPONENT = 0.7  # The errors that decide shrink about as this power of the discarded weight.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 HOPELESS = 60.0  # Twice the cap seldom makes up for bars that miss the tolerance by such a factor.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
@@ -119,12 +117,11 @@ class CapSearch:
         partner = cap if cut_nothing else max(suitable, default=None)
         if partner is None:
             return _EndedRung(Rung(cap, last.layer), weight)
-        smaller = self._result(partner, points)
-        result = with_error_bars(smaller, self._result(cap, points))
+        result = with_error_bars(self._result(partner, points), self._result(cap, points))
         name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
         worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
         rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
-        errors = {trust: deciding_error(smaller, result, trust) for trust in get_args(Trust)}
+        errors = {trust: deciding_error(result, trust) for trust in get_args(Trust)}
         rung = replace(rung, largest_estimate=largest_estimate(result))
         return _EndedRung(rung, weight, cut_nothing, errors)
 
@@ -171,25 +168,19 @@ def _largest(rows: _Rows, groups_of_tables: Iterable[Iterable[_Rows]]) -> Bar:
     return max((each for row in (*rows, *of_tables) for each in row), key=_width, default=None)
 
 
-def with_shared_losses(seen: Evidence) -> Array:
-    """By value: its estimate, or the worst of what both caps may share if that is more."""
-    return np.asarray(np.maximum(estimate(seen), guard(seen) + seen.floor))
-
-
-def deciding_error(smaller: Result, result: Result, trust: Trust) -> Bar:
-    """What must be below the tolerance. The result has its bars from `smaller`, and both have probes."""
-    if (largest := largest_estimate(result) if trust == "estimate" else largest_bar(result)) is None:
-        return None
+def deciding_error(result: Result, trust: Trust) -> Bar:
+    """What must be below the tolerance."""
     if trust == "bars":
-        return MARGIN * largest
-    for part in Comparison(smaller, result).parts():
-        for seen in filter(None, map(part.evidence, range(len(part.readings)))):
-            largest = max(largest, float(with_shared_losses(seen).max(initial=0)))
-    return largest
+        return None if (bar := largest_bar(result)) is None else MARGIN * bar
+    if (estimate := largest_estimate(result)) is None:
+        return None
+    parts = Comparison(result, result).parts()
+    worst = (part.worst_errors(at).max(initial=0) for part in parts for at in range(len(part.readings)))
+    return max(estimate, *map(float, worst))
 
 
-def meets_tolerance(smaller: Result, result: Result, ladder: Ladder) -> bool:
-    return _width(deciding_error(smaller, result, ladder.trust)) < (ladder.tolerance or 0)
+def meets_tolerance(result: Result, ladder: Ladder) -> bool:
+    return ladder.tolerance is not None and _width(deciding_error(result, ladder.trust)) < ladder.tolerance
 
 
 def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
