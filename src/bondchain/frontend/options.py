@@ -86,7 +86,7 @@ ACCURACY = [
     # fool an estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
     # journal/readout/error-estimates.md.
     JobOption(
-        "trust", str, None, "estimate: stop once estimates and guards meet the tolerance. Default: bars."
+        "trust", str, None, "estimate: stop with no margin below the tolerance. Default: bars."
     ),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
     # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
