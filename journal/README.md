@@ -89,6 +89,7 @@ Release 0.3 added these:
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](readout/wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
+| [shared-losses.md](readout/shared-losses.md) | Why a bar counts every loss in full, and why no tolerance trusts an estimate alone |
 | [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
 | [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
 | [held-states.md](readout/held-states.md) | How a state of another program gets its charges and its canonical form |

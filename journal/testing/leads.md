@@ -44,3 +44,4 @@ Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and u
 - With Qiskit 2.1, 49 tests fail. Their messages show missing interfaces and other refusals, but not each was traced.
 - Five audits with 29 faults and 471 results had no loss or wrong answer. In seeds 41 to 43, ten submissions waited 31 to 55 s, while three audits shared eight cores. Two of those faults passed alone. Those with older stores were not run again.
 - A lineage leaves out the precision and the rule of truncation. Shortages after leaving a sick disk might set a run aside. From reading.
+- Qiskit's synthesis of a wide gate is accepted if it is within 1e-10 on one probe state (`circuit/readers/gates/synthesis.py`), and `compiler_error` does not count that. Three kinds of gate with angles of 1e-12 to 1e-9 stayed within their bars.

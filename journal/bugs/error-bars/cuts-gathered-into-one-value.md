@@ -24,3 +24,6 @@ A loss with no cliff could still be gathered, so [every loss now adds in squares
 That is 9.5 bars, and it grows as the root of the number of pairs. A saved state's losses added up only within the new run's light cone, and that of the earlier run is not saved.
 So in [the worst case](cuts-that-follow-a-moving-pair.md) they now count from all along the chain. The tolerance is no longer met, and the value is off by 7.2 bars: `test_or_before_the_state_was_saved`.
 By the formula, a short run from a state that was cut all along a chain of 1,500 qubits may get bars that are five times as wide, and its tolerance may need a state saved at a larger cap.
+
+**The rest of it.** Those 7.2 bars came from counting an eighth of that worst case. It now [counts in full](../../readout/shared-losses.md), and the same test asks for one bar. States of every release hold what this needs.
+Saving the earlier light cone would narrow the bars on a long chain, and is not done: there they are now up to eight times as wide again.

@@ -37,3 +37,5 @@ The scene in `tests/faults/scenes/test_ladders.py` then met its tolerance by onl
 **What failed.** Counting a bond's whole chain in the bar, with its neighbours, brought all seven circuits that we tried down to 4.0 bars. But it widened most bars of three ordinary quenches, by 42 to 52% in the median, and took 6 to 13% of
 their bars away. Counting only the value's own chain mends one pair, but leaves 15 pairs of 15 stops off by 15 bars.
 The sum of the pessimistic fidelity is no worst case either: it gives a cut only one chain to add to, where gates may have gathered many.
+
+**The rest of it.** The miss of 5.9 bars was a wrong answer too. The bar is now [the whole worst case](../../readout/shared-losses.md), so `_along_chains` and the tolerance's second test are gone. The same test now asks that each value be within one bar.

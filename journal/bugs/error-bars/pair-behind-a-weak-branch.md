@@ -31,3 +31,6 @@ The limits on the width in `tests/results/test_error_bars.py` went from 30, 40 a
 
 **What failed.** An eighth of every loss, on the worst bond, mends the first circuit. A minute of tuning then found another that met a tolerance falsely, at 5.1 bars.
 A quarter on the worst bond mends both, but not the gathered pairs.
+
+**A second case,** found by a model in an independent test of the numerics. On six qubits, all 20 values of one such family were outside their bars, by up to 2.2. A quarter of the worst is too little for a circuit that reaches the worst.
+[Every loss now counts in full](../../readout/shared-losses.md), which also gives the cost: `test_one_pair_that_is_dropped_in_steps_behind_weak_branches_is_within_its_bar`.

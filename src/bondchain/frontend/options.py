@@ -81,13 +81,10 @@ ACCURACY = [
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
-    # "estimate" gains time: a climb took 5 times as long as one run at the smallest sufficient cap, for 13
-    # times by the bars, which also missed far more tolerances. It is off because circuits can be built to
-    # fool an estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
-    # journal/readout/error-estimates.md.
-    JobOption(
-        "trust", str, None, "estimate: stop with no margin below the tolerance. Default: bars."
-    ),
+    # "estimate" often saves a climb's last rung, which is most of its time. It is off because it leaves no
+    # margin above the worst case, which rests on an estimated light cone. Turn it on for quenches, kicks and
+    # other everyday circuits. Journal: journal/readout/shared-losses.md.
+    JobOption("trust", str, None, "estimate: stop with no margin below the tolerance. Default: bars."),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
     # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
     # it took 190 s of a run of 295 s. Turn it on to check a result, or for long strings, amplitudes and cat

@@ -1,0 +1,18 @@
+# Estimates missed losses that act as amplitudes
+
+**How it showed.** Estimates held 37% of the values where the cutoff trims a carried pair, and 38% where a full bond cuts one turn again and again.
+
+**Found by.** The calibration's own search.
+
+**Cause.** The cutoff's cuts were added in squares over the sites travelled, though a carried pair takes them all along. And a loss that both caps had alike counted only with its square.
+
+**Fix.** Some losses now count with their worst (`direct` in `results/shared_losses.py`): what both caps cut alike on a bond, what swaps can have gathered of the cutoff's losses or of those below a cliff,
+and a full bond's amplitude for a value that is frozen between the caps. Both families are now covered in full. A saved state hands on what swaps have crossed.
+
+**What failed.** The first of those terms mended the repeated turns only because the smaller cap lost its third pair on another bond. If it loses that on the same one, estimates were still off by 40 to 80.
+That is the new family `masked_turns`, of which the term for frozen values holds 95%. Taking a step of 1e-3 of the probes' for frozen made an ordinary string's estimate 20 times as wide, by accident, so the limit is 1e-5.
+A circuit can still be tuned against all of this: `masked_turns` in `tests/results/test_shared_errors.py` is off by some 300 estimates, within its bar.
+
+**Test.** `test_small_losses_that_add_up_as_amplitudes_count_so` in `tests/results/test_estimates.py`.
+
+**Cost.** With [the terms for weak links](estimates-behind-a-weak-link.md), the median estimate is about 1.4 times as wide. In a routed ring with a raised cutoff it is 30 times, and in a routed anneal 15 times.
