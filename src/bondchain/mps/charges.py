@@ -52,6 +52,14 @@ class Symmetry(Struct, frozen=True):
         )
         return replace(self, charges=tuple(moved))
 
+    def without_copies(self, qubit_count: int) -> "Symmetry":
+        """With the user's qubits in place of their copies in several light cones."""
+        own = (
+            replace(each, qubits=tuple(sorted({q % qubit_count for q in each.qubits})))
+            for each in self.charges
+        )
+        return replace(self, charges=tuple(own))
+
     def describe(self) -> str:
         if self.name == "none" or self.broken_at is None:
             return self.name
@@ -74,7 +82,7 @@ def symmetry_warnings(symmetry: Symmetry, block_gates: int, gate_count: int, bon
             "Tiny entries of the gates were taken for a transpiler's rounding, and cleared. On one qubit "
             f"they add up to {symmetry.cleared:.0e}. If they are physics, give the circuit untranspiled."
         )
-    was_never_there = symmetry.broken_at is not None and symmetry.broken_at[0] == 0
+    was_never_there = symmetry.broken_at is not None and not (symmetry.broken_at[0] and symmetry.charges)
     if symmetry.name == "none" or was_never_there or bond < LEAST_BOND:
         return warnings
     fill = min((_FILLS[charge.group] for charge in symmetry.charges), default=_FILLS["U(1)"])

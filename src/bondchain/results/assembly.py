@@ -53,6 +53,7 @@ def assemble(
     copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
     copied["qubit_order"] = order = header.order_read_at(last.layer)
+    copied["symmetry"] = header.symmetry.without_copies(header.qubit_count)
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
     copied["set_bits"] = _bits_set_without_shots(header, last, measured_qubits)
@@ -66,6 +67,7 @@ def assemble(
         plain_classical_bits=bit_strings(bits) if last.bits or header.wiring.set_bits else [],
         measured_qubits=measured_qubits,
         has_final_measurements=header.wiring.has_final_measurements,
+        registers=header.wiring.named_registers or (),
         ends_between_points=bool(header.wiring.ends_between_points),
         plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
