@@ -56,10 +56,10 @@ def test_all_three_commands_give_the_same_answers(circuit, environment, tmp_path
 
 def test_all_three_commands_give_the_same_error_bars(environment, tmp_path):
     circuit = workload("ising", tmp_path, 14, 30)
-    settings = "--max-bond", 16, "--error-bars", "--observe", "Z6", "--every-layers", 10
+    settings = "--max-bond", 32, "--error-bars", "--observe", "Z6", "--every-layers", 10
     expected = result_of("reference", circuit, tmp_path, *settings)
     bar = expected["error_bars"]["Z6"]
-    assert [rung["settings"]["max_bond"] for rung in expected["ladder"]] == [8, 16]
+    assert [rung["settings"]["max_bond"] for rung in expected["ladder"]] == [16, 32]
     assert 1e-4 < bar == expected["series"]["error_bars"]["Z6"][-1] and not expected["probes"]
 
     assert answers(result_of("run", circuit, tmp_path, *settings, "--nodes", 2)) == answers(expected)

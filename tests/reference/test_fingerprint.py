@@ -135,7 +135,11 @@ def test_a_constant_counts_only_for_the_jobs_whose_bits_it_decides(module, const
 
 @pytest.mark.parametrize(
     ("module", "name"),
-    [("results.evidence", "anywhere"), ("results.tolerance", "HOPELESS"), ("readout.local", "_normalised")],
+    [
+        ("results.evidence", "of_shortcuts"),
+        ("results.tolerance", "HOPELESS"),
+        ("readout.local", "_normalised"),
+    ],
 )
 def test_renaming_counts_for_nothing(module, name):
     assert first_scope_that_notices(module, partial(re.sub, rf"\b{name}\b", "a_better_name")) is None

@@ -19,7 +19,7 @@ from tests.release.test_upgrade import Researcher, assert_holds
 RELEASES = "b0c0a14", "24e3b521"
 VALUES = "observables", "standard_errors", "state_digest", "outcomes"
 # Bars are worked out anew, by today's rules.
-TODAYS_BARS = {"ladder": {3.8e-3, 3.9e-3}, "tolerance": {2.5e-8}}
+TODAYS_BARS = {"ladder": {1.5e-3, 3.8e-3}, "tolerance": {2.5e-8}}
 
 
 @pytest.fixture(scope="module", params=RELEASES)

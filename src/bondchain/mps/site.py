@@ -82,6 +82,8 @@ ERRORS = (
     *("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred"),
     *("path_amplitude", "interference", "surprise", "crossed_weight"),
 )
+# Before 0.2, nothing traced where a loss went. These totals say that any may have reached the site.
+UNTRACED = {"reweighted": 1.0, "crossed_weight": 1.0}
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 _SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
 # For a time between releases 0.1 and 0.2, shards had one more field before `blurred`. It is ignored.
@@ -199,6 +201,8 @@ def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:
     scalars.pop("same_from_cap", None)
     # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
     scalars.setdefault("discarded_amplitude", math.sqrt(max(1, scalars["clock"]) * abs(scalars["discarded"])))
+    if scalars["clock"] and "path_amplitude" not in scalars:
+        scalars |= UNTRACED
     return Site(tensor=tensor, schmidt=schmidt, **scalars)
 
 

@@ -19,6 +19,7 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import force_setattr, replace
 
+from bondchain.mps.site import UNTRACED
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Quantities
 
@@ -139,7 +140,7 @@ class Probes(Struct, frozen=True):
         """
         amplitudes = unpack(self.discarded_amplitudes)
         if missing := SITE_TOTALS[len(unpack(self.site_totals)) // (len(amplitudes) + 1) :]:
-            most = {"path_amplitude": amplitudes.sum(), "reweighted": 1.0, "crossed_weight": 1.0}
+            most = {"path_amplitude": amplitudes.sum(), **UNTRACED}
             totals = [[most.get(name, 0.0)] * (len(amplitudes) + 1) for name in missing]
             force_setattr(self, "site_totals", self.site_totals + pack(totals))
 

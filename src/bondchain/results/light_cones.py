@@ -17,6 +17,7 @@ from itertools import pairwise
 import numpy as np
 
 from bondchain.mps.fidelity import magnification_of
+from bondchain.mps.site import UNTRACED
 from bondchain.mps.tensor import Array
 from bondchain.readout.point import Probes, unpack
 from bondchain.results.losses import Nearby, largest_between, site_total
@@ -35,7 +36,8 @@ class LightCones:
         self._stops = np.minimum(last + probes.travelled, len(self.weights))
         # The largest amplitude along one chain of gates that ends in the string.
         within_reach = Nearby(self.amplitudes).within(probes.travelled, first, last)
-        self.path: Array = np.minimum(self.on_string("path_amplitude"), within_reach)
+        is_traced = self.on_string("crossed_weight") < UNTRACED["crossed_weight"]
+        self.path: Array = np.where(is_traced, self.on_string("path_amplitude"), np.inf).clip(0, within_reach)
         # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
         self._most = self.path * np.sqrt(letter_counts * (2 * probes.travelled + 1))
 

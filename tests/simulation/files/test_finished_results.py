@@ -20,7 +20,7 @@ from tests.simulation.harness.owner import owner_of, with_several_arithmetics
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
 
-BY_ESTIMATE, BY_BARS = Ladder((64,), 1e-3, "estimate"), Ladder((64,), 1e-3)
+BY_ESTIMATE, BY_BARS = Ladder((64,), 2.5e-3, "estimate"), Ladder((64,), 2.5e-3)
 LOW_LIMIT, TIGHT, HIGH_LIMIT = Ladder((40,), 1e-9), Ladder((64,), 1e-9), Ladder((128,), 1e-9)
 CLIMBS = BY_ESTIMATE, BY_BARS, LOW_LIMIT, TIGHT, HIGH_LIMIT
 TWO_CAPS, THREE_CAPS, FOUR_CAPS = CAPS = Ladder((2, 4)), Ladder((2, 4, 8)), Ladder((2, 3, 4, 8))
