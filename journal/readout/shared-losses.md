@@ -43,3 +43,46 @@ We chose the true verdict. The price is that `--trust estimate` now saves one ru
 Whoever wants only an estimate can run a ladder of fixed caps.
 
 Caps are now aimed as if errors fell with the weight to the power 0.7, for 0.8. The guard goes as 0.5, but that took a needless rung in the tutorial, as the weight falls faster than it is extrapolated. We compared only four climbs.
+
+## Family by family
+Each cell has the old rule and then the new. The search ran 334 circuits of each family before, and the first 150 after (313 of the cats).
+
+| Traps | Given a bar | Median bar ÷ error | Worst error, in bars | Covered by estimates | Worst error, in estimates |
+|---|---|---|---|---|---|
+| cats | 45% → 32% | 21.4 → 4.6 | 1.0 → 1.0 | 99.6% → 99.8% | 4.4 → 4.3 |
+| nested pairs | 49% → 47% | 212.6 → 139.0 | 1.0 → 1.0 | 92.9% → 99.9% | 68,955.2 → 5.0 |
+| hidden pairs | 100% → 95% | 642.4 → 2397.6 | 0.8 → 0.4 | 98.7% → 99.8% | 315.6 → 5.1 |
+| near iswap | 99% → 86% | 589.7 → 2191.9 | 0.3 → 0.1 | 99.8% → 99.9% | 20.8 → 3.4 |
+| drifting pairs | 52% → 39% | 143.9 → 789.9 | 2.0 → 0.5 | 98.5% → 99.4% | 58.6 → 4.9 |
+| returning pairs | 77% → 57% | 224.4 → 1967.6 | 1.1 → 0.2 | 98.3% → 99.6% | 123.9 → 15.9 |
+| carried pairs | 88% → 88% | 17.4 → 17.3 | 1.0 → 1.0 | 37.0% → 100.0% | 37.0 → 1.0 |
+| repeated turns | 74% → 73% | 12.4 → 12.7 | 1.0 → 1.0 | 38.0% → 100.0% | 422.2 → 1.0 |
+| masked turns | 70% | 12.0 | 1.0 | 95.0% | 25.4 |
+| close caps | 62% → 52% | 319.8 → 601.4 | 0.5 → 0.2 | 98.5% → 99.2% | 86.4 → 6.9 |
+| quenches | 80% → 66% | 146.8 → 762.4 | 0.8 → 0.2 | 99.5% → 99.7% | 12.7 → 2.9 |
+| sparse circuits | 9% → 7% | 626.3 → 899.9 | 1.0 → 1.0 | 99.7% → 99.9% | 32.0 → 2.6 |
+| raised cutoffs | 80% → 71% | 128.9 → 232.5 | 0.7 → 0.4 | 99.8% → 99.9% | 1.7 → 1.6 |
+| weak links | 82% → 82% | 312.4 → 289.3 | 0.9 → 0.4 | 97.4% → 98.8% | 21.8 → 3.5 |
+| small steps | 95% → 85% | 86.9 → 118.1 | 1.1 → 0.7 | 99.5% → 99.6% | 2.5 → 1.7 |
+| continued states | 41% → 28% | 307.8 → 1215.4 | 1.0 → 0.5 | 99.7% → 100.0% | 2.1 → 1.0 |
+
+The hard families were scored on the same points under both rules. Those were recorded before there was a floor, so it is missing from these figures, and from `held-out.json`.
+
+| Family | Given a bar | Median bar ÷ error | Worst error, in bars |
+|---|---|---|---|
+| link between unlike leads | 20% → 24% | 93 → 100 | 0.42 → 0.34 |
+| moving impurity | 20% → 27% | 992 → 686 | 0.21 → 0.29 |
+| deep resonant level | 16% → 23% | 1,666 → 1,616 | 0.42 → 0.17 |
+| xxz with a weak bond | 72% → 49% | 320 → 1,379 | 0.14 → 0.06 |
+| cat in fine steps | 41% → 49% | 384 → 287 | 0.13 → 0.50 |
+| cat under dimerised hops | 43% → 48% | 169 → 109 | 0.30 → 0.64 |
+| ghz in a transverse field | 28% → 28% | 1,951 → 1,463 | 0.03 → 0.04 |
+| wide quasiperiodic chain | 71% → 46% | 197 → 732 | 0.27 → 0.24 |
+| long tilted heisenberg | 78% → 50% | 499 → 2,840 | 0.08 → 0.06 |
+| first cx layers | 44% → 37% | 241 → 199 | 0.27 → 0.27 |
+| first strong matchgates | 97% → 77% | 282 → 836 | 0.65 → 0.61 |
+| first kicks near duality | 30% → 24% | 76 → 75 | 0.23 → 0.23 |
+| fine tilted xxz | 64% → 49% | 244 → 916 | 0.25 → 0.05 |
+| xy in a transverse field | 88% → 66% | 503 → 1,790 | 0.13 → 0.05 |
+| kicked ladder | 100% → 79% | 342 → 1,764 | 0.08 → 0.08 |
+| all | 53% → 44% | 302 → 819 | 0.65 → 0.64 |
