@@ -233,7 +233,7 @@ def test_a_missed_tolerance_is_said_to_be_missed(cluster, browser, tmp_path):
 
 
 def test_a_finished_ladder_shows_its_error_bars(cluster, browser, tmp_path):
-    user, ladder = cluster.user(), Ladder((8, 16))
+    user, ladder = cluster.user(), Ladder((16, 32))
     run = user.client.submit(workload("ising", tmp_path, 14, 30), submission(16, ladder=ladder))
     bar = user.client.wait(run).error_bars["Z6"]
     browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
