@@ -234,7 +234,7 @@ def test_a_missed_tolerance_is_said_to_be_missed(cluster, browser, tmp_path):
 
 def test_a_finished_ladder_shows_its_error_bars(cluster, browser, tmp_path):
     user, ladder = cluster.user(), Ladder((16, 32))
-    run = user.client.submit(workload("ising", tmp_path, 14, 30), submission(16, ladder=ladder))
+    run = user.client.submit(workload("ising", tmp_path, 14, 30), submission(32, ladder=ladder))
     bar = user.client.wait(run).error_bars["Z6"]
     browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
     row = browser.sees("[aria-label=Observables] tr", "Z6")
