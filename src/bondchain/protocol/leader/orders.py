@@ -108,6 +108,9 @@ class Dispatcher:
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
             self._sent[name] = now_s, content
+            if file_orders:  # These can wait for a heartbeat, as only the next scan needs them.
+                mark = self._ledger.cluster.marks.get(identity.machine, "")
+                file_orders = replace(file_orders, store_id=self._ledger.store_id, expected_mark=mark)
             orders = Orders(
                 sequence_number,
                 name,
