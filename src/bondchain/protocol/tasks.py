@@ -39,7 +39,7 @@ class Task(Struct, eq=False, kw_only=True):
     least_memory_bytes: int | None = None
     is_slight: bool = False  # It takes what it declares from the node's reserve, and waits for no other task.
     # By this the node follows the task, and has it end early with `Stopped`. It is a handle, and not an
-    # immutable value. Arithmetic counts its terms there, and a load or a write its bytes.
+    # immutable value. Arithmetic counts its terms there, and a load, write or fetch its bytes.
     watch: Watch = field(default_factory=Watch)
 
 
@@ -303,6 +303,7 @@ class FetchFile(Task):
     """Raises FetchError if the other machine does not deliver. Gives a shard's sites, if asked to."""
 
     transfer: Transfer
+    is_listed: bool = False  # The file keeper knows the file, which only has to be read.
 
 
 class WriteMark(Task):

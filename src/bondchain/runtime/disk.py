@@ -379,8 +379,8 @@ class Disk:
         self._system.remove(DRAINED)
         self._system.sync_folder("")
 
-    def obtain(self, transfer: Transfer) -> None:
-        """Make sure that the file is here, intact and durable."""
+    def obtain(self, transfer: Transfer, is_listed: bool = False) -> None:
+        """Make sure that the file is here, intact and durable. One that is listed has been synced before."""
         name, folder = transfer.name, folder_of(transfer.name)
         if not WHOLE_NAME.fullmatch(name):
             raise FetchError(f"not the name of a file of ours: {name!r}")
@@ -389,7 +389,8 @@ class Disk:
         except (FileNotFoundError, Corrupt):
             self.write(folder, suffix_of(name), lambda file: file.writelines(self.read(transfer)), name)
         else:
-            self._system.sync_folder(folder)  # Its writer may have died before it did.
+            if not is_listed:
+                self._system.sync_folder(folder)  # Its writer may have died before it did.
 
     def load(self, sources: Sequence[Transfer]) -> bytes:
         """A file's bytes, from the first source that has them intact. It needs no room on this disk."""

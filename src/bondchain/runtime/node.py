@@ -37,7 +37,7 @@ from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Task, TaskDone
+from bondchain.protocol.tasks import ComputeTask, FetchFile, LoadSites, ReadBegunBatch, Task, TaskDone
 from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
@@ -91,7 +91,8 @@ class NodeProcess:
         self._slow_link = slow_link = self._deliver if isinstance(self._deliver, SlowLink) else None
         self._peers = peers.Peers(trust, self._is_due, wire=slow_link.outward if slow_link else None)
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
-        self._fetches = copying.WatchedFetches(partial(copying.fetch_file, trust))
+        self._fetch_streams = copying.FetchStreams(trust)
+        self._fetches = copying.WatchedFetches(self._fetch_streams.fetch)
         self._disk = Disk(self._file_system, self._fetches.fetch)
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
@@ -153,7 +154,7 @@ class NodeProcess:
                 with self._lock:
                     self._peers.close_idle()
                     if notice and notice.is_given:
-                        notice.answer(identity.name, self._node.leave())
+                        notice.answer(identity.name, self._node.leave(notice.left_s))
                 self._follow_orders_until_next_tick()
 
     def shares_a_run(self, guest: Holder) -> bool:
@@ -231,6 +232,7 @@ class NodeProcess:
 
     def _next_tick(self) -> Tick:
         now_s = time.monotonic()
+        self._fetch_streams.tick()
         self._link_meter.tick(self._node.orders.link_partners, is_busy=self._node.has_work)
         if now_s - self._measured_s >= MEASURE_EVERY_S:
             self._measured_s = now_s
@@ -317,7 +319,8 @@ class NodeProcess:
             result = error
             is_load = isinstance(task, LoadSites | ReadBegunBatch)
             is_file_on_its_way = is_load and isinstance(error, FileNotFoundError)
-            if not is_file_on_its_way and not isinstance(error, Stopped):
+            was_called_off = isinstance(error, OSError) and task.watch.is_stopped
+            if not (is_file_on_its_way or was_called_off or isinstance(error, Stopped)):
                 is_bug = not isinstance(error, OSError | MemoryError | BadInput | BadParcel)
                 log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
             if isinstance(error, OutOfMemory):
@@ -328,6 +331,8 @@ class NodeProcess:
 
     def _perform(self, task: Task) -> object:
         """Computing and loading first reserve their memory. The flight recorder notes a task's place."""
+        if isinstance(task, FetchFile):
+            self._fetch_streams.use_watch(task.watch)
         if task.place is None and not isinstance(task, ComputeTask):
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)

@@ -132,8 +132,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             if disk.drain_id() == drain_id:
                 disk.end_drain()
             return disk.drain_id()
-        case tasks.FetchFile(transfer):
-            disk.obtain(transfer)
+        case tasks.FetchFile(transfer, is_listed):
+            disk.obtain(transfer, is_listed)
             return _sites_in(transfer.name, disk) if transfer.must_tell_sites else None
         case tasks.WriteMark(folder):
             return disk.mark(folder)

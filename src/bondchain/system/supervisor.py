@@ -78,11 +78,16 @@ class StopNotice:
     def __init__(self, awaited: Collection[str], period_s: float) -> None:
         self._places = {name: place for place, name in enumerate(awaited, start=1)}
         self._flags = mmap.mmap(-1, 1 + len(awaited))
-        self._period_s, self._deadline_s = period_s, math.inf
+        self._period_s, self._deadline_s = period_s, memoryview(mmap.mmap(-1, 8)).cast("d")
+        self._deadline_s[0] = math.inf
 
     def give(self) -> None:
+        self._deadline_s[0] = min(self._deadline_s[0], time.monotonic() + self._period_s)
         self._flags[0] = True
-        self._deadline_s = min(self._deadline_s, time.monotonic() + self._period_s)
+
+    @property
+    def left_s(self) -> float:
+        return max(0.0, self._deadline_s[0] - time.monotonic())
 
     @property
     def is_given(self) -> bool:
@@ -94,7 +99,7 @@ class StopNotice:
     def is_over(self) -> bool:
         """It has been given, and all are ready or their time is up."""
         late = [name for name, place in self._places.items() if not self._flags[place]]
-        if not self.is_given or (late and time.monotonic() < self._deadline_s):
+        if not self.is_given or (late and self.left_s):
             return False
         if late:
             log.warning(

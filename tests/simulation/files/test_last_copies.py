@@ -8,7 +8,6 @@ from random import Random
 import pytest
 
 from bondchain.protocol.files import is_sound, size_of
-from bondchain.protocol.leader import departures
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.ledger import files_of
 from bondchain.protocol.node.file_keeper import FileKeeper
@@ -252,27 +251,6 @@ def test_receivers_whose_disks_stall_are_passed_over_within_a_short_notice(hangi
         give_notice(cluster, ["m1", "m2"])
         cluster.world.run_for(11)
         assert files and all("m0" in sound_holders(cluster, file) for file in files)
-
-
-def test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop(monkeypatch):
-    monkeypatch.setattr(departures, "GIVING_WAY_WINDOW_BYTES", 1, raising=False)  # These shards are tiny.
-    with scene(machine_count=3) as cluster:
-        cluster.world.run_for(5)
-        cluster.only_keep_files("n0")
-        volume, ledger = cluster.machines["m0"].volume, cluster.observer.ledger
-        states = [file for file in finished_runs(cluster, 16) if "/checkpoint-" in file]
-        job = submit(cluster, Workload(4, brickwork(4, 2000), Request()))
-        cluster.until(lambda: ledger.saved[job].manifests)
-        link = NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / 40)
-        for file in filter(volume.holds, states):
-            volume.take_away(file)
-        give_notice(cluster, ["m1", "m2"])
-        while ledger.runs[job].plan:
-            assert len(link.crossing_files().intersection(states)) <= 2  # One of each disk.
-            assert sum(map(volume.holds, states)) < len(states) / 2
-            cluster.world.run_for(0.1)
-        cluster.until(lambda: all(map(volume.holds, states)))
-        cluster.until(lambda: all(map(volume.holds, states)))
 
 
 @pytest.mark.parametrize("kind", UNFINISHED)

@@ -23,12 +23,12 @@ from tests.simulation.test_saving import switch_off
 NOTICE_S = 600.0
 
 
-def give_notice(cluster, names):
+def give_notice(cluster, names, notice_s=NOTICE_S):
     """Returns a dictionary that says of each machine, once it is off, whether the leader had let it go."""
     were_let_go = {}
 
     def story(name):
-        were_let_go[name] = yield from let_leave(cluster, cluster.machines[name], NOTICE_S)
+        were_let_go[name] = yield from let_leave(cluster, cluster.machines[name], notice_s)
         cluster.crippled.add(cluster.machines[name])
 
     for name in names:

@@ -24,7 +24,8 @@ def let_leave(cluster, machine, notice_s):
     cluster.world.say(machine.name, f"is given {notice_s:.0f} s of notice")
     while True:
         nodes = [each for each in cluster.living(NodeProcess) if each.machine is machine]
-        answers = [not each.pauses and each.core.leave() for each in nodes]
+        left_s = max(0.0, deadline_s - cluster.world.now_s)
+        answers = [not each.pauses and each.core.leave(left_s) for each in nodes]
         is_ready = len(nodes) == len(machine.programs) and all(answers)
         if is_ready or cluster.world.now_s >= deadline_s:
             cluster.power_off(machine)

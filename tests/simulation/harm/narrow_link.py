@@ -1,7 +1,7 @@
 """A link that all fetches of files share equally. Without it, the simulator copies any file in a moment."""
 
-from bondchain.protocol.files import size_of
-from bondchain.protocol.tasks import FetchFile
+from bondchain.protocol.files import FetchError, size_of
+from bondchain.protocol.tasks import FetchFile, TaskDone
 from tests.simulation.harness.processes import Process
 
 STEP_S = 0.02
@@ -17,7 +17,11 @@ class NarrowLink:
         def once_it_has_crossed(process, task):
             is_fetch = isinstance(task, FetchFile) and task.transfer.address
             crosses = is_fetch and only_to in (None, process.machine.name)
-            if crosses and self._left_bytes.setdefault((process, task), size_of(task.transfer.name)) > 0:
+            if crosses and task.watch.is_stopped:
+                self._left_bytes.pop((process, task), None)
+                if process.machine.tasks.pop(task, None):
+                    process.after(STEP_S, process.feed, TaskDone(task, FetchError("it was called off")))
+            elif crosses and self._left_bytes.setdefault((process, task), size_of(task.transfer.name)) > 0:
                 process.wait_for_source(STEP_S)
                 process.after(STEP_S, process._do_task, task)
             else:
@@ -34,4 +38,6 @@ class NarrowLink:
             crossing = [key for key, left in self._left_bytes.items() if left > 0 and key[0].alive]
             for key in crossing:
                 self._left_bytes[key] -= self._bytes_per_s * STEP_S / len(crossing)
+                task = key[1]
+                task.watch.term_count = int(size_of(task.transfer.name) - max(0, self._left_bytes[key]))
             yield STEP_S

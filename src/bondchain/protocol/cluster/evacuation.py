@@ -15,16 +15,19 @@ import heapq
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from enum import IntEnum
 from itertools import islice
 from typing import NamedTuple
 from zlib import crc32
 
 from bondchain.protocol.cluster.receivers import NEXT_TARGET_AFTER_S, Receivers, Try
 from bondchain.protocol.cluster.replication import Replicator
+from bondchain.protocol.cluster.rescues import Rescues
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import (
     DAMAGED,
     UNREADABLE,
+    CheckpointName,
     Transfer,
     folder_of,
     is_input,
@@ -44,24 +47,40 @@ SURVEYED_PER_TICK = 1500  # Files, of all surveys together. It is about 20 ms of
 SURVEY_REST_S = 0.2  # Between two surveys, and twice as long as the last one took.
 
 
+class Rank(IntEnum):
+    """Last copies under notice cross their link one rank after another."""
+
+    LASTING = 0  # All but the following.
+    RESTART_POINT = 1  # Of a run under way, whose next checkpoint will replace it.
+    SUPERSEDED = 2  # Of a checkpoint that is not its run's newest.
+    UNCONFIRMED = 3  # Of one that is pending, or was dropped.
+
+
 class Need(NamedTuple):
     """A file that is to get one more copy. Needs sort with the most urgent first."""
 
     safe_count: int  # How many targets have read it,
     listed_count: int  # and how many list it.
     is_checkpoint: bool  # It is no circuit and no result, so it is large, and can be computed again.
+    rank: Rank
     is_unknown: bool  # The ledger does not list it.
     size_bytes: int
     file: str
 
 
 class Evacuation:
-    def __init__(self, name: str, roster: Roster, ledger: Ledger, receivers: Receivers) -> None:
+    def __init__(
+        self, name: str, roster: Roster, ledger: Ledger, receivers: Receivers, rescues: Rescues | None = None
+    ) -> None:
+        """Only a machine under notice has `rescues`."""
         self._name, self._roster, self._ledger, self._receivers = name, roster, ledger, receivers
         self._machine, self._clock = roster.machines[name], roster.clock
-        self._replicator = Replicator(roster)
+        self._rescues, self._replicator = rescues, Replicator(roster, may_use_reserved_links=bool(rescues))
         self.transfers: list[tuple[Need, str, Transfer]] = []  # With the machine that is to make each.
-        self.state_window_bytes = math.inf  # No shard's copy is begun while so many bytes of them move.
+        # These three are about the files that no target lists, and only for a machine under notice.
+        self.moving_rank: Rank | None = None  # The first of which one is being fetched to a working disk.
+        self.do_ranks_wait = True  # The later ones wait for that.
+        self.rescued_bytes = 0  # Of those that have arrived.
         self.needs: dict[str, Need] = {}  # By file.
         self.unreadable: set[str] = set()  # Those of these files that no machine in reach can read.
         self.unnamed: set[str] = set()  # Saved files that are safe, but on no target that the ledger names.
@@ -103,8 +122,11 @@ class Evacuation:
         self._keep_needs_current(copy_count, max(1, SURVEYED_PER_TICK // evacuation_count))
         self._replicator.begin()
         self.transfers, earlier, self._under_way = [], self._under_way, {}
-        for need, tried in earlier.items():
-            if need.file in self.needs and is_due(need):
+        self.moving_rank, held_back = None, []
+        for need, tried in sorted(earlier.items()):
+            if need.rank > Rank.RESTART_POINT and self._must_wait(need):
+                held_back.append(need)
+            elif need.file in self.needs and is_due(need):
                 self._work_on(need, tried)
         for _ in range(SURVEYED_PER_TICK // evacuation_count + 1):
             if not self._waiting or len(self._under_way) >= EVACUATED_AT_ONCE:
@@ -112,15 +134,18 @@ class Evacuation:
             # Until all needs are known, only those of the most urgent kind are sure to come first.
             if not self._is_surveyed and (self._waiting[0].listed_count or self._waiting[0].is_checkpoint):
                 break
-            if self._waiting[0].is_checkpoint and self._is_state_window_full():
-                break
             need = heapq.heappop(self._waiting)
             if self.needs.get(need.file) == need and need not in self._under_way and is_due(need):
-                self._work_on(need, Try(self._clock.now_s, self._clock.now_s))
+                if self._must_wait(need):
+                    held_back.append(need)
+                else:
+                    self._work_on(need, Try(self._clock.now_s, self._clock.now_s))
+        for need in held_back:
+            heapq.heappush(self._waiting, need)
 
-    def _is_state_window_full(self) -> bool:
-        moving = (need.size_bytes for need, _, each in self.transfers if need.is_checkpoint and each.address)
-        return self.state_window_bytes < math.inf and sum(moving) >= self.state_window_bytes
+    def _must_wait(self, need: Need) -> bool:
+        is_later = self.moving_rank is not None and need.rank > self.moving_rank
+        return is_later and self.do_ranks_wait and not need.listed_count
 
     def _keep_needs_current(self, copy_count: int, step_count: int) -> None:
         machine, machines = self._machine, self._roster.machines
@@ -188,7 +213,7 @@ class Evacuation:
         if len(safe) >= self._copy_count:
             return safe
         is_checkpoint = not (is_input(file) or folder_of(file) == points_folder(run))
-        need = Need(len(safe), len(listers), is_checkpoint, not named, size_of(file), file)
+        need = Need(len(safe), len(listers), is_checkpoint, self._rank(file), not named, size_of(file), file)
         if need != self.needs.get(file):
             self.needs[file] = need
             heapq.heappush(self._waiting, need)
@@ -196,6 +221,16 @@ class Evacuation:
         if file not in self._machine.files and not machines.places(file):
             self.unreadable.add(file)
         return safe
+
+    def _rank(self, file: str) -> Rank:
+        run, saved = self._ledger.runs.get(run_of(file)), self._ledger.saved.get(run_of(file))
+        if not (run and saved and (folder := CheckpointName.parse(folder_of(file)))):
+            return Rank.LASTING
+        if file not in saved.copies:  # Another term's may have been confirmed by another store.
+            return Rank.UNCONFIRMED if run.plan and folder.tag == self._roster.tag else Rank.LASTING
+        if saved.manifests and folder.layer is not None and folder.layer < saved.newest_layer:
+            return Rank.SUPERSEDED
+        return Rank.RESTART_POINT if run.plan else Rank.LASTING
 
     def _forget(self, file: str) -> None:
         self.needs.pop(file, None)
@@ -208,8 +243,12 @@ class Evacuation:
         safe = self._assess(file, self._targets)
         listers = [each for each in self._targets if file in machines[each].files]
         if self.needs.get(file) != need:
+            self.rescued_bytes += need.size_bytes if listers and not need.listed_count else 0
             if len(safe) > need.safe_count or len(listers) > need.listed_count:
                 self._receivers.note_success(file, tried, safe if len(safe) > need.safe_count else listers)
+            return
+        if self._rescues and not listers:
+            self._rescue(need, tried, self._rescues)
             return
         readers = [each for each in listers if machines.is_apart(each, safe)]
         if readers and self._clock.now_s - tried.began_s < NEXT_TARGET_AFTER_S:  # One read meets the need.
@@ -222,14 +261,28 @@ class Evacuation:
                 ]
                 may_fill = not (need.safe_count or need.is_checkpoint)
                 tried = tried._replace(target=self._receivers.choose(file, able, safe, tried, may_fill))
-            if tried.target:
-                self._asked_of(tried.target).discard(file)
-                self._replicator.bring(file, tried.target)
-            if transfer := self._replicator.transfers.get((tried.target, file)):
-                ordered[tried.target] = transfer
+            ordered |= self._ask_to_fetch(filter(None, [tried.target]), file)
         if ordered:
             self._under_way[need] = self._receivers.follow_up(file, ordered, tried)
             self.transfers += [(need, target, transfer) for target, transfer in ordered.items()]
+
+    def _rescue(self, need: Need, tried: Try, rescues: Rescues) -> None:
+        fetchers = rescues.fetchers(need.file, self._targets, may_fill=not need.is_checkpoint)
+        for target, transfer in self._ask_to_fetch(fetchers, need.file).items():
+            self._under_way[need] = tried
+            self.transfers.append((need, target, transfer))
+            is_first = self.moving_rank is None or need.rank < self.moving_rank
+            if is_first and transfer.address and self._roster.has_working_disk(target):
+                self.moving_rank = need.rank
+
+    def _ask_to_fetch(self, targets: Iterable[str], file: str) -> dict[str, Transfer]:
+        ordered = {}
+        for target in targets:
+            self._asked_of(target).discard(file)
+            self._replicator.bring(file, target)
+            if transfer := self._replicator.transfers.get((target, file)):
+                ordered[target] = transfer
+        return ordered
 
     def _asked_of(self, target: str) -> set[str]:
         return self._asked_to_read[target, self._roster.machines[target].keeper_epoch]

@@ -50,8 +50,10 @@ class KnownMachine(Struct):
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
-    is_leaving: bool = False  # See leader/departures.py, for this and the next.
+    is_leaving: bool = False  # See leader/departures.py, for this and the next three.
     may_leave: bool = False
+    is_link_reserved: bool = False
+    called_off: tuple[str, ...] = ()
     drain_to_record: str = ""  # See leader/drains.py, for this and the next.
     drain_to_end: str = ""
     guest: bool = False
@@ -126,6 +128,10 @@ class Machines(dict[str, KnownMachine]):
     def is_listed(self, machine: str) -> bool:
         """Are the machine's files known right now?"""
         return machine in self and self[machine].is_listed
+
+    def is_link_reserved(self, machine: str) -> bool:
+        """For last copies. No other shard is then fetched from it."""
+        return machine in self and self[machine].is_link_reserved
 
     def is_guest(self, machine: str) -> bool:
         return machine in self and self[machine].guest

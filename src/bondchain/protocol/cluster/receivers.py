@@ -1,6 +1,8 @@
 """Which machine is asked to fetch an evacuated file, and when another is asked in its place.
 
-A fetch cannot be called off, so one that is asked of a second machine shares the source's link with the
+Last copies under notice cannot wait, and have rules of their own (rescues.py). These are for all others.
+
+Their fetches are not called off, so one that is asked of a second machine shares the source's link with the
 first. If that link is what is slow, every copy is late, and each further receiver makes it later still. So a
 receiver is passed over at once only if something is known against it, as when it reports that its fetches
 wait for its own disk. That leaves those that wait for a link, which may be theirs or the source's. Of these,
@@ -18,9 +20,10 @@ from bondchain.protocol.cluster.racks import share_a_rack
 from bondchain.protocol.cluster.room import Reserves, free_bytes, keeper_report
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import run_of, size_of
+from bondchain.protocol.messages import Fetching
 
 NEXT_TARGET_AFTER_S = 2.0  # And the time for all the copies that the target has been asked for.
-BLIND_RACE_AFTER_S = 15.0  # So much later, if nothing shows who is slow. Most of a notice is left then.
+BLIND_RACE_AFTER_S = 15.0  # So much later, if nothing shows who is slow.
 LIKE_SIZE_FACTOR = 4
 RACE_REST_FACTOR = 8  # The next race waits so many times as long as the raced file had been waited for.
 
@@ -39,6 +42,12 @@ def is_stalled(roster: Roster, machine: str) -> bool:
     return report is not None and report.are_fetches_stalled
 
 
+def fetch_of(roster: Roster, machine: str, file: str) -> Fetching | None:
+    """None unless the machine has said that it is copying this file."""
+    report = keeper_report(roster, machine)
+    return next((each for each in report.fetches if each.name == file), None) if report else None
+
+
 class Receivers:
     def __init__(self, roster: Roster) -> None:
         self._roster, self._reserves = roster, Reserves(roster)
@@ -55,9 +64,10 @@ class Receivers:
         """
         roster = self._roster
 
-        def drawbacks(target: str) -> tuple[int, bool, bool, bool, bool, int]:
+        def drawbacks(target: str) -> tuple[int, ...]:
             return (
                 tried.passed_over.count(target),
+                not fetch_of(roster, target, file),
                 free_bytes(roster, target) < size_of(file),
                 target in self._outrun or roster.is_backed_off(target) or is_stalled(roster, target),
                 bool(tried.passed_over) and target not in self._prompt,  # Races are too few to waste.
@@ -70,13 +80,17 @@ class Receivers:
                 return target
         return ranked[0] if ranked and may_fill else ""
 
+    def release(self, target: str, file: str) -> None:
+        """It was chosen, and need not fetch the file after all."""
+        self._reserves.release(target, file)
+
     def follow_up(self, file: str, asked: Collection[str], tried: Try) -> Try:
         """The same try, or the next if it is time to pass over the machines that have been asked."""
         now_s, late_s = self._roster.clock.now_s, self._late_s(asked, tried)
         if late_s <= 0:
             return tried
         latest = [tried.target] if tried.target in asked else list(asked)
-        if not all(self._is_failing(each, file) for each in latest):
+        if not all(self.is_failing(each, file) for each in latest):
             is_blind = size_of(file) > LIKE_SIZE_FACTOR * self._prompt_bytes
             if now_s < self._next_race_s or (is_blind and late_s < BLIND_RACE_AFTER_S):
                 return tried
@@ -97,7 +111,7 @@ class Receivers:
         patience_s = NEXT_TARGET_AFTER_S + max(self._roster.machines[each].backlog_s for each in asked)
         return self._roster.clock.now_s - tried.since_s - patience_s
 
-    def _is_failing(self, target: str, file: str) -> bool:
+    def is_failing(self, target: str, file: str) -> bool:
         report = keeper_report(self._roster, target)
         has_failed_to_fetch = report is None or run_of(file) in report.runs_that_lack_files
         has_bad_disk = is_stalled(self._roster, target) or self._roster.is_excluded(target)

@@ -17,7 +17,7 @@ from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import Ring, able_outside, share_a_rack, spread_first
 from bondchain.protocol.cluster.room import DiskRoom
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, size_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest
 from bondchain.protocol.permits import permit_for
 
@@ -32,8 +32,8 @@ ANYWHERE = ""  # In place of a machine: for how long a file has been needed at a
 class Replicator:
     """The transfers of one pass. Only their ages carry over to the next, to notice who never delivers."""
 
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
+    def __init__(self, roster: Roster, may_use_reserved_links: bool = False) -> None:
+        self._roster, self._may_use_reserved_links = roster, may_use_reserved_links
         self.room = DiskRoom(roster)
         self.disk_slack_s = 0.0  # How much longer than usual a copy may take, because writes are slow now.
         # These three go by the receiving machine and the file's name.
@@ -62,6 +62,9 @@ class Replicator:
         sources = roster.machines.places(name)
         if original and roster.machines.is_listed(original.machine) and original not in sources:
             sources.append(original)
+        if roster.machines.are_last_copies_moving and self._must_give_way(name):
+            is_reserved = roster.machines.is_link_reserved
+            sources = [each for each in sources if each.machine == machine or not is_reserved(each.machine)]
         if sources:
             source = self._choose_source(name, machine, sources)
             keeper = roster.machines[source.machine].keeper
@@ -186,6 +189,9 @@ class Replicator:
         self.bring(name, machine := ranked[failed_tries % len(ranked)])
         self._age_s(machine, name)
         return None
+
+    def _must_give_way(self, name: str) -> bool:
+        return not self._may_use_reserved_links and CheckpointName.parse(folder_of(name)) is not None
 
     def _prefers_other_rack(self, name: str) -> bool:
         """Only for a while, or a partition between racks would keep a file from being saved.

@@ -57,6 +57,12 @@ class Reserves:
         self._admitted_bytes[machine] += size_of(name)
         return True
 
+    def release(self, machine: str, name: str) -> None:
+        """The file will not come after all."""
+        if name in self._admitted[machine]:
+            self._admitted[machine].remove(name)
+            self._admitted_bytes[machine] -= size_of(name)
+
     def _held(self, machine: str) -> int:
         """The bytes that it had before. They are added up only once, and only for a disk with little room."""
         if machine not in self._held_bytes:

@@ -279,6 +279,13 @@ class Roster:
         """Has it been given notice, or is its machine being drained?"""
         return node.report.leaving or self.declared.states.get(node.identity.machine) == "draining"
 
+    def notice_left_s(self, names: Iterable[str]) -> float:
+        """Until the first of these nodes is stopped. Infinite if none has said that it will be."""
+        reports = (self.nodes[name].report for name in names if self.responsive(name))
+        return min(
+            (each.notice_left_s for each in reports if each.notice_left_s is not None), default=math.inf
+        )
+
     def _able_nodes(self) -> list[KnownNode]:
         return [
             node

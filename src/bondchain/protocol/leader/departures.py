@@ -15,40 +15,65 @@ When all machines that compute are stopped, their files pile up on the coordinat
 stops the store. So a machine that computes nothing keeps a reserve (cluster/room.py). A file that finds no
 room is waited for like any other, so its machine logs that the notice did not suffice.
 
-The runs are then suspended, and their last checkpoints must cross the same links. A fetch cannot be called
-off, so older states *give way* from the first moment: few move at once, and they come last in each order.
+The runs are then suspended, and their last checkpoints must cross the same links. What was confirmed as saved
+comes before work that can be computed again. So a machine's link is *reserved* while such last copies cross
+it: no other shard is fetched from there, and fetches that are no longer ordered are called off. Only a
+run's own checkpoints make way for its next: an older one always, and the newest if it cannot arrive in time.
 """
 
-import math
+from collections import Counter
+from collections.abc import Mapping
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.evacuation import Evacuation
-from bondchain.protocol.cluster.receivers import Receivers
+from bondchain.protocol.cluster.evacuation import Evacuation, Need, Rank
+from bondchain.protocol.cluster.receivers import Receivers, fetch_of
+from bondchain.protocol.cluster.rescues import Rescues
+from bondchain.protocol.cluster.room import keeper_report
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.files import Transfer
+from bondchain.protocol.files import Transfer, run_of
 from bondchain.protocol.ledger import Ledger
+from bondchain.system.rate import MovingRate
 
 SPARE_TIME_S = 5.0  # From when the machine has handed over its work. It bounds what a reboot is slowed by.
-GIVE_WAY_S = 30.0  # At most. States were confirmed as saved, so they get the rest of the notice.
-GIVING_WAY_WINDOW_BYTES = 2**19  # Of each disk. A larger shard moves alone.
+RATE_WINDOW_S = 6.0  # Last copies of which no byte has arrived for so long hold nothing else up.
+MEASURE_FOR_S = 3.0  # Before it is said that they cannot arrive in time.
+CALL_OFF_AFTER_S = 1.0  # A small file reserves a link for less, and is not worth the bytes that others lose.
 
 
 class Departure:
-    def __init__(self, name: str, roster: Roster, ledger: Ledger, receivers: Receivers) -> None:
-        self._name, self._roster = name, roster
-        self.evacuation = Evacuation(name, roster, ledger, receivers)
+    def __init__(self, name: str, roster: Roster, evacuation: Evacuation) -> None:
+        self._name, self._roster, self.evacuation = name, roster, evacuation
         self._idle_since_s: float | None = None
+        # The rank whose last copies are crossing the link, since when, and how fast.
+        self._rank: Rank | None = None
+        self._rank_since_s, self._rate = 0.0, MovingRate(RATE_WINDOW_S)
+        self._arrived_bytes, self._arrived_s = 0, 0.0  # With the time at which that last changed.
+        self._are_restart_points_hopeless = False
 
-    def tick(self, staying: list[str], is_idle: bool, is_any_unsafe: bool, leaver_count: int) -> bool:
+    @property
+    def is_link_reserved(self) -> bool:
+        return self._rank is not None and self._rank <= Rank.RESTART_POINT and self.evacuation.do_ranks_wait
+
+    def tick(self, staying: list[str], nodes: list[str], is_any_unsafe: bool, leaver_count: int) -> bool:
         """Returns whether the machine may go. Of those that are `staying`, some may be silent just now."""
         roster, evacuation, machines = self._roster, self.evacuation, self._roster.machines
+        shares = [share for name in nodes for share in roster.nodes[name].runs.values()]
+        is_idle, is_saving = not shares, any(share.shards or share.begun for share in shares)
         if is_idle and self._idle_since_s is None:
             self._idle_since_s = roster.clock.now_s
 
         target_count = len(machines.apart(evacuation.find_targets()))
         copy_count = 2 if target_count >= 2 else 1
-        are_second_copies_due = is_idle and not is_any_unsafe
-        evacuation.tick(copy_count, lambda need: are_second_copies_due or not need.safe_count, leaver_count)
+
+        def is_due(need: Need) -> bool:
+            if need.safe_count:
+                return is_idle and not is_any_unsafe
+            if need.listed_count or not is_saving:
+                return True
+            return need.rank <= (Rank.LASTING if self._are_restart_points_hopeless else Rank.RESTART_POINT)
+
+        evacuation.tick(copy_count, is_due, leaver_count)
+        self._measure(roster.notice_left_s(nodes))
 
         if not machines.is_listed(self._name):  # A disk that cannot be read has nothing to hand over.
             return not machines.is_listing(self._name)
@@ -60,44 +85,62 @@ class Departure:
         has_spare_time = roster.clock.now_s - self._idle_since_s < SPARE_TIME_S
         return not any(has_spare_time or not need.safe_count for need in needs)
 
+    def _measure(self, notice_left_s: float) -> None:
+        evacuation, now_s = self.evacuation, self._roster.clock.now_s
+        if evacuation.moving_rank != self._rank:
+            self._rank, self._rank_since_s = evacuation.moving_rank, now_s
+            self._rate = MovingRate(RATE_WINDOW_S)
+        received_bytes, lacking_bytes = Counter[Need](), Counter[str]()
+        for need, target, _ in evacuation.transfers:
+            if not need.listed_count and need.rank == self._rank:
+                fetch = fetch_of(self._roster, target, need.file)
+                received_bytes[need] = max(received_bytes[need], fetch.received_bytes if fetch else 0)
+        for need, size_bytes in received_bytes.items():
+            lacking_bytes[run_of(need.file)] += need.size_bytes - size_bytes
+        if (arrived_bytes := evacuation.rescued_bytes + received_bytes.total()) != self._arrived_bytes:
+            self._arrived_bytes, self._arrived_s = arrived_bytes, now_s
+        self._rate.add(now_s, arrived_bytes)
+        evacuation.do_ranks_wait = now_s - max(self._rank_since_s, self._arrived_s) < RATE_WINDOW_S
+        if self._rank == Rank.RESTART_POINT and now_s - self._rank_since_s >= MEASURE_FOR_S:
+            self._are_restart_points_hopeless = min(lacking_bytes.values()) > self._rate.per_s * notice_left_s
+
 
 class Departures:
     def __init__(self, roster: Roster, ledger: Ledger) -> None:
         self._roster, self._ledger = roster, ledger
         self.by_machine: dict[str, Departure] = {}
         self._receivers = Receivers(roster)  # For all that leave together.
-        self._suspending_since_s: float | None = None
-        self._do_states_give_way = False
+        self._rescues = Rescues(roster, self._receivers)  # Likewise.
+        self._unwanted_since_s: dict[tuple[str, str], float] = {}  # Fetches, by receiver and file.
 
     def tick(self) -> None:
         """Also notes, for each machine's orders, whether it may go."""
         roster, machines = self._roster, self._roster.machines
-        leavers = [
-            node for name, node in roster.nodes.items() if node.report.leaving and roster.responsive(name)
-        ]
-        leaving = dict.fromkeys(node.identity.machine for node in leavers)
+        leaving: dict[str, list[str]] = {}  # The nodes, by machine.
+        for name, node in roster.nodes.items():
+            if node.report.leaving and roster.responsive(name):
+                leaving.setdefault(node.identity.machine, []).append(name)
         for name, machine in machines.items():
-            machine.is_leaving = name in leaving
+            machine.is_leaving, machine.is_link_reserved, machine.called_off = name in leaving, False, ()
             machine.may_leave = machine.is_leaving and (machine.guest or roster.closing)
         if leaving and not self.by_machine:
-            self._receivers, self._suspending_since_s = Receivers(roster), None
+            self._receivers = Receivers(roster)
+            self._rescues = Rescues(roster, self._receivers)
         machines.are_last_copies_moving = False
         self.by_machine = {
-            name: self.by_machine.get(name) or Departure(name, roster, self._ledger, self._receivers)
+            name: self.by_machine.get(name) or self._begin(name)
             for name in leaving
             if not machines[name].may_leave
         }
         if not self.by_machine:
             return
-        busy = {node.identity.machine for node in leavers if node.runs}
         staying, computing = self._staying_machines(), self._machines_that_go_on_computing()
         self._receivers.with_reserve = machines.keys() - computing
         count, is_any_unsafe = len(self.by_machine), bool(self._last_copies_under_way())
-        self._note_suspension(is_under_way=bool(busy) and not computing)
-        window_bytes = GIVING_WAY_WINDOW_BYTES if self._do_states_give_way else math.inf
+        self._rescues.begin_tick()
         for name, departure in self.by_machine.items():
-            departure.evacuation.state_window_bytes = window_bytes
-            machines[name].may_leave = departure.tick(staying, name not in busy, is_any_unsafe, count)
+            machines[name].may_leave = departure.tick(staying, leaving[name], is_any_unsafe, count)
+            machines[name].is_link_reserved = departure.is_link_reserved
             if computing:  # Otherwise the runs' last checkpoints are saved soonest by all disks.
                 roster.backoff.add(name, Why.LEAVING, SILENT_AFTER_S)
         machines.are_last_copies_moving = any(each.address for each in self._last_copies_under_way())
@@ -108,18 +151,28 @@ class Departures:
         first: dict[tuple[str, str], Transfer] = {}
         further: dict[tuple[str, str], Transfer] = {}
         for need, target, transfer in sorted(every, key=lambda each: each[:2]):
-            can_wait = need.safe_count or (need.is_checkpoint and self._do_states_give_way)
-            (further if can_wait else first).setdefault((target, need.file), transfer)
+            (further if need.safe_count else first).setdefault((target, need.file), transfer)
         return (
             [(target, transfer) for (target, _), transfer in first.items()],
             [(target, transfer) for (target, _), transfer in further.items()],
         )
 
-    def _note_suspension(self, is_under_way: bool) -> None:
-        now_s = self._roster.clock.now_s
-        since_s = now_s if self._suspending_since_s is None else self._suspending_since_s
-        self._suspending_since_s = since_s if is_under_way else None
-        self._do_states_give_way = is_under_way and now_s - since_s < GIVE_WAY_S
+    def call_off_all_but(self, ordered: Mapping[str, list[Transfer]]) -> None:
+        """Note, for each machine's orders, its fetches of leaving files that nobody wants any more."""
+        roster = self._roster
+        now_s, earlier, self._unwanted_since_s = roster.clock.now_s, self._unwanted_since_s, {}
+        # Until a survey is whole, a fetch that is not ordered may only not have been thought of yet.
+        surveyed = [name for name, each in self.by_machine.items() if each.evacuation.is_current]
+        for name, machine in roster.machines.items() if surveyed else ():
+            report, wanted = keeper_report(roster, name), {each.name for each in ordered.get(name, ())}
+            for file in (each.name for each in report.fetches) if report else ():
+                if file not in wanted and any(roster.machines.has(leaver, file) for leaver in surveyed):
+                    since_s = self._unwanted_since_s[name, file] = earlier.get((name, file), now_s)
+                    machine.called_off += (file,) if now_s - since_s >= CALL_OFF_AFTER_S else ()
+
+    def _begin(self, name: str) -> Departure:
+        evacuation = Evacuation(name, self._roster, self._ledger, self._receivers, self._rescues)
+        return Departure(name, self._roster, evacuation)
 
     def _last_copies_under_way(self) -> list[Transfer]:
         """But for those that are asked of a failing disk, which must not hold up all other copies."""

@@ -147,6 +147,7 @@ class Dispatcher:
             fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
+            called_off=machine.called_off,
         )
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:

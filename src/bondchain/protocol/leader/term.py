@@ -135,7 +135,8 @@ class Term:
             self._emit(Commit(self.number, changes))
         with tolerate("the orders"):
             under_way = dict.fromkeys([*self.controllers, *self._runs.opening, *self._runs_of_broken_jobs()])
-            for order in self._dispatcher.orders(under_way, self._transfers()):
+            self.departures.call_off_all_but(transfers := self._transfers())
+            for order in self._dispatcher.orders(under_way, transfers):
                 self._emit(order)
 
     def _tidy(self) -> None:

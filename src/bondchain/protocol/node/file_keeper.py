@@ -16,6 +16,7 @@ from collections import OrderedDict
 from itertools import islice
 from typing import NamedTuple
 
+from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.files import (
     DAMAGED,
     DRAINED,
@@ -33,7 +34,7 @@ from bondchain.protocol.files import (
     run_of,
     size_of,
 )
-from bondchain.protocol.messages import FileOrders, Inventory
+from bondchain.protocol.messages import Fetching, FileOrders, Inventory
 from bondchain.protocol.names import job_number, job_of
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.fresh_mark import RENEW_EVERY_S, FreshMark
@@ -48,12 +49,14 @@ from bondchain.protocol.tasks import (
     Task,
     WriteMark,
 )
+from bondchain.system.rate import MovingRate
 
 RETRY_S = 0.5
 # A source that failed is avoided for as long as it kept us waiting, up to this. By then the leader, which
 # takes the sources in turns of a second, has offered another.
 LONGEST_SOURCE_BACKOFF_S = 2.0
 STALLED_AFTER_S, PROMPT_DISK_BYTES_PER_S = 1.5, 20e6  # For checking and syncing what has been fetched.
+FETCH_RATE_WINDOW_S = 2.0
 SCAN_EVERY_S = 1.0  # And a further second for each thousand files.
 HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but not for this long.
 SLOW_SCAN_FACTOR = 4  # While the disk finishes other tasks it is only slow, and a scan gets this much longer.
@@ -106,6 +109,7 @@ class FileKeeper:
         self._not_before_s: dict[str, float] = {}  # By key. "page" and the sources that failed have one too.
         self._failed_fetches: set[str] = set()  # The files whose last fetch failed, while they are wanted.
         self._fetches_moved_s = 0.0  # When one last ended, or waited for its source.
+        self._fetch_rates: dict[FetchFile, MovingRate] = {}  # Of those under way, but for mere reads.
 
     def follow(self, file_orders: FileOrders) -> None:
         is_appointed_anew = self.is_dismissed or file_orders.keeper_epoch != self._orders.keeper_epoch
@@ -123,6 +127,9 @@ class FileKeeper:
         self._just_read &= self._unheard.keys()
         self._sites_in = {name: sites for name, sites in self._sites_in.items() if name in self._unheard}
         self._failed_fetches &= {transfer.name for transfer in file_orders.transfers}
+        for task in self._fetch_rates:
+            if task.transfer.name in file_orders.called_off:
+                task.watch.stop()
         self._list_needed_jobs_next()
         self.work()
 
@@ -151,6 +158,17 @@ class FileKeeper:
     def runs_that_lack_files(self) -> tuple[str, ...]:
         """Those with a file that is wanted here, and that could not be fetched at the last try."""
         return tuple(sorted(set(map(run_of, self._failed_fetches)))) if not self.is_dismissed else ()
+
+    def fetches(self) -> tuple[Fetching, ...]:
+        """Ask once for each report."""
+        now_s, found = self._clock.now_s, []
+        for task, rate in self._fetch_rates.items():
+            name, address, received_bytes = task.transfer.name, task.transfer.address, task.watch.term_count
+            rate.add(now_s, received_bytes)
+            lacking_bytes = min(max(0, size_of(name) - received_bytes), MOST_BYTES) if address else 0
+            elapsed_s = now_s - self._under_way[task].began_s
+            found.append(Fetching(name, address or "", elapsed_s, received_bytes, lacking_bytes, rate.per_s))
+        return tuple(found)
 
     def note_receiving(self) -> None:
         self._fetches_moved_s = self._clock.now_s
@@ -193,9 +211,10 @@ class FileKeeper:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
         for transfer in self._orders.transfers:
-            is_due = transfer.name not in self._files or self._is_doubted(transfer)
-            if is_due and self._has_room_for(transfer.name) and self._may_use_source(transfer):
-                self._start(FetchFile(transfer), transfer.name, 0.0)
+            is_here = transfer.name in self._files
+            is_due = not is_here or self._is_doubted(transfer)
+            if is_due and self._has_room_for(transfer.name, is_here) and self._may_use_source(transfer):
+                self._fetch(transfer)
         if self._may("scrub"):
             self._scrub()
         if self._set_aside and self._may("retry"):
@@ -209,6 +228,7 @@ class FileKeeper:
             self._scan_overdue_s = max(self._scan_overdue_s, min(now_s + HUNG_AFTER_S, latest_s))
         if isinstance(task, FetchFile):
             self._fetches_moved_s = now_s
+            self._fetch_rates.pop(task, None)
         match task, result:
             case ScanFiles(keeper_epoch=keeper_epoch), Scanned() as scanned:
                 self._take_scan(scanned, keeper_epoch)
@@ -220,6 +240,8 @@ class FileKeeper:
                 self._take_drain_id(drain_id)
             case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
                 self._scan_by(began_s + SCAN_EVERY_S)
+            case FetchFile(), FetchError() if task.watch.is_stopped:
+                pass
             case FetchFile(transfer), FetchError():
                 self._failed_fetches.add(transfer.name)
                 if transfer.must_read:  # Likewise.
@@ -248,6 +270,13 @@ class FileKeeper:
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
+
+    def _fetch(self, transfer: Transfer) -> None:
+        task = FetchFile(transfer, is_listed=transfer.name in self._files)
+        self._start(task, transfer.name, 0.0)
+        if not task.is_listed and WHOLE_NAME.fullmatch(transfer.name):
+            self._fetch_rates[task] = MovingRate(FETCH_RATE_WINDOW_S)
+            self._fetch_rates[task].add(self._clock.now_s, 0)
 
     def _renew_fresh_mark(self) -> None:
         mark, orders = self._fresh_mark, self._orders
@@ -303,9 +332,13 @@ class FileKeeper:
         is_one_too_many = transfer.is_from_guest and guest_count >= PARALLEL_GUEST_TRANSFERS
         return not is_one_too_many and self._may(_source(transfer))
 
-    def _has_room_for(self, key: str) -> bool:
-        """The chores take no room, or on a slow disk they would hold up half of the copies."""
-        return len(self._busy_keys() - {"scan", "scrub", "retry"}) < PARALLEL_TRANSFERS and self._may(key)
+    def _has_room_for(self, key: str, is_read: bool = False) -> bool:
+        """The chores take no room, or on a slow disk they would hold up half of the copies.
+
+        A mere read has one more place, so that it never waits for fetches on a slow link.
+        """
+        taken_count = len(self._busy_keys() - {"scan", "scrub", "retry"})
+        return taken_count < PARALLEL_TRANSFERS + is_read and self._may(key)
 
     def _start(self, task: Task, key: str, rest_s: float) -> None:
         self._under_way[task] = _UnderWay(key, self._clock.now_s, rest_s)

@@ -44,7 +44,8 @@ from bondchain.protocol.tasks import (
 from bondchain.protocol.timings import CoreShare, Stopwatch
 
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
-ABANDONED_AFTER_S = 10.0  # If no coordinator has been heard for so long, nobody will move its files.
+ABANDONED_AFTER_S = 10.0  # If no coordinator has been heard for so long, nobody will relieve the node.
+LONGEST_NOTICE_S = 1e6  # That a report tells of.
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.
 HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later, its link sends it again.
 UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
@@ -70,6 +71,7 @@ class Node:
         self._running: dict[ComputeTask, None] = {}  # Those of them that have a thread, oldest first.
         self._turn = 0  # Counts the threads that were handed out.
         self._leaving_since_s: float | None = None
+        self._notice_left_s: float | None = None
         self._coordinator_heard_s = -math.inf
         # The rest is for reports, and for loans.
         self._pings: dict[str, int] = {}
@@ -120,14 +122,17 @@ class Node:
         """Does it take part in a run, or may it lend to one?"""
         return bool(self.run_shares or self.orders.lendings)
 
-    def leave(self) -> bool:
-        """Ask to be relieved, and say whether stopping now would lose neither work nor files."""
+    def leave(self, notice_left_s: float | None = None) -> bool:
+        """Ask to be relieved, and say whether waiting any longer would save neither work nor files."""
+        self._notice_left_s = notice_left_s and min(notice_left_s, LONGEST_NOTICE_S)
         if self._leaving_since_s is None:
             self._leaving_since_s, self._context.has_news = self._clock.now_s, True
         now_s = self._clock.now_s
         is_abandoned = now_s - self._coordinator_heard_s >= ABANDONED_AFTER_S
-        is_rid_of_files = self.orders.may_leave or self.identity.guest or is_abandoned
-        return is_rid_of_files and not self.run_shares and now_s - self._leaving_since_s >= LINGER_S
+        is_relieved = (self.orders.may_leave or self.identity.guest) and not self.run_shares
+        has_waited_in_vain = not self.run_shares or now_s - self._leaving_since_s >= ABANDONED_AFTER_S
+        may_go = is_relieved or (is_abandoned and has_waited_in_vain)
+        return may_go and now_s - self._leaving_since_s >= LINGER_S
 
     def shares_with(self, is_peer: Callable[[str], bool]) -> list[RunShare]:
         """The runs here that have not failed, and in which any such node takes part."""
@@ -461,6 +466,8 @@ class Node:
             revocation_count=self.orders.revocation_count,
             runs_that_lack_files=self._keeper.runs_that_lack_files if self._keeper else (),
             are_fetches_stalled=bool(self._keeper and self._keeper.are_fetches_stalled),
+            fetches=self._keeper.fetches() if self._keeper else (),
+            notice_left_s=self._notice_left_s,
             is_short_of_room=self._context.is_short_of_room,
             free_disk_bytes=free_bytes and min(free_bytes, MOST_BYTES),
         )

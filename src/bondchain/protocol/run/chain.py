@@ -112,8 +112,10 @@ class RunController(Controller):
         is_interval_fixed = run.spec.tuning.checkpoint_every_s is not None
         hurry_s = math.inf if is_interval_fixed else self._checkpoints.interval.under_losses_s
         is_memory_short = run.failure_history.has_run_out_of_memory
+        is_suspending = self.state is RunState.SUSPENDING
+        self._run_ahead.notice_left_s = self._roster.notice_left_s(plan.participants if is_suspending else ())
         self._run_ahead.revise(plan, owners, progress, saved.newest_layer, hurry_s, is_memory_short)
-        if self.state is not RunState.SUSPENDING:
+        if not is_suspending:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
                 unsaved_readings=readings[:1] if is_memory_short else readings,
@@ -422,7 +424,7 @@ class RunController(Controller):
 
         if self.state is RunState.RUNNING:
             self._rebalance(draft, plan, reports, workers)
-            if haste.is_leaver_held_up(draft.plan, reports, self._roster) and self._is_checkpoint_far(draft):
+            if self._keeps_a_leaver_too_long(draft, reports):
                 self._checkpoints.drop(draft)
             self._checkpoints.name_next(draft, reports, self.progress, at_once=self._owes_final_state(draft))
         elif just_saved or self._may_suspend_without_saving(draft):
@@ -439,6 +441,13 @@ class RunController(Controller):
             run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer
         )
         return run.held and is_bearable and self._is_checkpoint_far(draft)
+
+    def _keeps_a_leaver_too_long(self, draft: Draft, reports: Reports) -> bool:
+        pending, roster = draft.plan.pending_checkpoint, self._roster
+        if not (pending and (leavers := haste.held_up_leavers(draft.plan, reports, roster))):
+            return False
+        can_wait = haste.can_leavers_wait(leavers, pending.layer, self.progress, roster)
+        return not can_wait or self._is_checkpoint_far(draft)
 
     def _is_checkpoint_far(self, draft: Draft) -> bool:
         pending = draft.plan.pending_checkpoint

@@ -149,6 +149,8 @@ class Checkpoints:
         copies = self._copy_shards(reports, turn=draft.run.checkpoint_count)
         is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
         if not (is_whole and copies):
+            if any(self._roster.machines.is_link_reserved(self._roster.machine_of(each)) for each in reports):
+                headway.step_count, headway.last_step_s = 0, self._roster.clock.now_s  # It waits its turn.
             bytes_per_node = progress.state_bytes / len(plan.participants)
             if self._is_overdue({shard.file for shard in shards}, bytes_per_node):
                 self._timeouts = min(self._timeouts + 1, MOST_TIMEOUTS)

@@ -1,15 +1,16 @@
-"""When somebody waits for a run to give up its nodes, and its gates take minutes.
+"""When somebody waits for a run to give up its nodes, and its next checkpoint is far off.
 
 Usually a node finishes its gates before it hands on their sites, and stays until the pending checkpoint has
 been saved. Usually a suspension saves one more checkpoint. All that costs seconds, and loses nothing. With
-long gates it would cost many minutes, so some work is given up instead:
+long gates or a hot spot it would cost minutes, so some work is given up instead:
 
     a drain, or notice      The node's long tasks are stopped, and their sites' new owners begin them again.
                             A pending checkpoint that would keep the node is dropped, and named anew.
     an owner's suspension   The run goes back to its newest checkpoint, as it would after a crash.
 
 A suspension that makes room for other runs always saves first, or a run whose turns are shorter than its
-layers would never get on. So does that of a whole cluster that is stopping, for as long as its notice lasts.
+layers would never get on. So does that of a whole cluster that is stopping, for as long as its notice lasts,
+and so it takes a layer that the slowest site reaches early in that time.
 """
 
 from bondchain.protocol.cluster.roster import Roster
@@ -19,6 +20,7 @@ from bondchain.protocol.run.progress import Progress, TimeLeft
 
 SOON_S = 8.0  # A checkpoint whose layer all sites reach within this time is waited for.
 LONG_GATE_S = 3.0  # So is any other, unless a gate or a step of a reading has been under way for so long.
+LEAVING_TAKES_S = 5.0  # With no more of its notice left, a node waits for no checkpoint. It has files too.
 UNAVOIDABLE_LAYERS = 3  # However slow they are, so many may pass from one checkpoint to the next.
 
 
@@ -28,13 +30,25 @@ def hurried_leavers(plan: AttemptPlan, roster: Roster) -> tuple[str, ...]:
     return tuple(node.identity.name for node in leavers if node and roster.is_leaving(node))
 
 
-def is_leaver_held_up(plan: AttemptPlan, reports: Reports, roster: Roster) -> bool:
-    """Has one handed on all its sites, but must stay for the values that it gave the pending checkpoint?"""
+def held_up_leavers(plan: AttemptPlan, reports: Reports, roster: Roster) -> list[str]:
+    """Those that have handed on all their sites, but stay for the values they gave the pending checkpoint."""
     if plan.pending_checkpoint is None:
-        return False
+        return []
     serial = plan.pending_checkpoint.serial
-    own = (reports[name] for name in hurried_leavers(plan, roster) if name in reports)
-    return any(each.checkpoint_serial == serial and each.given_count and not len(each.sites) for each in own)
+    return [
+        name
+        for name in hurried_leavers(plan, roster)
+        if (own := reports.get(name)) and own.checkpoint_serial == serial
+        if own.given_count and not len(own.sites)
+    ]
+
+
+def can_leavers_wait(names: list[str], layer: int, progress: Progress, roster: Roster) -> bool:
+    """For a checkpoint at this layer. A node whose notice ends first takes the attempt with it."""
+    if any(roster.machines.is_link_reserved(roster.machine_of(name)) for name in names):
+        return False
+    reach_s = max(0, layer - progress.slowest) / progress.possible_layers_per_s
+    return reach_s <= min(SOON_S, roster.notice_left_s(names) - LEAVING_TAKES_S)
 
 
 def is_far_off(layer: int, progress: Progress, time_left: TimeLeft) -> bool:

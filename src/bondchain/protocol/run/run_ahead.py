@@ -25,6 +25,7 @@ from bondchain.protocol.run.progress import Progress
 
 CATCH_UP_SHARE = 1 / 4  # Of the bound on unsaved work: the time that the slowest site may need to catch up.
 NOTICE_CATCH_UP_S = 10.0  # The same time, for a run that would have to be saved within a machine's notice.
+NOTICE_CATCH_UP_SHARE = 1 / 8  # Of what is left of a notice, once that has been given.
 RETAINED_MEMORY_SHARE = 0.05  # Of a node's memory.
 FREELY_RETAINED_BYTES = 2**29  # Beyond this, a node retains at most half as much as its share of the state.
 MOST_RETAINED_PER_S = 16  # Layers. Batches of small gates stop at each, and each costs a round of orders.
@@ -50,6 +51,7 @@ class RunAhead:
         self.retention: Retention | None = None  # For the nodes' orders.
         self.most_lead_layers = LEAST_LEAD_LAYERS  # For the horizon.
         self.cannot_spare_a_machine = False  # For its memory. A notice would then suspend it.
+        self.notice_left_s = math.inf  # While a notice does suspend it.
         self.failed_tries = 0  # Checkpoints in a row for which retained values were missing.
 
     def revise(
@@ -71,6 +73,7 @@ class RunAhead:
         if not nodes:
             return
         layers_per_s, catch_up_s = progress.possible_layers_per_s, min(self._catch_up_s, hurry_s)
+        catch_up_s = min(catch_up_s, NOTICE_CATCH_UP_SHARE * self.notice_left_s)
         if self.cannot_spare_a_machine:
             catch_up_s = min(catch_up_s, NOTICE_CATCH_UP_S)
         sizes_bytes = progress.sizes_bytes
@@ -86,7 +89,11 @@ class RunAhead:
         if is_memory_short:
             self.retention, self.most_lead_layers = Retention(), max(LEAST_LEAD_LAYERS, int(safe_layers))
             return
-        every = _power_of_two_below(max(safe_layers, 2 * layers_per_s / MOST_RETAINED_PER_S, 1))
+        # A notice may come at any time. Nodes that lack room widen the spacing, at most to the safe one.
+        notice_layers = NOTICE_CATCH_UP_S * min(1 / slowest_layer_s, layers_per_s)
+        least_every = max(2 * layers_per_s / MOST_RETAINED_PER_S, 1)
+        every = _power_of_two_below(max(min(safe_layers, notice_layers), least_every))
+        safe_every = _power_of_two_below(max(safe_layers, least_every))
 
         room_bytes = int(RETAINED_MEMORY_SHARE * min(node.memory_bytes for node in nodes))
         half_share_bytes = max(FREELY_RETAINED_BYTES, state_bytes / len(nodes) / 2)
@@ -95,7 +102,7 @@ class RunAhead:
         # A step can be thousands of layers, and would spare values that were retained at a narrower spacing.
         from_layer = max(from_layer, saved_layer + 1)
         self.retention = Retention(every, from_layer, room_bytes)
-        affordable_layers = every * (room_bytes * len(nodes) // state_bytes)
+        affordable_layers = safe_every * (room_bytes * len(nodes) // state_bytes)
         # A state that is going to fill its nodes will leave no room for the values that are affordable now.
         lead = (
             int(safe_layers) if self.cannot_spare_a_machine else max(self._catch_up_layers, affordable_layers)

@@ -1,16 +1,27 @@
 """Copying files between machines. Copies have streams of their own, so sites never queue behind one."""
 
 import hmac
+import socket
 import threading
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
+from bondchain.mps.watch import Watch
 from bondchain.protocol.files import WHOLE_NAME, size_of
 from bondchain.protocol.permits import permit_for
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, Fetch, FileSystem
-from bondchain.runtime.net.stream import RECORD_BYTES, GuestLimit, Service, Stream, Trust, call, has_hung_up
+from bondchain.runtime.net.stream import (
+    RECORD_BYTES,
+    GuestLimit,
+    Service,
+    Stream,
+    Trust,
+    call,
+    has_hung_up,
+    received_bytes,
+)
 from bondchain.schemas.shards import content_of, digest_like
 
 SERVICE = b"file"
@@ -70,6 +81,45 @@ def fetch_file(trust: Trust, address: str, name: str, permit: str = "") -> Itera
     stream = call(trust, address, SERVICE, PATIENCE_S)
     with stream.socket:
         yield from _ask_for(stream, address, name, permit)
+
+
+class FetchStreams:
+    """Fetches files for tasks, whose watches count the bytes and can call a fetch off.
+
+    On a slow link one frame may take minutes, so both are done at the socket, by another thread.
+    """
+
+    def __init__(self, trust: Trust) -> None:
+        self._trust, self._lock, self._of_thread = trust, threading.Lock(), threading.local()
+        self._open: dict[socket.socket, tuple[Watch, int]] = {}  # With the bytes of each one's handshake.
+
+    def use_watch(self, watch: Watch) -> None:
+        """For this thread's next fetch."""
+        self._of_thread.watch = watch
+
+    def fetch(self, address: str, name: str, permit: str) -> Iterator[bytes]:
+        stream = call(self._trust, address, SERVICE, PATIENCE_S)
+        with stream.socket as connection:
+            with self._lock:
+                self._open[connection] = self._of_thread.watch, received_bytes(connection)
+            try:
+                yield from _ask_for(stream, address, name, permit)
+            finally:
+                with self._lock:
+                    self._count(connection)
+                    del self._open[connection]
+
+    def tick(self) -> None:
+        with self._lock:
+            for connection, (watch, _) in self._open.items():
+                self._count(connection)
+                if watch.is_stopped:
+                    with suppress(OSError):
+                        connection.shutdown(socket.SHUT_RDWR)
+
+    def _count(self, connection: socket.socket) -> None:
+        watch, handshake_bytes = self._open[connection]
+        watch.term_count = received_bytes(connection) - handshake_bytes
 
 
 class WatchedFetches:

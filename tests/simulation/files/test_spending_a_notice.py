@@ -1,0 +1,142 @@
+"""A notice is short. It goes first to confirmed data, then to unsaved work, and never to what cannot end."""
+
+import pytest
+
+from bondchain.protocol.files import size_of
+from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.ledger import files_of
+from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
+from tests.simulation.files.test_absent_disks import command
+from tests.simulation.files.test_last_copies import finished_runs, sound_holders
+from tests.simulation.files.test_notice import give_notice
+from tests.simulation.harm.narrow_link import NarrowLink
+from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
+
+NOTICE_S = 30.0
+
+
+def take_from(cluster, name, files):
+    volume = cluster.machines[name].volume
+    for file in filter(volume.holds, files):
+        volume.take_away(file)
+
+
+def start_a_job(cluster, qubit_count, checkpoint_every_s):
+    workload = Workload(qubit_count, brickwork(qubit_count, 2000), Request())
+    tuning = Tuning(checkpoint_every_s=checkpoint_every_s, balance=False, run_ahead_layers=8)
+    researcher = Researcher(cluster, workload, tuning=tuning)
+    cluster.world.spawn(researcher._submit())
+    return cluster.until(lambda: researcher.run)
+
+
+@pytest.mark.parametrize(("states_take_s", "has_time_for_both"), [(22, False), (3, True)])
+def test_kept_states_come_before_the_last_checkpoint_when_all_workers_stop(
+    states_take_s, has_time_for_both, monkeypatch
+):
+    with scene(machine_count=3, grace_s=300.0) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        states = [file for file in finished_runs(cluster, 4) if "/checkpoint-" in file]
+        job = start_a_job(cluster, 40, checkpoint_every_s=1000)
+        cluster.world.run_for(10)
+        take_from(cluster, "m0", states)
+        NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / states_take_s)
+        states = [file for file in states if sound_holders(cluster, file)]
+        were_let_go = give_notice(cluster, ["m1", "m2"], NOTICE_S)
+        cluster.until(lambda: len(were_let_go) == 2)
+        assert states and all(sound_holders(cluster, file) == ["m0"] for file in states)
+        assert bool(cluster.observer.ledger.saved[job].manifests) == has_time_for_both
+
+
+@pytest.mark.parametrize("is_hopeless", [False, True])
+def test_a_running_jobs_checkpoint_makes_way_for_its_next_only_if_it_cannot_arrive(is_hopeless, monkeypatch):
+    """In the hopeless case, only the link of the machine that stays is slow."""
+    with scene(machine_count=3, grace_s=300.0) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        start_a_job(cluster, 12, checkpoint_every_s=20)
+        newest = cluster.until(lambda: cluster.saved.manifests)[0]
+        cluster.world.run_for(5)
+        take_from(cluster, "m0", files := files_of([newest]))
+        takes_s, only_to = (10 * NOTICE_S, "m0") if is_hopeless else (0.7 * NOTICE_S, None)
+        NarrowLink(cluster, monkeypatch, sum(map(size_of, files)) / takes_s, only_to)
+        were_let_go = give_notice(cluster, ["m1", "m2"], NOTICE_S)
+        cluster.until(lambda: len(were_let_go) == 2)
+        if is_hopeless:
+            assert cluster.saved.newest_layer > newest.layer and cluster.world.tally["history: suspended"]
+        else:
+            assert all(sound_holders(cluster, file) == ["m0"] for file in files)
+
+
+@pytest.mark.parametrize("crawler_count", [2, 6, 20])
+@pytest.mark.parametrize("run_count", [1, 8])
+def test_receivers_whose_own_links_crawl_do_not_use_up_the_notice(run_count, crawler_count, monkeypatch):
+    with scene(machine_count=3, grace_s=300.0) as cluster:
+        cluster.world.run_for(5)
+        files = [file for file in finished_runs(cluster, run_count) if "/checkpoint-" in file]
+        for _ in range(crawler_count):
+            NarrowLink(cluster, monkeypatch, bytes_per_s=20, only_to=cluster.add_machine().name)
+        cluster.world.run_for(5)
+        assert any("m0" not in sound_holders(cluster, file) for file in files)
+        were_let_go = give_notice(cluster, ["m1", "m2"], 15.0)
+        cluster.until(lambda: len(were_let_go) == 2)
+        assert all(sound_holders(cluster, file) for file in files)
+
+
+def test_reading_the_copies_that_stay_takes_no_syncs():
+    """With thousands of small files, those would use up the notice."""
+    with scene(machine_count=2) as cluster:
+        cluster.world.run_for(5)
+        finished_runs(cluster, 2)
+        cluster.world.run_for(10)
+        cluster.machines["m0"].volume.hanging_calls = ("sync", "sync_folder")
+        were_let_go = give_notice(cluster, ["m1"], 8.0)
+        assert cluster.until(lambda: were_let_go) == {"m1": True}
+
+
+def start_beside_a_hot_spot(cluster, checkpoint_every_s):
+    """No gate joins sites 0-3 to the rest. Their gates are short, but they are over a minute behind."""
+    cluster.world.run_for(2)
+    cluster.only_keep_files("n0")
+    cluster.world.run_for(3)
+    places = [(layer, bond) for layer, bond in brickwork(8, 1000) if bond != 3]
+    tuning = Tuning(balance=False, checkpoint_every_s=checkpoint_every_s, max_unsaved_s=3600)
+    cluster.submit_workload(Workload(8, places, Request(), max_bond=1024), tuning)
+    cluster.machines["m1"].slowness = 800
+    cluster.until(lambda: cluster.run and cluster.run.started_at)
+    cluster.world.run_for(25)
+    progress = cluster.leader().core.term.controllers["r1"].progress
+    assert (progress.front - progress.slowest) / progress.layers_per_s > 2 * NOTICE_S
+    return progress
+
+
+def test_a_reboot_does_not_wait_for_a_checkpoint_that_a_hot_spot_is_far_from():
+    with scene(machine_count=3, gate_s=0.002) as cluster:
+        start_beside_a_hot_spot(cluster, checkpoint_every_s=15)
+        assert cluster.run.plan.pending_checkpoint
+        were_let_go = give_notice(cluster, ["m2"], NOTICE_S)
+        assert cluster.until(lambda: were_let_go) == {"m2": True}
+        cluster.world.run_for(15)
+        assert cluster.run.attempt == 1
+
+
+def test_stopping_all_workers_saves_a_layer_that_a_hot_spot_reaches_in_time():
+    with scene(machine_count=3, gate_s=0.002) as cluster:
+        slowest = start_beside_a_hot_spot(cluster, checkpoint_every_s=1000).slowest
+        were_let_go = give_notice(cluster, ["m1", "m2"], NOTICE_S)
+        cluster.until(lambda: len(were_let_go) == 2)
+        assert cluster.saved.newest_layer >= slowest > 0
+
+
+def test_a_machine_that_was_revoked_in_a_run_does_not_wait_out_its_notice():
+    with scene(machine_count=3) as cluster:
+        cluster.submit(depth=1000)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        cluster.network.cut({"m0", "m2"}, {"m1"})  # As TLS does.
+        command(cluster, Declare("m1", "revoked"))
+        assert cluster.processes["n1"].core.run_shares
+        were_let_go = give_notice(cluster, ["m1"])
+        cluster.until(lambda: were_let_go, within_s=15)
