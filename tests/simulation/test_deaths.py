@@ -120,3 +120,16 @@ def test_a_new_leader_goes_on_saving_often_after_a_loss():
         cluster.world.run_for(20)
         assert cluster.store.term > term and cluster.run.attempt == 2
         assert cluster.run.checkpoint_count >= count + 5
+
+
+def test_a_new_leader_goes_on_making_third_copies():
+    with scene(machine_count=7, coordinator_count=3, grace_s=GRACE_S) as cluster:
+        start_a_run(cluster, checkpoint_every_s=None)
+        for name in "m6", "m5":
+            cluster.kill(cluster.machines[name])
+            cluster.world.run_for(10)
+        pause(cluster, [old := cluster.leader()], for_s=GRACE_S)
+        count = cluster.run.checkpoint_count
+        cluster.until(lambda: cluster.run.checkpoint_count > count)
+        cluster.until(lambda: {len(holders) for holders in holders_of_newest(cluster)} == {3}, within_s=15)
+        assert cluster.leader() is not old

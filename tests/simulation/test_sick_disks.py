@@ -6,7 +6,7 @@ from contextlib import contextmanager
 import pytest
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.leader.jobs import NO_ROOM
 from bondchain.protocol.run.run_ahead import LEAST_LEAD_LAYERS
 from bondchain.readout.request import Request
@@ -163,13 +163,55 @@ def run_that_needs_m1(small_states=1.0, share_done=0.2, keep_state=False):
 def test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs(ailment, keep_state):
     with run_that_needs_m1(keep_state=keep_state) as cluster:
         setattr(cluster.machines["m1"].volume, ailment, ("create",))
-        cluster.until(lambda: cluster.run.gates_done_at, within_s=400)
-        assert cluster.world.tally["history: checkpoint_failed"]
-        cluster.world.run_for(60)
-        assert "the disk of m1" in cluster.status().reason or (cluster.run.phase == "done" and not keep_state)
+        cluster.until(lambda: cluster.saved.manifests, within_s=40)
+        assert not cluster.run.gates_done_at
+        cluster.until(lambda: "the disk of m1" in " ".join(cluster.status().warnings), within_s=40)
+        cluster.until(lambda: cluster.run.phase == "done", within_s=400)
         setattr(cluster.machines["m1"].volume, ailment, ())
         cluster.finish()
         assert cluster.run.attempt == 1
+
+
+@pytest.mark.parametrize("ailment", ["hanging_calls", "refused_calls"])
+def test_a_suspension_saves_the_sites_of_a_needed_machine_whose_disk_is_sick(ailment, monkeypatch):
+    monkeypatch.setattr(Process, "_hung_write_s", lambda _: 0.0)  # A large write is allowed minutes.
+    with run_that_needs_m1() as cluster:
+        setattr(cluster.machines["m1"].volume, ailment, ("sync",))
+        gates_done = cluster.status().gates_done
+        cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+        cluster.until(lambda: not cluster.run.plan, within_s=30)
+        assert [each.gate_index >= gates_done for each in cluster.saved.manifests] == [True]
+        cluster.until(lambda: not cluster.processes["n1"].core.held_files.names, within_s=15)
+        setattr(cluster.machines["m1"].volume, ailment, ())
+        cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
+        cluster.finish()
+
+
+def test_a_needed_machine_that_is_stopped_just_after_its_disk_began_to_hang_costs_no_work():
+    with run_that_needs_m1() as cluster:
+        machine, gates_done = cluster.machines["m1"], cluster.status().gates_done
+        machine.volume.hanging_calls = CHANGES
+        cluster.world.spawn(let_leave(cluster, machine, 60))
+        cluster.until(lambda: machine.outages)
+        assert [each.gate_index >= gates_done for each in cluster.saved.manifests] == [True]
+
+
+@pytest.mark.parametrize("stopped", ["m0", "m1"])
+@pytest.mark.parametrize("after_s", [0, 5, 10])
+def test_nor_does_a_reading_on_that_disk_roll_the_run_back(after_s, stopped):
+    with run_that_seems_to_need_both(
+        workload(depth=60, every_layers=2), Tuning(checkpoint_every_s=1000)
+    ) as cluster:
+        volume, gates_done = (
+            cluster.machine_of[cluster.run.plan.layout.owner(0)].volume,
+            cluster.status().gates_done,
+        )
+        volume.hanging_calls = CHANGES
+        cluster.world.run_for(after_s)
+        cluster.world.spawn(let_leave(cluster, cluster.machines[stopped], 60))
+        cluster.until(lambda: cluster.machines[stopped].outages)
+        cluster.world.run_for(30)
+        assert cluster.run.attempt == 1 or cluster.status().saved_gate_index >= gates_done
 
 
 def test_a_run_takes_back_a_machine_with_a_sick_disk_once_it_has_grown():
@@ -254,10 +296,8 @@ def test_a_run_is_not_failed_if_the_sound_machines_prove_too_small():
         cluster.until(lambda: cluster.run and cluster.status().gates_done > 150)
         assert not cluster.world.tally[FULL_NODES]
         cluster.machines["m1"].volume.full = True
-        cluster.until(lambda: cluster.world.tally[FULL_NODES], within_s=200)
-        cluster.world.run_for(200)
-        cluster.machines["m1"].volume.full = False
         cluster.until(lambda: cluster.run.phase == "done", within_s=600)
+        assert cluster.run.attempt == 1 and not cluster.world.tally[FULL_NODES]
 
 
 @pytest.mark.parametrize("how", ["notice", "drain"])

@@ -270,6 +270,20 @@ class WriteBegunBatch(WriteWork):
         return sum(isinstance(each, bytes) for each in self.results)
 
 
+class HoldWork(Task):
+    """Work out the file that this write would make, and touch no disk. Gives a `HeldFile`."""
+
+    write: WriteWork
+
+
+TakeChunk = Callable[[bytes], object]
+
+
+class HeldFile(NamedTuple):
+    name: str
+    pour: Callable[[TakeChunk], int]  # Hands over all its bytes, and returns their number.
+
+
 class ReadBegunBatch(Task):
     """Gives the `results` that were written, less what an earlier arithmetic has left unfinished."""
 

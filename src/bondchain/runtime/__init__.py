@@ -14,6 +14,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     hang_timer.py   noticing that the disk takes no writes
     checked_file.py an open file that gives only the bytes that were checked
     watched_file.py an open file whose reads and writes can be followed and stopped
+    poured_file.py  a file that is served from memory, while the disk takes no writes
     recorder.py     which tasks were under way when a node died
     trace.py        recording what a node's cores and links do
 

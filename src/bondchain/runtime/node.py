@@ -37,7 +37,15 @@ from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import ComputeTask, FetchFile, LoadSites, ReadBegunBatch, Task, TaskDone
+from bondchain.protocol.tasks import (
+    ComputeTask,
+    FetchFile,
+    HoldWork,
+    LoadSites,
+    ReadBegunBatch,
+    Task,
+    TaskDone,
+)
 from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
@@ -126,6 +134,7 @@ class NodeProcess:
         self._workers: list[threading.Thread] = []
         self._awaiting_memory: set[Task] = set()
         self._disk_threads = Threads(DISK_THREADS, "disk")
+        self._holding_thread = Threads(1, "holding")  # All the disk's threads may hang.
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         identity = self._node.identity
@@ -136,7 +145,7 @@ class NodeProcess:
             peers.SERVICE: partial(
                 peers.receive_messages, self._deliver, guests=guests, receive_array=receive_array
             ),
-            copying.SERVICE: copying.file_service(self._file_system),
+            copying.SERVICE: copying.file_service(self._file_system, self._node.held_files.find),
             revocations.SERVICE: self._revocations.serve,
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
         }
@@ -275,6 +284,8 @@ class NodeProcess:
                         own = effect
                     case ComputeTask():
                         self._tasks.put(effect)
+                    case HoldWork():
+                        self._holding_thread.submit(crash_on_error(self._do_task), effect)
                     case Task():
                         self._disk_threads.submit(crash_on_error(self._do_task), effect)
                     case LogBug(run, error):

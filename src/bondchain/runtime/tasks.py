@@ -49,6 +49,7 @@ from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnOverran, pool
+from bondchain.runtime.poured_file import poured_file
 from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.system.shortage import packed
@@ -96,23 +97,10 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Advanced([], Spent())
         case tasks.LoadSites():
             return _load_sites(task, disk)
-        case tasks.WriteShard(serial):
-            folder = checkpoint_folder(task.run, serial, task.tag, task.layer, task.lineage)
-            return disk.write(folder, ".npz", partial(_write_shard, task))
-        case tasks.WritePoint(point, attempt):
-            label = Label("point", task.lineage, (point.layer, int(point.final)))
-            data, suffix = packed(point), point_suffix(attempt, task.tag, label)
-            return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
-        case tasks.WriteBatch(batch, results, attempt):
-            raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
-            label = Label("batch", task.lineage, (*batch, task.gates_left_out))
-            data, suffix = packed((batch, raw)), point_suffix(attempt, task.tag, label)
-            return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
-        case tasks.WriteBegunBatch(batch, results, gates_done, serial):
-            suffix = Label("begun", task.lineage, (*batch, task.member_count, gates_done)).suffix
-            return disk.write(
-                begun_folder(task.run, serial, task.tag), suffix, partial(_write_begun, results)
-            )
+        case tasks.WriteWork():
+            return disk.write(*_file_of(task))
+        case tasks.HoldWork(write):
+            return poured_file(*_file_of(write))
         case tasks.ReadBegunBatch():
             return _read_begun(task, disk)
         case tasks.ScanFiles(known, keeper_epoch):
@@ -163,8 +151,29 @@ def _proceed(gate_round: Round, threads: int) -> Round | tasks.Advanced | None:
     return tasks.Advanced([left, right], Spent(pair_cost_s(left.tensor, right.tensor), gate_count=1))
 
 
+def _file_of(task: tasks.WriteWork) -> tuple[str, str, Callable[[IO[bytes]], object]]:
+    """Its folder, the end of its name, and what fills it."""
+    match task:
+        case tasks.WriteShard(serial):
+            folder = checkpoint_folder(task.run, serial, task.tag, task.layer, task.lineage)
+            return folder, ".npz", partial(_write_shard, task)
+        case tasks.WriteBegunBatch(batch, results, gates_done, serial):
+            suffix = Label("begun", task.lineage, (*batch, task.member_count, gates_done)).suffix
+            return begun_folder(task.run, serial, task.tag), suffix, partial(_write_begun, results)
+        case tasks.WritePoint(point, attempt, tag):
+            data, label = packed(point), Label("point", task.lineage, (point.layer, int(point.final)))
+        case tasks.WriteBatch(batch, results, attempt, tag):
+            raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
+            data, label = packed((batch, raw)), Label("batch", task.lineage, (*batch, task.gates_left_out))
+        case _:
+            raise NotImplementedError(type(task).__name__)
+    return points_folder(task.run), point_suffix(attempt, tag, label), lambda file: file.write(data)
+
+
 def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
-    write_sites(watched(file, task.watch), task.sites, is_raw=task.is_raw)
+    if not (sites := task.sites):
+        raise FileNotFoundError("the shard has been saved on other machines meanwhile")
+    write_sites(watched(file, task.watch), sites, is_raw=task.is_raw)
 
 
 def _sites_in(shard: str, disk: Disk) -> tuple[int, ...]:

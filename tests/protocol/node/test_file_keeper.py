@@ -106,7 +106,7 @@ def test_a_source_that_timed_out_is_not_asked_again_before_another(timeout_s: fl
     clock, tasks, asked = node.clock, node.effects, list[str | None]()
     keeper = FileKeeper(node, FileOrders((1, 1), 0))
     disk, hung = Shelf(0, 0), dict[int, Task]()
-    disk.obtain = lambda transfer: asked.append(transfer.address)
+    disk.obtain = lambda transfer, _: asked.append(transfer.address)
     for tenth in range(100):
         clock.advance(Tick(tenth / 10))
         source = ("cut off", "sound")[tenth // 10 % 2]

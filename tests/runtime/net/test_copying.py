@@ -1,5 +1,7 @@
 import io
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from operator import methodcaller
@@ -7,12 +9,14 @@ from operator import methodcaller
 import numpy as np
 import pytest
 
+from bondchain.mps.watch import Watch
 from bondchain.protocol.files import FetchError, Transfer
 from bondchain.protocol.permits import permit_for
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net import copying
 from bondchain.runtime.net.copying import Fetcher, WatchedFetches, fetch_file, file_service
-from bondchain.runtime.net.stream import Stream, StreamListener
+from bondchain.runtime.net.stream import Stream, StreamListener, frame
+from bondchain.runtime.poured_file import poured_file
 from tests.trusts import trust_of
 
 HOST, TRUST = "127.0.0.1", trust_of("m0", "coordinator")
@@ -35,6 +39,39 @@ def test_files_are_copied_whole_and_only_from_the_folder(tmp_path):
     assert (tmp_path / "here" / transfer.name).read_bytes() == DATA
     with pytest.raises(FetchError):
         here.obtain(Transfer(transfer.name.replace("r1", "r2"), f"../here/{transfer.name}", transfer.address))
+
+
+def test_a_file_that_is_held_in_memory_is_served_like_any_other(tmp_path):
+    listener = StreamListener(TRUST, HOST, HOST, 0)
+    held = poured_file("r1/input", ".program", lambda file: file.write(DATA))
+    listener.start({copying.SERVICE: file_service(FileSystem(tmp_path), {held.name: held}.get)})
+    assert b"".join(fetch_file(TRUST, listener.address, held.name)) == DATA
+    with pytest.raises(FileNotFoundError):
+        list(fetch_file(trust_of("m1", "guest"), listener.address, held.name, "no permit"))
+
+
+def test_a_fetch_can_be_followed_and_called_off_in_the_middle_of_a_frame(monkeypatch):
+    def send_half_a_frame(stream):
+        stream.set_patience(None)
+        stream.receive()
+        stream.write(frame(bytes(100_000))[:50_000])
+        stream.receive()
+
+    def fetch():
+        streams.use_watch(watch)
+        return list(streams.fetch(listener.address, f"r1/input/{'0' * 64}-100000.program", ""))
+
+    monkeypatch.setattr(copying, "PATIENCE_S", 300.0)
+    listener, streams, watch = StreamListener(TRUST, HOST, HOST, 0), copying.FetchStreams(TRUST), Watch()
+    listener.start({copying.SERVICE: send_half_a_frame})
+    with ThreadPoolExecutor() as pool:
+        fetching = pool.submit(fetch)
+        while not fetching.done():
+            streams.tick()
+            if watch.term_count >= 50_000:
+                watch.stop()
+            time.sleep(0.01)
+    assert isinstance(fetching.exception(), ConnectionError) and 50_000 <= watch.term_count < 60_000
 
 
 def test_a_fetch_counts_as_receiving_while_it_waits_for_its_source_and_not_while_it_writes():

@@ -32,21 +32,21 @@ def start_a_job(cluster, qubit_count, checkpoint_every_s):
     return cluster.until(lambda: researcher.run)
 
 
-@pytest.mark.parametrize(("states_take_s", "has_time_for_both"), [(22, False), (3, True)])
+@pytest.mark.parametrize(("notice_s", "has_time_for_both"), [(NOTICE_S, False), (600.0, True)])
 def test_kept_states_come_before_the_last_checkpoint_when_all_workers_stop(
-    states_take_s, has_time_for_both, monkeypatch
+    notice_s, has_time_for_both, monkeypatch
 ):
-    with scene(machine_count=3, grace_s=300.0) as cluster:
+    with scene(machine_count=3) as cluster:
         cluster.world.run_for(5)
         cluster.only_keep_files("n0")
         states = [file for file in finished_runs(cluster, 4) if "/checkpoint-" in file]
         job = start_a_job(cluster, 40, checkpoint_every_s=1000)
         cluster.world.run_for(10)
         take_from(cluster, "m0", states)
-        NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / states_take_s)
+        NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / 22)
         states = [file for file in states if sound_holders(cluster, file)]
-        were_let_go = give_notice(cluster, ["m1", "m2"], NOTICE_S)
-        cluster.until(lambda: len(were_let_go) == 2)
+        were_let_go = give_notice(cluster, ["m1", "m2"], notice_s)
+        cluster.until(lambda: len(were_let_go) == 2, within_s=notice_s + 1)
         assert states and all(sound_holders(cluster, file) == ["m0"] for file in states)
         assert bool(cluster.observer.ledger.saved[job].manifests) == has_time_for_both
 

@@ -17,7 +17,7 @@ from bondchain.protocol.messages import Identity
 from bondchain.protocol.names import draw_tag
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.permits import permit_for
-from bondchain.protocol.tasks import ComputeTask, DeleteFolder, RecordDrain, Task, TaskDone
+from bondchain.protocol.tasks import ComputeTask, DeleteFolder, HoldWork, RecordDrain, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
@@ -107,6 +107,8 @@ class Process:
             if isinstance(effect, Send):
                 self.cluster.network.send(self.machine.name, effect.address, effect.message)
                 self._hear_of_refusal(effect.address)
+            elif isinstance(effect, HoldWork):
+                self.after(READING_S, self.feed, TaskDone(effect, self._perform(effect)))
             elif isinstance(effect, Task) and not isinstance(effect, ComputeTask):
                 self.machine.tasks[effect] = self
                 self.after(self._disk_s(), self._do_task, effect)
@@ -189,6 +191,10 @@ class Process:
         is_coordinator = self.name in self.cluster.coordinator_names
         if not is_coordinator and permit != permit_for(server.core.identity.permit_key, name):
             raise FileNotFoundError(f"{address} does not have it")
+        if held := server.core.held_files.find(name):
+            held.pour((chunks := []).append)
+            yield from chunks
+            return
         try:
             with server.disk.open(name) as file:
                 data = file.read()

@@ -7,6 +7,7 @@
     guests.py        how much memory the reports of guests may take
     guest_files.py   how large the files that guests name may be
     replication.py   getting a file onto two machines, or three
+    saving_elsewhere.py  the same for a file whose maker's disk is sick
     review.py        one look at all that a run has saved: repairs, third copies and losses
     losses.py        when a saved file counts as lost
     giving_up.py     what its run then goes on without, and how it takes that back

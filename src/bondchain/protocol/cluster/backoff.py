@@ -14,6 +14,7 @@ class Why(IntEnum):  # A plain Enum is hashed by Python code, for each machine a
     DISK_FAILED = auto()  # A machine that has reported an error. It gets no work and no copies.
     CANNOT_SAVE = auto()  # A machine that is late with a file of its own. Likewise.
     HUNG_DISK = auto()  # A machine on which a write does not return. Likewise, but only until it does.
+    WRITE_WAITS = auto()  # A machine on which one has been overdue for a moment. It gets no copies.
     LATE = auto()  # A machine that is late with other machines' files. It gets no copies.
     LEAVING = auto()  # A machine that has been given notice. It gets no copies either.
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,

@@ -56,6 +56,7 @@ class KnownMachine(Struct):
     called_off: tuple[str, ...] = ()
     drain_to_record: str = ""  # See leader/drains.py, for this and the next.
     drain_to_end: str = ""
+    holding_nodes: set[str] = set()  # Those that have held files in memory: see saving_elsewhere.py.
     guest: bool = False
     rack: str = ""
     certificate: str = ""  # Guests may share one.

@@ -17,6 +17,7 @@ from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import Ring, able_outside, share_a_rack, spread_first
 from bondchain.protocol.cluster.room import DiskRoom
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.saving_elsewhere import holder_of, saves_elsewhere
 from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest
 from bondchain.protocol.permits import permit_for
@@ -60,18 +61,21 @@ class Replicator:
         if (has := roster.machines.has(machine, name)) or not roster.machines.is_listed(machine):
             return bool(has)
         sources = roster.machines.places(name)
-        if original and roster.machines.is_listed(original.machine) and original not in sources:
+        holder = holder_of(roster, original) if original else None
+        is_at_hand = original and (holder or roster.machines.is_listed(original.machine))
+        if original and is_at_hand and original not in sources:
             sources.append(original)
         if roster.machines.are_last_copies_moving and self._must_give_way(name):
             is_reserved = roster.machines.is_link_reserved
             sources = [each for each in sources if each.machine == machine or not is_reserved(each.machine)]
         if sources:
             source = self._choose_source(name, machine, sources)
-            keeper = roster.machines[source.machine].keeper
-            assert keeper is not None
-            address = None if source.machine == machine else keeper.files_address
+            holder = holder if source == original else None
+            server = holder or roster.machines[source.machine].keeper
+            assert server is not None
+            address = None if source.machine == machine and not holder else server.files_address
             is_from_guest = roster.machines.is_guest(source.machine) and not roster.machines.is_guest(machine)
-            permit = permit_for(keeper.permit_key, source.name) if address else ""
+            permit = permit_for(server.permit_key, source.name) if address else ""
             self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest, permit=permit)
         return False
 
@@ -106,7 +110,10 @@ class Replicator:
             return tuple(spread_first(roster, chosen)[: roster.machines.copy_count])
 
         # The machine that made the file must first find it on its disk, and list it.
-        if original and original.machine not in holders:
+        is_disk_left_out = original and (
+            holder_of(roster, original) or saves_elsewhere(roster, original.machine)
+        )
+        if original and original.machine not in holders and not is_disk_left_out:
             self.bring(name, original.machine, original)
             if roster.machines.counts(original.machine):
                 chosen = roster.machines.apart([*chosen, original.machine])

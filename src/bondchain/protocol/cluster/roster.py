@@ -22,6 +22,7 @@ from bondchain.protocol.cluster.slowness import (
     AVOID_SLOW_S,
     COMPARED_NODES,
     HUNG_WRITE_S,
+    WAITING_WRITE_S,
     is_slow_disk,
     is_starved,
 )
@@ -69,6 +70,7 @@ class Roster:
         self._hung_up: dict[str, KnownNode] = {}  # By address: those that have, and have not reported since.
         self.death_count = 0  # How often a node has been found dead.
         self._last_loss = "", -math.inf  # The last machine whose copies went out of reach, and when.
+        self.losses_overlapped_at: float | None = None  # The date, as last seen. It is for the ledger.
         self.strays = Strays()
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self.largest_node_bytes = 0  # Of those, likewise.
@@ -147,6 +149,8 @@ class Roster:
         self._note_slowness(node, report)
         node.report, node.runs = report, {each.run: each for each in report.runs}
         self.machines.describe(identity)
+        if report.held_files:
+            machine.holding_nodes = {identity.name, *filter(self.responsive, machine.holding_nodes)}
         self.highest_term = max(self.highest_term, report.echo[0])
 
         inventory = report.inventory
@@ -208,6 +212,12 @@ class Roster:
         """Of checkpoints. It does once a machine is lost before the last one's copies could be repaired."""
         return self.backoff.holds("", Why.LOSSES_OVERLAP)
 
+    def recall_overlapping_losses(self, at: float | None) -> None:
+        """The date is by the clock of an earlier leader, which may have been ahead of ours."""
+        if at is not None and (left_s := THIRD_COPIES_FOR_S - abs(self.clock.wall_s - at)) > 0:
+            self.backoff.add("", Why.LOSSES_OVERLAP, left_s)
+            self.losses_overlapped_at = at
+
     def _note_lost_keeper(self, keeper: Identity) -> None:
         was_only_restarted = self.responsive(keeper.name)
         if (
@@ -219,6 +229,7 @@ class Roster:
         last_machine, last_s = self._last_loss
         if keeper.machine != last_machine and self.clock.now_s - last_s < REPAIR_TAKES_S:
             self.backoff.add("", Why.LOSSES_OVERLAP, THIRD_COPIES_FOR_S)
+            self.losses_overlapped_at = self.clock.wall_s
         self._last_loss = keeper.machine, self.clock.now_s
 
     def echoes_of_other_leaders(self) -> dict[str, SequenceNumber]:
@@ -339,6 +350,8 @@ class Roster:
 
     def note_hung_write(self, machine: str, hung_s: float) -> None:
         """The disk may only be very slow. So it has not failed, and serves again once the write returns."""
+        if hung_s >= WAITING_WRITE_S:
+            self.backoff.add(machine, Why.WRITE_WAITS, SILENT_AFTER_S)
         if hung_s >= HUNG_WRITE_S:
             detail = f"a write has waited for over {HUNG_WRITE_S:g} s"
             self.backoff.add(machine, Why.HUNG_DISK, SILENT_AFTER_S, detail)
@@ -348,7 +361,7 @@ class Roster:
 
     def is_backed_off(self, machine: str) -> bool:
         """Should copies go to another machine, if there is one?"""
-        is_passed_over = self.backoff.holds(machine, Why.LATE, Why.LEAVING)
+        is_passed_over = self.backoff.holds(machine, Why.LATE, Why.LEAVING, Why.WRITE_WAITS)
         return is_passed_over or self.is_excluded(machine) or self.is_slow(machine)
 
     def has_working_disk(self, machine: str) -> bool:

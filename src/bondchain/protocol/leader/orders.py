@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import Transfer
 from bondchain.protocol.leader.containment import Containment
@@ -103,7 +104,11 @@ class Dispatcher:
             with self._containment.guard_machine(identity.machine):
                 file_orders = self._file_orders(identity, transfers.get(identity.machine, ()))
             may_leave = roster.machines[identity.machine].may_leave
-            content = identity.incarnation, own, file_orders, revoked, may_leave, lendings.get(name)
+            elsewhere, copied = saving = (
+                saves_elsewhere(roster, identity.machine),
+                copied_files(roster, node.report),
+            )
+            content = identity.incarnation, own, file_orders, revoked, may_leave, lendings.get(name), saving
             sent_s, sent_content = self._sent.get(name, (0.0, None))
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
@@ -120,6 +125,8 @@ class Dispatcher:
                 link_partners=partners.get(name, ()),
                 revocation_count=self._ledger.cluster.revocation_count,
                 lendings=lendings.get(name, ()),
+                saves_elsewhere=elsewhere,
+                copied_files=copied,
             )
             sends.append(Send(identity.address, orders))
         if len(self._sent) > 2 * len(roster.nodes):

@@ -97,6 +97,7 @@ class Term:
 
         roster.begin_term(self.number)
         roster.tag = elected.tag
+        roster.recall_overlapping_losses(self.ledger.cluster.losses_overlapped_at)
         self.tidier = Tidier(roster, self.ledger)
         self._adoptions = Adoptions(roster, self.tidier, emit)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
@@ -227,7 +228,7 @@ class Term:
         return changes
 
     def _note_workers(self) -> Changes:
-        """Record which machines compute, and the memory of the largest node.
+        """Record which machines compute, the memory of the largest node, and when losses last overlapped.
 
         A later leader must know whose memory a run could wait for, even if those machines are off.
         """
@@ -235,9 +236,18 @@ class Term:
         nodes = [node for node in known if node.identity.threads and not node.identity.guest]
         new = sorted({node.identity.machine for node in nodes}.difference(cluster.workers))
         largest_bytes = max([cluster.largest_node_bytes, *(node.memory_bytes for node in nodes)])
-        if not new and largest_bytes == cluster.largest_node_bytes:
+        is_recent = self._roster.keeps_third_copies
+        overlapped_at = self._roster.losses_overlapped_at if is_recent else cluster.losses_overlapped_at
+        if not new and (largest_bytes, overlapped_at) == (
+            cluster.largest_node_bytes,
+            cluster.losses_overlapped_at,
+        ):
             return {}
-        return self.ledger.cluster_with(workers=(*cluster.workers, *new), largest_node_bytes=largest_bytes)
+        return self.ledger.cluster_with(
+            workers=(*cluster.workers, *new),
+            largest_node_bytes=largest_bytes,
+            losses_overlapped_at=overlapped_at,
+        )
 
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""

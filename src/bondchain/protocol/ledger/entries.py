@@ -448,6 +448,7 @@ class Cluster(Struct, frozen=True):
     drain_ids: dict[str, str] = {}  # By machine, that of its last drain: see leader/drains.py.
     ended_drain_ids: dict[str, str] = {}  # Those of them that `machine serve` has ended.
     revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
+    losses_overlapped_at: float | None = None  # The date from which checkpoints have had third copies.
 
     @property
     def revoked(self) -> tuple[str, ...]:

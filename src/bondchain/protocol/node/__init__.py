@@ -8,6 +8,7 @@ to a site, at a cut and elsewhere.
     ├─ TasksUnderWay    under_way.py    follows long tasks, stops them, and tells them from hung ones
     ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
     │  └─ FreshMark     fresh_mark.py   shows whether another machine shares its folder
+    ├─ HeldFiles        held_files.py   stands in for a disk that takes no writes
     ├─ Borrower         borrower.py     has other nodes do parts of large gates, where dealing.py says it pays
     │  ├─ LentGate      lent_gate.py    makes the tasks of one such gate
     │  └─ Account       accounts.py     follows one lender, and says when to give up on it

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 
 from bondchain.protocol.effects import Clock, NodeEffect
 from bondchain.protocol.ledger import AttemptPlan, Inputs
+from bondchain.protocol.tasks import WriteShard
 from bondchain.schemas.link_speed import LinkSpeed
 
 SHORT_OF_ROOM_S = 30.0  # For so long after a write has failed for want of room.
@@ -26,6 +27,7 @@ class NodeContext(Struct):
     is_disk_nearly_full: bool = False  # As the file keeper's last scan found it.
     free_disk_bytes: int | None = None  # Likewise.
     disk_was_full_s: float = -math.inf  # When a write last failed for that.
+    held_shards: list[WriteShard] = []  # Their sites wait to be fetched from memory: see held_files.py.
 
     @property
     def is_short_of_room(self) -> bool:

@@ -27,6 +27,7 @@ from bondchain.protocol.node.borrower import Borrower
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.dealing import Hand
 from bondchain.protocol.node.file_keeper import FileKeeper
+from bondchain.protocol.node.held_files import HeldFiles
 from bondchain.protocol.node.lender import Lender
 from bondchain.protocol.node.pace import Pace
 from bondchain.protocol.node.share import RunShare
@@ -34,12 +35,15 @@ from bondchain.protocol.node.under_way import TasksUnderWay
 from bondchain.protocol.tasks import (
     Advanced,
     ComputeTask,
+    HoldWork,
     LoadSites,
     PartTask,
     RunGate,
     RunLentStep,
     Task,
     TaskDone,
+    WriteShard,
+    WriteWork,
 )
 from bondchain.protocol.timings import CoreShare, Stopwatch
 
@@ -66,6 +70,7 @@ class Node:
         self.orders = Orders((0, 0), identity.name, "", TELL_ALL_EVERY_S, (), None)
         self.run_shares: dict[str, RunShare] = {}
         self._keeper: FileKeeper | None = None
+        self.held_files = HeldFiles(self._context)
         self._early: list[tuple[float, Envelope]] = []  # With the time at which each arrived.
         self._tasks = TasksUnderWay(self._clock)  # All but the file keeper's.
         self._running: dict[ComputeTask, None] = {}  # Those of them that have a thread, oldest first.
@@ -108,6 +113,8 @@ class Node:
             if isinstance(effect, Task) and effect.run:
                 self._tasks.add(effect, self.run_shares[effect.run])
                 effect.is_slight = len(self.run_shares) > 1 and self._is_slight(effect)
+        if self.orders.saves_elsewhere:
+            effects = self._without_the_disk(effects)
         if self._context.has_news:
             effects += self._report()
         return effects
@@ -153,6 +160,12 @@ class Node:
         if self._borrower.gates and not self.compute_task_count:
             reason = "lenders"
         return max(0, self.identity.threads - self.compute_task_count), reason
+
+    def _without_the_disk(self, effects: list[NodeEffect]) -> list[NodeEffect]:
+        """Hold what is to be written, and also what is being written."""
+        held = self.held_files
+        holds = [held.in_place_of(each) for each in self._tasks.writes() if not held.stands_in_for(each)]
+        return [*(each for each in effects if not isinstance(each, WriteWork)), *holds]
 
     def _follow(self, orders: Orders) -> None:
         if orders.sequence_number <= self.orders.sequence_number:
@@ -318,6 +331,13 @@ class Node:
         if isinstance(task, RunLentStep):
             self._lender.finish(task, result)
             return
+        if isinstance(task, HoldWork):
+            self._finish(written := self.held_files.finish(task, result))
+            if isinstance(written.task, WriteShard):
+                written.task.sites = []  # It may wait for a disk's thread for days, and must not keep them.
+            return
+        if isinstance(task, WriteWork) and task not in self._tasks:
+            return  # Of the disk and the task that stood in for it, this is the later.
         if not task.run:
             assert self._keeper is not None
             self._keeper.finish(task, result)
@@ -438,11 +458,13 @@ class Node:
         self._report_serial += 1
         free_bytes = self._context.free_disk_bytes
         stuck = list(filter(self._tasks.is_stuck, self._running))
+        runs = tuple(map(self._report_on, self.run_shares.values()))
+        self.held_files.let_go(runs, self.orders.copied_files)
         report = Report(
             self.identity,
             self._report_serial,
             echo=self.orders.sequence_number,
-            runs=tuple(map(self._report_on, self.run_shares.values())),
+            runs=runs,
             inventory=self._keeper.inventory() if self._keeper else None,
             timings=self._stopwatch.timings,
             busy_s=self._stopwatch.busy_s + self._lender.lent_s,
@@ -468,6 +490,7 @@ class Node:
             are_fetches_stalled=bool(self._keeper and self._keeper.are_fetches_stalled),
             fetches=self._keeper.fetches() if self._keeper else (),
             notice_left_s=self._notice_left_s,
+            held_files=self.held_files.names,
             is_short_of_room=self._context.is_short_of_room,
             free_disk_bytes=free_bytes and min(free_bytes, MOST_BYTES),
         )

@@ -55,9 +55,10 @@ class Saver:
     def is_disk_behind(self, sites_here: Iterable[TrackedSite]) -> bool:
         """A value takes memory of its own once a gate has replaced it. A slow disk must not pile those up."""
         most_bytes = max(LEAST_UNWRITTEN_BYTES, UNWRITTEN_SHARE * self._node.memory_bytes)
-        if not self._left_over and not (self.snapshot and self.snapshot.writing_bytes > most_bytes):
+        held = [write for write in self._node.held_shards if write.run == self._attempt.run]
+        if not (self._left_over or held) and not (self.snapshot and self.snapshot.writing_bytes > most_bytes):
             return False
-        writes = [*self._left_over, *(self.snapshot.writes if self.snapshot else ())]
+        writes = [*self._left_over, *held, *(self.snapshot.writes if self.snapshot else ())]
         present = {id(tracked.site) for tracked in sites_here}
         replaced = (site for write in writes for site in write.sites if id(site) not in present)
         return sum(site.tensor.nbytes for site in replaced) > most_bytes

@@ -20,6 +20,7 @@ from bondchain.protocol.tasks import (
     RunReadingStep,
     Task,
     WriteShard,
+    WriteWork,
 )
 from bondchain.schemas.long_task import LongTask
 
@@ -48,6 +49,12 @@ class TasksUnderWay:
 
     def pop(self, task: Task) -> RunShare:
         return self._entries.pop(task).share
+
+    def __contains__(self, task: Task) -> bool:
+        return task in self._entries
+
+    def writes(self) -> list[WriteWork]:
+        return [task for task in self._entries if isinstance(task, WriteWork)]
 
     def owner(self, task: Task) -> RunShare:
         return self._entries[task].share

@@ -19,7 +19,6 @@ from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import (
-    LEAST_FOOTPRINT,
     PLANNED_SHARE,
     footprint_of,
     most_state_bytes,
@@ -38,7 +37,6 @@ from bondchain.protocol.run.checkpoints import (
 )
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.eligibility import (
-    are_sound_machines_too_small,
     needs_largest_machine,
     usable_bytes,
     with_enough_memory,
@@ -78,7 +76,6 @@ class RunController(Controller):
         self._checkpoints.interval.recall(run.loss_times)
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
         self._lost_s = -math.inf  # When the last attempt was given up.
-        self._awaited_in_vain: set[str] = set()  # The sick machines, when a reading gave up waiting for one.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
         self._max_bond = run.spec.inputs.truncation.max_bond
         dense_bytes = most_state_bytes(program.site_count, self._max_bond)
@@ -223,20 +220,10 @@ class RunController(Controller):
         footprint = progress.chain().footprint
         if draft.run.failure_history.has_run_out_of_memory:
             return footprint * at_cap_bytes
-        if self._must_try_sound_machines(draft.run):
-            return min(footprint * progress.state_bytes, LEAST_FOOTPRINT * progress.held_bytes)
         readings = self._checkpoints.unsaved_readings(draft.saved)
         is_reading_near = not draft.run.plan or any(layer <= progress.horizon for layer in readings[:1])
         for_gates_bytes = math.inf if is_reading_near else at_cap_bytes / STATE_SHARE
         return min(footprint * progress.state_bytes, for_gates_bytes)
-
-    def _must_try_sound_machines(self, run: Run) -> bool:
-        """The footprint may be too high, so it must not bring back a disk that has cost an attempt."""
-        sick = self._roster.excluded_machines()
-        if not (sick and sick <= self._awaited_in_vain):
-            return False
-        owners = map(self._roster.nodes.get, run.plan.layout.by_node if run.plan else ())
-        return not any(node and self._roster.is_leaving(node) for node in owners)
 
     def _prepare_for_notice(self, workers: list[Worker], footprint: float) -> None:
         self._run_ahead.cannot_spare_a_machine = needs_largest_machine(
@@ -355,10 +342,9 @@ class RunController(Controller):
             return None
 
         unwritten = why_reading_must_wait(reports, workers, roster)
-        must_wait = bool(unwritten) and are_sound_machines_too_small(draft.run, progress.state_bytes, roster)
+        must_wait = bool(unwritten) or self._checkpoints.waits_for_last_copies(reports)
+        must_wait |= self.state is RunState.SUSPENDING and self._checkpoints.is_being_saved
         stall = self.health.check(plan, reports, progress, excused=lacks_disks or must_save or must_wait)
-        if unwritten and stall and stall.give_up:
-            self._awaited_in_vain |= roster.excluded_machines()
         if not (stall and stall.give_up) and not self._supply_files(draft, plan, reports):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
@@ -382,8 +368,9 @@ class RunController(Controller):
             must_save and len(roster.machines.storage_machines()) < roster.machines.copy_count
         ):
             return Stall(why_nothing_is_saved(roster))
-        if not stall and draft.run.plan and (must_save or self.state is RunState.SUSPENDING):
-            return self._checkpoints.why_held_up(draft.plan, reports)
+        if draft.run.plan and (must_save or self.state is RunState.SUSPENDING):
+            self._checkpoints.go_round_late_disks(draft.plan, reports)
+            return stall or self._checkpoints.why_held_up(draft.plan, reports)
         return stall or unwritten
 
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:

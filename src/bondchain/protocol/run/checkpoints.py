@@ -27,8 +27,10 @@ from msgspec import Struct
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
+from bondchain.protocol.cluster.receivers import fetch_of
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
 from bondchain.protocol.cluster.roster import DISK_TROUBLE_S, Roster
+from bondchain.protocol.cluster.saving_elsewhere import saves_elsewhere
 from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import CheckpointName, folder_of
@@ -54,6 +56,7 @@ COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the s
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
 MOST_TIMEOUTS = 8  # That double the time allowed.
+LONGEST_COPY_S = 600.0  # Of one shard that is seen to get on.
 TELL_OF_WAIT_S = 10.0  # A run that only waits for a checkpoint is paused once that stands still for so long.
 WORK_CLOCK_STEP_SHARE, WORK_CLOCK_STEPS_S = 1 / 60, (1.0, 5.0)  # Of `max_unsaved_s`, and its two limits.
 
@@ -149,8 +152,8 @@ class Checkpoints:
         copies = self._copy_shards(reports, turn=draft.run.checkpoint_count)
         is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
         if not (is_whole and copies):
-            if any(self._roster.machines.is_link_reserved(self._roster.machine_of(each)) for each in reports):
-                headway.step_count, headway.last_step_s = 0, self._roster.clock.now_s  # It waits its turn.
+            if self.waits_for_last_copies(reports):
+                headway.step_count, headway.last_step_s = 0, self._roster.clock.now_s
             bytes_per_node = progress.state_bytes / len(plan.participants)
             if self._is_overdue({shard.file for shard in shards}, bytes_per_node):
                 self._timeouts = min(self._timeouts + 1, MOST_TIMEOUTS)
@@ -214,6 +217,26 @@ class Checkpoints:
         reports = _reports_about(plan.pending_checkpoint, reports) if plan.pending_checkpoint else {}
         written_count = sum(len(shard.sites) for report in reports.values() for shard in report.shards)
         return written_count / self._program.site_count
+
+    def go_round_late_disks(self, plan: AttemptPlan, reports: Reports) -> None:
+        """For a checkpoint that somebody waits for. A large write would be called hung only after minutes."""
+        if plan.pending_checkpoint is None or self._still_s() <= TELL_OF_WAIT_S:
+            return
+        roster, writers = self._roster, _writers(_reports_about(plan.pending_checkpoint, reports))
+        late = {roster.machine_of(name) for name in writers if not reports[name].busy}
+        is_any_disk_better = len(late) <= max(1, len(set(map(roster.machine_of, reports))) // 2)
+        for machine in sorted(late) if is_any_disk_better else ():
+            roster.backoff.add(machine, Why.WRITE_WAITS, DISK_TROUBLE_S)
+
+    @property
+    def is_being_saved(self) -> bool:
+        """Has every site given its value, and do the writing and copying get on, with no failure so far?"""
+        has_all_values = self._headway.passed_s is not None
+        return has_all_values and not self._problem and self._still_s() <= 2 * TELL_OF_WAIT_S
+
+    def waits_for_last_copies(self, reports: Reports) -> bool:
+        """They have the link of a machine under notice: see leader/departures.py."""
+        return any(self._roster.machines.is_link_reserved(self._roster.machine_of(name)) for name in reports)
 
     def why_held_up(self, plan: AttemptPlan, reports: Reports) -> Stall | None:
         """For a run that has nothing left to do but a checkpoint. None while that gets on."""
@@ -297,7 +320,8 @@ class Checkpoints:
         return True
 
     def _has_hung_for_too_long(self, node: str) -> bool:
-        return self._roster.nodes[node].report.hung_write_s >= HUNG_WRITE_S * 2.0**self._timeouts
+        is_overdue = self._roster.nodes[node].report.hung_write_s >= HUNG_WRITE_S * 2.0**self._timeouts
+        return is_overdue and not saves_elsewhere(self._roster, self._roster.machine_of(node))
 
     def _copy_shards(self, reports: Reports, turn: int) -> Copies | None:
         """Have the shards written so far copied. Returns each one's machines, or None while any lacks a copy.
@@ -322,11 +346,18 @@ class Checkpoints:
         copies_to_make = sum(name in written for _, name in self._replicator.transfers)
         # Each shard takes one step to be written, and one for each machine that must list it.
         step_count = len(written) * (1 + roster.machines.copy_count) - copies_to_make
-        if step_count > headway.step_count:
-            headway.step_count, headway.last_step_s = step_count, roster.clock.now_s
+        if step_count > headway.step_count or self._is_a_copy_arriving(written):
+            headway.step_count, headway.last_step_s = max(step_count, headway.step_count), roster.clock.now_s
         copying_s = bytes_per_node / SLOWEST_COPY_BYTES_PER_S
         limit_s = 3 * roster.grace_s + copying_s + self._replicator.disk_slack_s
         return bool(self._still_s() > limit_s * 2**self._timeouts)
+
+    def _is_a_copy_arriving(self, shards: Collection[str]) -> bool:
+        """A mere trickle does not count."""
+        fetches = (fetch_of(self._roster, *key) for key in self._replicator.transfers if key[1] in shards)
+        return any(
+            each and each.lacking_bytes and each.elapsed_s + each.left_s < LONGEST_COPY_S for each in fetches
+        )
 
     def _still_s(self) -> float:
         """For how long no shard has been written or copied, since every site passed the layer."""

@@ -4,18 +4,19 @@ The scheduler deals out the sound nodes, and three things amend its grant. A qua
 must have left a node before the other side joins it. While workers cannot reach each other, a run keeps to
 one machine. And a run keeps a slow node that it already has, although the scheduler grants none.
 
-Memory has the last word. A sick disk only delays saving, but nodes that cannot hold the state lose it. So a
-run computes on machines that cannot save, if it needs their memory. If it needs that of a machine which is
+Memory has the last word. A sick disk's work is saved on others, but nodes that cannot hold the state lose it.
+So a run computes on machines with sick disks, if it needs their memory. If it needs that of a machine that is
 leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is still there. A sick disk
-would hold that checkpoint up, so then the sites move to the machines that stay, if they fit there at all.
+could not load that checkpoint, so then the sites move to the machines that stay, if they fit there at all.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.saving_elsewhere import cannot_save, is_sick
 from bondchain.protocol.ledger import Run
-from bondchain.protocol.placement.memory import LEAST_FOOTPRINT, PLANNED_SHARE
+from bondchain.protocol.placement.memory import PLANNED_SHARE
 from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
 from bondchain.system.memory import RESERVE_BYTES
 
@@ -54,7 +55,8 @@ def with_enough_memory(
             is_one_leaving = any(roster.is_leaving(roster.nodes[each.name]) for each in dropped)
             do_sites_fit = held_bytes <= PLANNED_SHARE * usable_bytes(workers)
             must_move_unsaved = do_sites_fit and _has_sick_disk(owners + workers, roster)
-            if is_one_leaving and not (must_move_unsaved or _has_sick_disk(kept, roster)):
+            can_save = not any(cannot_save(roster, each.machine) for each in kept)
+            if is_one_leaving and can_save and not must_move_unsaved:
                 return []
     spare = _with_sick_disks(run, workers, roster)
     if spare:
@@ -62,13 +64,6 @@ def with_enough_memory(
         if needed_bytes() > max(usable_bytes(workers), usable_bytes(sound)):
             return workers + spare
     return workers
-
-
-def are_sound_machines_too_small(run: Run, state_bytes: int, roster: Roster) -> bool:
-    """For a reading. This goes by a measurement, or by the least that one takes, and not by an estimate."""
-    alike = (each for each in roster.workers_with_any_disk() if each.arithmetic == run.arithmetic)
-    room_bytes = usable_bytes(each for each in alike if not roster.is_excluded(each.machine))
-    return run.failure_history.has_run_out_of_memory or LEAST_FOOTPRINT * state_bytes > room_bytes
 
 
 def needs_largest_machine(workers: list[Worker], needed_bytes: float, at_cap_bytes: float) -> bool:
@@ -90,7 +85,7 @@ def _names(workers: Iterable[Worker]) -> set[str]:
 
 
 def _has_sick_disk(workers: Iterable[Worker], roster: Roster) -> bool:
-    return any(roster.is_excluded(worker.machine) for worker in workers)
+    return any(is_sick(roster, worker.machine) for worker in workers)
 
 
 def _is_withheld(machine: str, roster: Roster) -> bool:

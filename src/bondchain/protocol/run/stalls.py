@@ -11,6 +11,7 @@ from msgspec import Struct
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.cluster.losses import if_replaced, name_sites, why_lacking
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.saving_elsewhere import cannot_save
 from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
 from bondchain.protocol.names import job_of
@@ -105,7 +106,9 @@ def why_memory_is_awaited(run: Run, roster: Roster, state_bytes: int) -> Stall |
 
 
 def sick_machines_of(plan: AttemptPlan, roster: Roster) -> set[str]:
-    return roster.excluded_machines() & {who.machine for who in roster.identities(plan.participants)}
+    """Those that hold up the attempt's checkpoints."""
+    sick = roster.excluded_machines() & {who.machine for who in roster.identities(plan.participants)}
+    return {machine for machine in sick if cannot_save(roster, machine)}
 
 
 def why_disks_are_awaited(machines: set[str]) -> str:
@@ -117,7 +120,7 @@ def why_reading_must_wait(reports: Reports, workers: list[Worker], roster: Roste
     holders = {
         each.machine for each in workers if each.name in reports and reports[each.name].is_writing_point
     }
-    sick = sorted(filter(roster.is_excluded, holders))
+    sick = sorted(machine for machine in holders if cannot_save(roster, machine))
     return Stall(f"a reading waits for the disk of {name_some(sick)}") if sick else None
 
 

@@ -4,13 +4,14 @@ import hmac
 import socket
 import threading
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 
 from bondchain.mps.watch import Watch
 from bondchain.protocol.files import WHOLE_NAME, size_of
 from bondchain.protocol.permits import permit_for
+from bondchain.protocol.tasks import HeldFile
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, Fetch, FileSystem
 from bondchain.runtime.net.stream import (
     RECORD_BYTES,
@@ -30,7 +31,7 @@ SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, bu
 MOST_GUEST_STREAMS = 32  # Of one certificate. Each holds two chunks.
 
 
-def file_service(system: FileSystem) -> Service:
+def file_service(system: FileSystem, find_held: Callable[[str], HeldFile | None] = lambda _: None) -> Service:
     """Answer each name with the file's bytes, and then an empty frame. If there are none, just with that.
 
     A name is followed by a space and its permit. Without the right one, there seems to be no such file.
@@ -43,8 +44,11 @@ def file_service(system: FileSystem) -> Service:
         while True:  # Until the fetcher hangs up, which is an OSError.
             name, _, permit = bytes(stream.receive(most_bytes)).decode(errors="replace").partition(" ")
             if _may_fetch(stream, name, permit):
-                for frame in _checked_frames(system, name):
-                    stream.send(frame)
+                if held := find_held(name):
+                    held.pour(stream.send)
+                else:
+                    for frame in _checked_frames(system, name):
+                        stream.send(frame)
             stream.send(b"")
 
     return partial(GuestLimit(MOST_GUEST_STREAMS).serve, serve)
