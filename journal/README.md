@@ -142,6 +142,7 @@ Release 0.3 added these:
 | [finished-results.md](saving/finished-results.md) | Only a newer result or a deletion takes a finished result away |
 | [adopting-leftovers.md](saving/adopting-leftovers.md) | A run adopts the work that another copy of the store has saved |
 | [last-copies.md](saving/last-copies.md) | What is urgent to copy follows from how few sound copies stay |
+| [spending-a-notice.md](saving/spending-a-notice.md) | A notice goes to confirmed data first, and fetches are measured, raced and called off |
 | [copies-by-room.md](saving/copies-by-room.md) | A second copy avoids a disk that is short of room |
 | [third-copies.md](saving/third-copies.md) | Circuits and results get a third copy, and `verify` asks what can be fetched |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
@@ -162,6 +163,7 @@ Release 0.3 added these:
 | [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
 | [sick-disks.md](surviving/sick-disks.md) | A sick disk is named, and never sends sites to nodes that cannot hold them |
+| [saving-elsewhere.md](surviving/saving-elsewhere.md) | A node whose disk is sick serves its files from memory |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
 | [backups.md](surviving/backups.md) | A backup holds keys, and a restore founds a new store; what we assume of etcd and SQLite |
@@ -232,6 +234,7 @@ Those that are still open say so, and are among the [known issues](../README.md#
 | Folder | About |
 |---|---|
 | [disks/](bugs/disks/), [files/](bugs/files/), [store/](bugs/store/), [backups/](bugs/backups/) | Saved data that was lost, or could not be had |
+| [notice/](bugs/notice/) | A machine's notice or its sick disk cost data or work |
 | [extensions/](bugs/extensions/), [upgrades/](bugs/upgrades/) | Jobs that are submitted again, or outlive a release |
 | [circuits/](bugs/circuits/), [series/](bugs/series/) | Another circuit was run, or read, than was written |
 | [results/](bugs/results/) | Results, tables and start states |

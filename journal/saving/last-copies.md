@@ -53,7 +53,7 @@ The tests are `test_receivers_whose_disks_stall_are_passed_over_within_a_short_n
 **Old states crowded out the last checkpoint.** When all workers stopped, 96 MB of kept states filled a link of 8 Mbit/s and every receiver's places, and the running job went back to gate 0.
 Ranking the checkpoint first is not enough, as the states' fetches have begun before it is written. Holding them back altogether, as 0.2 did, loses them to a long gate.
 So while runs are being suspended, each disk sends one large shard at a time, last in each order. That ends after 30 s, since a kept state was confirmed and the newest work was not.
-The test is `test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop`.
+That lost kept states, and [was taken back](spending-a-notice.md).
 
 ## How it is tested
 
@@ -72,6 +72,6 @@ The times are of one run each, on four cores of a busy host.
 
 - At that rate, a machine with over about 27,000 files uses up 60 s of notice, and logs that its disk must be kept. Its last copies have gone first, but rot among the unread files is not found.
 - Stopping all workers puts every state on the coordinators' disks, up to their reserves.
-- A receiver whose own link crawls still looks like a slow source. If no file has arrived in time, it costs 17 s, and two of them in a row can use up the notice.
+- A receiver whose own link crawls looked like a slow source, until [fetches reported their pace](spending-a-notice.md).
 - Leftovers and strays with one copy get a second.
 - A new disk that is given a stray gets no mark of the store until that is pruned, as after a drain.

@@ -26,4 +26,4 @@ Removing a folder and syncing a whole file system are not timed, since nothing b
 Gates need less than a reading. So while no reading is within the horizon, a run whose gates fit the others even at its cap leaves the sick machine, and saves. It returns for the reading.
 The footprint is an upper estimate, so it [cannot justify an endless wait](../bugs/disks/a-full-disk-restarted-a-run-for-ever.md) for a disk.
 
-Only the chosen options were built. Writing a needed machine's shards straight to other disks would also keep its checkpoints coming. That needs a new kind of transfer, since files are now only fetched from a disk.
+Only the chosen options were built. A needed machine's files have since been [saved through other disks](saving-elsewhere.md).

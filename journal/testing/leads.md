@@ -35,8 +35,7 @@ Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and u
 - A plain job keeps `--new-arithmetic` after a cancelled repair, so submitting it again replaced its result unasked. Seen once.
 - Under a plain copy of the store from the middle of a term, cancelling and deleting a job before it adopts may erase the newer result. From reading.
 - A shot that is set apart after a backup changes the lineage, so its list's work may not be adopted. From reading.
-- Copies that notice has rescued stay named in the ledger, so coordinators may keep them for good. A stray that is repaired onto a bare mount point may make that pass for the disk. From reading.
-- With 4,000 small files and syncs of 30 ms, a reboot used its whole notice of 20 s. It took 2 s before.
+- A stray that is repaired onto a bare mount point may make that pass for the disk. From reading.
 - A client of 7a6028b3 cannot decode a continued series whose standard errors have nulls.
 - `Preparation.stored` skips the checks of a job's past. Deleting the stored job just then might admit an unchecked one. From reading.
 - OpenQASM 2 files that are read as version 3 are refused if they use `rccx`, `rc3x`, `c3sqrtx`, `u0`, `asin` or `opaque delay`, or a capitalised gate beside a reset.

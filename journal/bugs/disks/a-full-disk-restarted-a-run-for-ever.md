@@ -6,7 +6,7 @@
 
 **Fix.** A run keeps such a machine while it needs its memory, and takes it back if it has grown since it left. See [the decision](../../surviving/sick-disks.md).
 
-**Cost.** The run computes unsaved until the disk is mended, and `--keep-state` waits for that. So does a reading, if that machine has the first site, where readings are written. The scene now ends without a restart.
+**Cost.** The run computes unsaved until the disk is mended, and `--keep-state` waits for that. So does a reading, if that machine has the first site, where readings are written. The scene now ends without a restart. [A later fix](../notice/a-needed-machines-sick-disk-stopped-all-saving.md) has ended these waits, and replaced the one below.
 
 **Tests.** `test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs` and the next, in `tests/simulation/test_sick_disks.py`.
 
