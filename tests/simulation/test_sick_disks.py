@@ -214,6 +214,15 @@ def test_nor_does_a_reading_on_that_disk_roll_the_run_back(after_s, stopped):
         assert cluster.run.attempt == 1 or cluster.status().saved_gate_index >= gates_done
 
 
+@pytest.mark.xfail(reason="an open bug: shards are loaded through the node's own disk", raises=AssertionError)
+def test_a_needed_machine_with_a_sick_disk_loads_a_checkpoint():
+    with run_that_needs_m1() as cluster:
+        cluster.machines["m1"].volume.refused_calls = ("create",)
+        cluster.until(lambda: cluster.saved.manifests)
+        cluster.crash(cluster.processes["n0"])
+        cluster.until(lambda: cluster.run.phase == "done")
+
+
 def test_a_run_takes_back_a_machine_with_a_sick_disk_once_it_has_grown():
     with run_that_needs_m1(small_states=1.5, share_done=0.0) as cluster:
         node = cluster.processes["n1"].core

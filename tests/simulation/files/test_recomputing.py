@@ -40,6 +40,8 @@ def test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses
     with story(job, machine_count=4) as told, without_adoption():
         cluster = told.cluster
         told.restart_with(told.backup)
+        for machine, name in cluster.files("/checkpoint-1-"):  # A power cut may bring erased files back.
+            machine.volume.take_away(name)
         cluster.world.run_for(60)
         core = cluster.leader().core
         status = job_status(core.term.ledger, told.job, core.roster, core.term.controllers)
