@@ -20,7 +20,7 @@ from bondchain.protocol.tasks import HeldFile, HoldWork, TaskDone, WriteShard, W
 NAMED_WITHIN_S = 10.0  # The checkpoints of a node's batches are reported only together.
 
 
-class _Held(Struct):
+class _Holding(Struct):
     file: HeldFile
     write: WriteWork
     awaited_until_s: float  # Until then it is kept although no report has named it yet.
@@ -29,7 +29,7 @@ class _Held(Struct):
 class HeldFiles:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
-        self._by_name: dict[str, _Held] = {}
+        self._by_name: dict[str, _Holding] = {}
         self._under_way: dict[HoldWork, WriteWork] = {}  # With the write that each stands in for.
 
     @property
@@ -54,7 +54,7 @@ class HeldFiles:
         if isinstance(result, Exception):
             return TaskDone(write, result)
         self._keep(
-            self._by_name | {result.name: _Held(result, hold.write, self._node.clock.now_s + NAMED_WITHIN_S)}
+            self._by_name | {result.name: _Holding(result, hold.write, self._node.clock.now_s + NAMED_WITHIN_S)}
         )
         return TaskDone(write, result.name)
 
@@ -73,7 +73,7 @@ class HeldFiles:
                 kept[name] = held
         self._keep(kept)
 
-    def _keep(self, by_name: dict[str, _Held]) -> None:
+    def _keep(self, by_name: dict[str, _Holding]) -> None:
         self._by_name = by_name
         self._node.held_shards = [
             each.write for each in by_name.values() if isinstance(each.write, WriteShard)
