@@ -54,7 +54,8 @@ class HeldFiles:
         if isinstance(result, Exception):
             return TaskDone(write, result)
         self._keep(
-            self._by_name | {result.name: _Holding(result, hold.write, self._node.clock.now_s + NAMED_WITHIN_S)}
+            self._by_name
+            | {result.name: _Holding(result, hold.write, self._node.clock.now_s + NAMED_WITHIN_S)}
         )
         return TaskDone(write, result.name)
 
