@@ -7,6 +7,7 @@
     guests.py        how much memory the reports of guests may take
     guest_files.py   how large the files that guests name may be
     replication.py   getting a file onto two machines, or three
+    saving_elsewhere.py  the same for a file whose maker's disk is sick
     review.py        one look at all that a run has saved: repairs, third copies and losses
     losses.py        when a saved file counts as lost
     giving_up.py     what its run then goes on without, and how it takes that back
@@ -18,6 +19,7 @@
     strays.py        the runs on the disks that the store does not know
     evacuation.py    copying all files of one disk elsewhere, last copies first
     receivers.py     which machine is asked for such a copy, and when another is
+    rescues.py       the same for last copies under notice, by how fast each fetch goes
     racks.py         which machines should hold a file's copies
     room.py          keeping copies off disks that are short of room
     scrubbing.py     looking over the files of runs that are not running
