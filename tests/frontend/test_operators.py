@@ -1,5 +1,5 @@
 import pytest
-from qiskit.quantum_info import SparseObservable, SparsePauliOp
+from qiskit.quantum_info import SparseObservable, SparsePauliOp, random_unitary
 
 from bondchain.errors import BadInput
 from bondchain.frontend.operators import observable_texts
@@ -21,3 +21,8 @@ def test_an_imaginary_part_is_rounding_only_beside_the_operators_own_weights(uni
     assert complex_count(["X"], [1 + 2j]) == complex_count(["X", "Y"], [1, 1j]) == 1
     assert complex_count(["I", "Y"], [1e15, 1j]) == 1
     assert complex_count(["X", "Y", "Z"], [1 + 1e-17j, 1e-9 + 1e-17j, 1e-17j]) == 0
+
+
+def test_the_rounding_of_a_large_constant_makes_no_weight_complex():
+    turn = SparsePauliOp.from_operator(random_unitary(4, seed=1))
+    assert "j" not in observable_texts(turn.adjoint() @ SparsePauliOp(["II", "IZ"], [100, 1e-4]) @ turn, 2)[0]

@@ -13,3 +13,5 @@
 **Test.** `test_the_command_goes_on_with_the_draws_of_the_saved_shot`.
 
 **Cost.** None.
+
+The values then still differed by 3e-8, since only a run with shots was read in double precision. Now all readings are.

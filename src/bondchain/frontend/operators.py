@@ -8,6 +8,7 @@ from bondchain.frontend.run_together import check_each_is_one
 from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS
 
 _FIX = 'give a string such as "X10 Y11", a Pauli, a SparsePauliOp or a SparseObservable.'
+ROUNDING = 4e-16  # Of the largest weight, a constant's too. Any other may be off by as much.
 
 
 def observable_texts(observables: Any, qubit_count: int | None) -> tuple[str, ...]:
@@ -44,6 +45,7 @@ def _text(operator: Any, qubit_count: int | None) -> str:
         raise BadInput("an observable has weights that are not numbers.", "bind its parameters.") from None
     # Products of operators leave rounding errors in proportion to their large weights, also in small ones.
     scale = min(1, max((abs(weight) for letters, _, weight in terms if letters), default=0))
+    scale = max([scale, *(ROUNDING / LEAST_IMAGINARY_SHARE * abs(weight) for _, _, weight in terms)])
     return " + ".join(_term(letters, qubits, weight, scale) for letters, qubits, weight in terms) or "0 I"
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qpy
 from qiskit.circuit import AnnotatedOperation, ControlModifier, InverseModifier, Parameter, PowerModifier
 from qiskit.circuit import library as gates
 from qiskit_aer import noise as aer
@@ -178,6 +178,19 @@ def test_a_controlled_block_that_is_no_longer_its_parts_is_refused_if_those_have
 )
 def test_the_inverse_of_a_library_gate_is_one_gate(gate):
     assert_is_ideal(after_sx(gate.inverse()))
+    if gate.name != "Multiplier":
+        assert_is_ideal(after_sx(gate.inverse().inverse()))
+
+
+@pytest.mark.parametrize("name", ["qft", "Multiplier"])
+def test_a_file_that_cannot_tell_a_block_from_such_an_inverse_is_refused_if_it_matters(name, tmp_path):
+    body = QuantumCircuit(2, name=name)
+    body.h(1), body.cp(np.pi / 2, 1, 0), body.h(0), body.swap(0, 1)
+    with (path := tmp_path / "block.qpy").open("wb") as file:
+        qpy.dump(after_sx(body.inverse().to_gate()), file)
+    with pytest.raises(bondchain.BadInput, match="does not say whether"):
+        bondchain.run(path, 4, noise_model=flips(["h"]))
+    assert bondchain.run(path, 4, noise_model=flips(["y"])).state_digest
 
 
 @pytest.mark.parametrize(

@@ -41,3 +41,10 @@ def test_a_long_loop_is_refused_before_it_is_read(before, body):
 def test_gates_that_a_pass_may_lack_do_not_count(before, body):
     text = f"{WIDE}{before} for int i in [0:9999999] {{ missing q[0]; {body} }}"
     assert "'missing' is not defined" in refusal(text)
+
+
+def test_nor_do_the_passes_after_a_return():
+    loop = "for int i in [0:9999999] { h a; if (i == 2) { return; } }"
+    assert "'missing' is not defined" in refusal(
+        f"{WIDE} def few(qubit[200] a) {{ {loop} }} few(r); missing q[0];"
+    )

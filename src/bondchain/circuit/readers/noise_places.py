@@ -122,7 +122,17 @@ class NoisePlaces:
         kind = getattr(operation, "base_class", type(operation))
         has_matrix = hasattr(operation, "__array__") or kinds.has_users_matrix(operation)
         has_library_class = kind.__module__.startswith("qiskit.circuit.library")
-        return not (has_matrix or has_library_class or inverses.is_from_library(operation))
+        if has_matrix or has_library_class:
+            return False
+        if (is_librarys := inverses.is_from_library(operation)) is None and self._has_noise(
+            operation.definition
+        ):
+            raise Refusal(
+                f"a QPY file does not say whether `{operation.name}` is your block, whose parts get noise, "
+                "or the inverse of Qiskit's gate, whose parts get none.",
+                "pass the QuantumCircuit itself, or decompose or transpile it before you save it.",
+            )
+        return not is_librarys
 
     def _without_modifiers(self, operation: Any) -> QuantumCircuit | None:
         """The standard gate that a modified one is, or a block's modified parts if any of them has noise."""

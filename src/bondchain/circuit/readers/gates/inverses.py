@@ -36,20 +36,30 @@ _WITH_LOST_ARGUMENTS = {
 }
 
 
-def is_from_library(operation: Any) -> bool:
-    """Has `inverse()` made it of a gate of the library? A second call leaves no sign of that."""
+def is_from_library(operation: Any) -> bool | None:
+    """Has `inverse()` made it of a gate of the library, in one call or more? None if nothing can tell."""
+    if type(operation) is not qk.Gate or (body := operation.definition) is None:
+        return False
     name = operation.name.removesuffix("_dg")
-    if type(operation) is not qk.Gate or name == operation.name or operation.definition is None:
+    is_inverted = name != operation.name
+    if name in _MAKERS or (is_inverted and name in _STANDARD):
+        if not _has_librarys_definition(operation, name):
+            return False
+        if name != "qft":  # Only that one do users write just as Qiskit does.
+            return True
+    elif not (is_inverted and name in _WITH_LOST_ARGUMENTS):
         return False
-    is_users = operation.definition.name in (name, operation.name)  # As `to_gate()` names a definition.
-    if not (name in _STANDARD or name in _MAKERS):
-        return name in _WITH_LOST_ARGUMENTS and not is_users
-    if name == "qft" and is_users:
-        return False
+    # `to_gate()` gives a definition the gate's name, and one register. QPY forgets the name.
+    if body.name == "unnamed" and [register.name for register in body.qregs] == ["q"]:
+        return None if is_inverted else False
+    return body.name not in (name, f"{name}_dg")
 
+
+def _has_librarys_definition(operation: Any, name: str) -> bool:
     def has_same_definition() -> bool:
         count, given = operation.num_qubits, list(operation.params)
         own = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
+        own = own.inverse() if name == operation.name else own
         return list(_unfolded(own, range(own.num_qubits))) == list(_unfolded(operation, range(count)))
 
     try:

@@ -33,6 +33,8 @@ class GateCounter:
         self._subroutine_sizes[node.name.name] = self._count(node.body, _unchanged_by(node.body, known))
 
     def in_each_pass(self, loop: ast.ForInLoop, symbols: Mapping[str, Symbol]) -> int:
+        if any(isinstance(each, ast.ReturnStatement) for each in syntax.nodes_in(loop.block)):
+            return 0  # Later passes may never come.
         return self._count(loop.block, _unchanged_by(loop, symbols))
 
     def _reader(self, known: dict[str, Symbol]) -> Evaluator:

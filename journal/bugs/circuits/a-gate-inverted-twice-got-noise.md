@@ -1,0 +1,15 @@
+# A library gate that was inverted twice got its parts' noise
+
+**This is fixed.**
+
+**How it showed.** `circuit.inverse().inverse()` changed the values of a `QFTGate` under noise.
+
+**Found by.** An independent test of the fixes to circuits, by a model.
+
+**Cause.** Only names that end in `_dg` were compared with the library.
+
+**Fix.** The plain names are too. A QPY file, or a gate that has lost its arguments, does not show it, and stays a block.
+
+**Test.** `test_the_inverse_of_a_library_gate_is_one_gate`, which has this case again.
+
+**Cost.** None.
