@@ -66,3 +66,6 @@ The two commits ran in turn on 32 virtual cores of an AMD EPYC, three times each
 |---|---|---|
 | `disordered`, 1,500 × 4,002, `--max-bond 96 --cutoff 1e-10` | 27.9, 32.6, 29.0 s | 33.3, 29.5, 25.2 s |
 | `lab`, 512 × 20, `--max-bond 128 --shots 100`, whose reading is now exact | 5.0, 3.7, 4.0 s | 5.2, 3.9, 3.6 s |
+
+At 350b8655, with the fixes to the kernel and the readout, the first job took 26.3, 26.1 and 25.3 s, against 26.0, 25.2 and 25.2 s. The CPU time was the same.
+That job has almost no gate in single precision, so it does not show what steep spectra now cost.

@@ -8,7 +8,7 @@
 
 **Cause.** Only names that end in `_dg` were compared with the library.
 
-**Fix.** The plain names are too. A QPY file, or a gate that has lost its arguments, does not show it, and stays a block.
+**Fix.** The plain names are too. A gate in a QPY file, a standard one, and one that has lost its arguments stay blocks.
 
 **Test.** `test_the_inverse_of_a_library_gate_is_one_gate`, which has this case again.
 

@@ -178,7 +178,7 @@ def test_a_controlled_block_that_is_no_longer_its_parts_is_refused_if_those_have
 )
 def test_the_inverse_of_a_library_gate_is_one_gate(gate):
     assert_is_ideal(after_sx(gate.inverse()))
-    if gate.name != "Multiplier":
+    if gate.name not in ("Multiplier", "iswap", "dcx", "rcccx"):  # These then look like blocks.
         assert_is_ideal(after_sx(gate.inverse().inverse()))
 
 

@@ -45,7 +45,7 @@ def is_from_library(operation: Any) -> bool | None:
     if name in _MAKERS or (is_inverted and name in _STANDARD):
         if not _has_librarys_definition(operation, name):
             return False
-        if name != "qft":  # Only that one do users write just as Qiskit does.
+        if is_inverted and name != "qft":  # Only that inverse do users write just as Qiskit does.
             return True
     elif not (is_inverted and name in _WITH_LOST_ARGUMENTS):
         return False
