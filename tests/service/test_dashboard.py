@@ -111,6 +111,7 @@ def test_a_run_is_followed_through_a_pause_and_a_restart(cluster, browser, tmp_p
     browser.sign_in(cluster.urls[0], user.token)
     run = user.client.submit(circuit, submission(48, tuning=Tuning(checkpoint_every_s=1, run_ahead_layers=8)))
     assert re.match(r"ada100%2 threads · 1 running", browser.sees(".shares li", "2 threads"))
+    eventually(lambda: user.client.timeline(run))
     browser.one("td a").click()
     browser.sees(".figures div", "Time left≈")
     browser.sees(".figures div", "on 2 machines")
@@ -118,7 +119,7 @@ def test_a_run_is_followed_through_a_pause_and_a_restart(cluster, browser, tmp_p
         browser.one(f".plot {mark}")
     assert browser.each("canvas", COLOUR_COUNT)[0] > 3
     browser.one(".map").send_keys(Keys.ARROW_LEFT)
-    browser.sees(".reading", "Bond 48 at qubits 15–16")
+    browser.sees(".reading", "Bond 48 at sites 15–16")
     assert browser.each(".plot .pause, .plot .restart") == []
 
     victim = next(each for each in user.client.status(run).processes if each.name == "n1")
@@ -211,7 +212,7 @@ def test_a_finished_run_shows_its_observables(cluster, browser, tmp_path):
     browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
     browser.sees(".card .heading", "8 of 12 observables, at one bond cap")
     browser.one("[data-more=observables]").click()
-    browser.sees("[aria-label=Observables] tr", f"Z11{values['Z11']:.10f}")
+    browser.sees("[aria-label=Observables] tr", f"Z11{values['Z11']:.12f}")
 
 
 def test_a_run_with_a_tolerance_shows_its_caps_and_bars(cluster, browser, tmp_path):

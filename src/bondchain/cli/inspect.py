@@ -133,6 +133,8 @@ def _show(found: Status) -> None:
         "why so many": found.nodes_reason,
         "unreachable": name_some(found.unreachable),
     }
+    if not found.largest_bond:
+        lines |= dict.fromkeys(["largest bond", "truncation error", "fidelity"], "unknown")
     if found.member_count:  # Only its result tells of these.
         del lines["largest bond"], lines["truncation error"], lines["fidelity"]
     rows = [(name, text) for name, text in lines.items() if text]

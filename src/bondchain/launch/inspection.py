@@ -24,7 +24,9 @@ from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.protocol.names import job_of, short_id
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.refusals import Refused
+from bondchain.schemas.shards import fits_name
 from bondchain.schemas.status import Status
+from bondchain.service.endings import FinalPoint, PointTotals, read_totals
 
 
 def connect_to_folder(folder: Path, patience_s: float) -> Client:
@@ -81,7 +83,18 @@ def _stored_status(folder: Path, run: str) -> Status:
     found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
     if one_host.load_config(folder).one_file_system:
         found = on_one_file_system(found)
-    return with_last_frame(found, read_frames(read, ledger.main_run(run).id))
+    frames = read_frames(read, ledger.main_run(run).id)
+    if final_point := FinalPoint.of(ledger, run):
+        return with_last_frame(found, final_point.complete(frames, partial(_totals_of_point, folder)))
+    return with_last_frame(found, frames)
+
+
+def _totals_of_point(folder: Path, name: str) -> PointTotals | None:
+    for path in sorted(folder.glob(f"machines/*/{name}")):
+        with suppress(OSError), path.open("rb") as file:
+            if fits_name(file, name):
+                return read_totals(path)
+    return None
 
 
 def _status_of_no_run(folder: Path) -> Status:

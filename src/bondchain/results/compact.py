@@ -6,6 +6,7 @@ The members of a list are too many even so. They wait in a file, the *shelf*, un
 
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 from typing import IO, Any, NamedTuple, TypeVar, cast
 
 import msgspec
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.result import Result
+from bondchain.results.tables import SERIES_COLUMNS
 
 SHORTEST_ROW = 16  # A shorter list is hardly larger than an array.
 MOST_WALKED = 1024  # Of more items than this, each is so small on average that it is encoded whole.
@@ -46,10 +48,7 @@ class Shelf:
         """Returns a stand-in with no values, which has all that `result_of_list` reads."""
         start = self._file.tell()
         self._file.writelines(json_pieces(member))
-        fields = {name: getattr(member, name) for name in member.__struct_fields__ if name != "warnings"}
-        emptied = {name: _empty(each) for name, each in fields.items() if isinstance(each, _COLLECTIONS)}
-        settings = replace(member.settings, request=_NO_REQUEST)
-        stand_in = replace(member, **emptied, plain_series=None, settings=settings)
+        stand_in = _without_values(member)
         self._by_id[id(stand_in)] = stand_in, _Shelved(self._file, start, self._file.tell() - start)
         return stand_in
 
@@ -57,6 +56,30 @@ class Shelf:
         """`json_pieces` writes it with its members whole. It is of no other use."""
         found = (self._by_id[id(each)][1] if id(each) in self._by_id else each for each in whole.members)
         return replace(whole, members=tuple(found)) if self._by_id else whole
+
+
+class FirstValues:
+    """In place of a shelf, if only the table of a list's members is wanted."""
+
+    def __init__(self) -> None:
+        self._columns: list[str] | None = None
+
+    def put(self, member: Result) -> Result:
+        """Returns a stand-in with the values that the table can have, and one more if there are more."""
+        own = list(islice(member.observables, SERIES_COLUMNS + 1))
+        self._columns = own if self._columns is None else self._columns
+        kept: dict[str, Any] = {"plain_bond_dimensions": [max(member.plain_bond_dimensions, default=1)]}
+        for field in "observables", "standard_errors", "error_bars", "error_estimates":
+            by_name = getattr(member, field)
+            kept[field] = {name: by_name[name] for name in own + self._columns if name in by_name}
+        return replace(_without_values(member), **kept)
+
+
+def _without_values(member: Result) -> Result:
+    fields = {name: getattr(member, name) for name in member.__struct_fields__ if name != "warnings"}
+    emptied = {name: _empty(each) for name, each in fields.items() if isinstance(each, _COLLECTIONS)}
+    settings = replace(member.settings, request=_NO_REQUEST)
+    return replace(member, **emptied, plain_series=None, settings=settings)
 
 
 def _empty(collection: object) -> object:

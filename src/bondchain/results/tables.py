@@ -5,8 +5,10 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from html import escape
-from itertools import starmap
+from itertools import islice, starmap
 from typing import Self
+
+import msgspec
 
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.readout.point import Amplitude
@@ -95,11 +97,35 @@ def _tables(result: ResultFields, most_rows: int | None) -> list[TextTable]:
     return [table.cut(most_rows) for table in tables if table.rows] + _totals(result)
 
 
+def final_values(result: ResultFields, most_rows: int) -> tuple[TextTable, list[str]]:
+    """The values of the largest cap or of a list's members, and notes that also say what is left out."""
+    found = notes(result)
+    if members := result.members[:most_rows]:
+        names = set(_names_in_member_table(result.members))
+        if any(member.standard_errors for member in members):
+            found.append("Means over trajectories have ± one standard error, which leaves out truncation.")
+        if any(member.error_bars for member in members):
+            found.append("A member with several caps has ± its error bar.")
+        if not all(names.issuperset(member.observables) for member in members):
+            found.append(f"Only the first {len(names)} observables of member 0 have a column.")
+    if result.members:
+        table = _member_table(result.members, most_rows)
+    else:
+        table = value_table(msgspec.structs.replace(result, ladder=()), islice(result.observables, most_rows))
+        table = replace(table, left_out=len(result.observables) - len(table.rows))
+    if table.left_out:
+        found.append(f"The table ends after {len(table.rows):,} rows.")
+    return table, [*found, "`bondchain result --out` gives all that was read."]
+
+
+def _names_in_member_table(members: Sequence[ResultFields]) -> list[str]:
+    has_bars = any(member.standard_errors or member.error_bars for member in members)
+    return list(members[0].observables)[: SERIES_COLUMNS_WITH_BARS if has_bars else SERIES_COLUMNS]
+
+
 def _member_table(members: Sequence[ResultFields], most_rows: int | None) -> TextTable:
     """A row for each member of a list, with the first few observables of the first member."""
-    has_bars = any(member.standard_errors or member.error_bars for member in members)
-    names = list(members[0].observables)[: SERIES_COLUMNS_WITH_BARS if has_bars else SERIES_COLUMNS]
-
+    names = _names_in_member_table(members)
     has_estimates = any(member.error_estimates for member in members)
 
     def cells(member: ResultFields, name: str) -> list[str]:

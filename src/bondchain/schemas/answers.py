@@ -1,5 +1,6 @@
 """What else crosses the API, besides submissions, statuses and results."""
 
+import dataclasses
 import hashlib
 import hmac
 from itertools import islice
@@ -9,6 +10,7 @@ from msgspec import Meta, Struct
 
 from bondchain.readout.request import cut_name
 from bondchain.results.result import Result
+from bondchain.results.tables import TextTable, final_values
 from bondchain.schemas.status import MachineState, State
 from bondchain.schemas.submission import Priority
 
@@ -106,28 +108,41 @@ class Events(Struct, frozen=True):
 
 
 class Value(Struct, frozen=True):
-    """An observable at the end of a run. If the run has no error bars, the last three are null."""
+    """An observable at the end of a run. The kinds of error that it lacks are null."""
 
     name: str
     value: float
     error_bar: float | None
     not_converged_from: int | None  # A layer.
     error_estimate: float | None = None
+    standard_error: float | None = None
 
 
 class Values(Struct, frozen=True):
-    values: list[Value]
+    values: list[Value]  # A list has none of its own. Those of its members are in the table.
     count: int  # How many the run has in all.
     warnings: list[str]  # The result's. They also tell of values beyond the limit that have not converged.
+    table: TextTable  # As `bondchain result` prints them.
+    notes: list[str]  # What the errors mean, and what the table leaves out.
 
     @classmethod
     def of(cls, result: Result, limit: int) -> "Values":
         bars, layers, estimates = result.error_bars, result.not_converged_from, result.error_estimates
         values = [
-            Value(cut_name(name, LONGEST_NAME), value, bars.get(name), layers.get(name), estimates.get(name))
+            Value(
+                cut_name(name, LONGEST_NAME),
+                value,
+                bars.get(name),
+                layers.get(name),
+                estimates.get(name),
+                result.standard_errors.get(name),
+            )
             for name, value in islice(result.observables.items(), limit)
         ]
-        return cls(values, len(result.observables), result.warnings)
+        table, notes = final_values(result, limit)
+        rows = [[cut_name(cell, LONGEST_NAME) for cell in row] for row in table.rows]
+        table = dataclasses.replace(table, rows=rows)
+        return cls(values, len(result.observables), result.warnings, table, notes)
 
 
 class Change(Struct, frozen=True, forbid_unknown_fields=True):

@@ -49,7 +49,8 @@ class Status(Struct, frozen=True, kw_only=True):
     priority: int
     site_count: int
     max_bond: int
-    largest_bond: int  # 0 for a list, of whose bonds and truncation only the result tells.
+    # 0 if it is not known, and then neither is the truncation error. Of a list's, only the result tells.
+    largest_bond: int
     truncation_error: float
     log_fidelity_pessimistic: float | None = None  # None for a run that ended under release 0.1.
     bonds: tuple[int, ...]  # As in a timeline's frames.

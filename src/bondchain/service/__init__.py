@@ -7,6 +7,7 @@
     run_ids.py     from the id in a URL to a job's full id
     pruning.py     erasing leftovers and strays at an operator's word
     assembling.py  putting a result together
+    endings.py     a finished run's last numbers, if its timeline lacks them
     submitting.py  from an upload to a confirmed run
     preparing.py   from an upload's parts to the job's spec and its checked files
     compiling/     whose upload is compiled next, and on which coordinator

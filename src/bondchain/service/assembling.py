@@ -25,7 +25,7 @@ from bondchain.readout.point import Point
 from bondchain.reference.shot_blocks import Branches
 from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
-from bondchain.results.compact import Shelf, compacted, for_series, json_pieces
+from bondchain.results.compact import FirstValues, Shelf, compacted, for_series, json_pieces
 from bondchain.results.joining import continued, read_series
 from bondchain.results.members import MemberList
 from bondchain.results.mixture import average, by_circuit
@@ -299,7 +299,8 @@ def write_answer(assembly: Assembly, paths: Mapping[str, Path], value_limit: int
 
     with tempfile.TemporaryFile(dir=out.parent) as spare, out.open("wb") as file:
         shelf = Shelf(spare)
-        result = shelf.for_writing(assembly.result(open_file, compacted, shelf.put))
+        shelve = shelf.put if value_limit is None else FirstValues().put
+        result = shelf.for_writing(assembly.result(open_file, compacted, shelve))
         file.writelines(json_pieces(_asked_part(result, value_limit)))
 
 

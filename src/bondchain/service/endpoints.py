@@ -149,10 +149,13 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
             await phases.outlast(run, UNFINISHED, wait_s)
             await check_token_again(request)
         if stale:  # It may have to wait for the store, and must hold up nobody else.
-            found, resting_run = await run_in_threadpool(queries.status, caller, run, stale)
+            found, resting_run, final_point = await run_in_threadpool(queries.status, caller, run, stale)
         else:
-            found, resting_run = await statuses.get((caller, run))
-        return with_last_frame(found, await last_frames.get(resting_run)) if resting_run else found
+            found, resting_run, final_point = await statuses.get((caller, run))
+        frames = await last_frames.get(resting_run) if resting_run else []
+        if final_point and not final_point.is_last_of(frames):
+            return with_last_frame(found, await run_in_threadpool(queries.up_to, final_point, frames))
+        return with_last_frame(found, frames)
 
     @api.endpoint("PATCH", "/runs/{run}", *OWNED)
     def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:

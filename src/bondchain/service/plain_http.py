@@ -35,7 +35,10 @@ def session_route(tokens: Tokens) -> Route:
     """The token is checked whenever its key is used. So signing in works even while nobody leads."""
 
     async def session(request: Request) -> Response:
+        if request.method == "DELETE":
+            tokens.end_session(token_of(request))
+            return Response(status_code=204)
         body = msgspec.json.encode({"key": tokens.session_key(token_of(request))})
         return Response(body, headers={"Cache-Control": "no-store"}, media_type=JSON)
 
-    return Route("/session", session)
+    return Route("/session", session, methods=["GET", "DELETE"])

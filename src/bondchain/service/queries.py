@@ -6,7 +6,7 @@ The API and its messages call a job a run, as most jobs are one.
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator, Mapping
 from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import islice
@@ -48,6 +48,7 @@ from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
 from bondchain.service.assembling import Assembly, Results, check_has_result, sources_of
 from bondchain.service.checkpoints import newest_checkpoint
+from bondchain.service.endings import Endings, FinalPoint, PointTotals, read_totals
 from bondchain.service.kept_states import kept_shards
 from bondchain.service.snapshots import Snapshots
 
@@ -73,7 +74,18 @@ class Reported(NamedTuple):
     """A job's status as the ledger and the nodes give it."""
 
     status: Status
-    resting_run: EndedAttempt | None  # If its main run rests. The last frame then has its numbers.
+    resting_run: EndedAttempt | None  # If no node tells of its main run. The last frame then has its numbers,
+    final_point: FinalPoint | None  # or else this.
+
+    @classmethod
+    def of(cls, status: Status, ledger: Ledger, controllers: Container[str] = ()) -> "Reported":
+        main, ended = ledger.main_run(status.id), None
+        if main.attempt and not main.plan:
+            ended = EndedAttempt(main.id, main.attempt)
+        elif main.plan and main.checkpoint_count and main.id not in controllers:
+            is_unknown = not (status.largest_bond or status.member_count)
+            ended = EndedAttempt(main.id, main.attempt - 1) if is_unknown else None
+        return cls(status, ended, FinalPoint.of(ledger, status.id))
 
 
 class Queries:
@@ -81,18 +93,21 @@ class Queries:
         self._process, self._results = process, Results(process, partial(sources_of, process))
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
         self._snapshots = Snapshots(self._status_and_main_run)
+        self._endings = Endings(self._totals_of_point)
         process.around_tick = self._snapshots.around_tick
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
         """With `stale`, a coordinator that does not lead answers too, from what it can see by itself."""
         roster = self._process.roster
         try:
-            status, main = self._leaders_word(caller, job)
+            reported, main = self._leaders_word(caller, job)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
-            is_led, main = self._process.do_runs_go_on(), ledger.main_run(job)
+            is_led = self._process.do_runs_go_on()
             with self._process.lock:
                 status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
+            reported, main = Reported.of(status, ledger), ledger.main_run(job)
+        status = reported.status
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         restored = last_restoration(self._process.known_ledger)
@@ -101,22 +116,28 @@ class Queries:
             status = replace(status, warnings=(*status.warnings, warning))
         others = [process for each in self._process.coordinators() for process in each.processes]
         status = replace(status, processes=(*others, *status.processes))
-        return Reported(
-            status, EndedAttempt(main.id, main.attempt) if main.attempt and not main.plan else None
-        )
+        return reported._replace(status=status)
 
-    def _leaders_word(self, caller: Caller, job: str) -> tuple[Status, Run]:
-        def afresh() -> tuple[Status, Run]:
+    def up_to(self, final_point: FinalPoint, frames: list[Frame]) -> list[Frame] | None:
+        """A finished run's frames, of which the last agrees with its result. None if that is out of reach."""
+        return final_point.complete(frames, self._endings.get)
+
+    def _totals_of_point(self, name: str) -> PointTotals:
+        return self._results.work_on([name], lambda paths, _: read_totals(paths[name]))
+
+    def _leaders_word(self, caller: Caller, job: str) -> tuple[Reported, Run]:
+        def afresh() -> tuple[Reported, Run]:
             self.check_access(caller, job)  # It may have been deleted meanwhile.
             return self._status_and_main_run(job)
 
         self.check_access(caller, job)
         return self._snapshots.get_or_make(job, self._process.lock, afresh)
 
-    def _status_and_main_run(self, job: str) -> tuple[Status, Run]:
+    def _status_and_main_run(self, job: str) -> tuple[Reported, Run]:
         """Call it under the lock."""
         term = self._process.term()
-        return job_status(term.ledger, job, self._process.roster, term.controllers), term.ledger.main_run(job)
+        status = job_status(term.ledger, job, self._process.roster, term.controllers)
+        return Reported.of(status, term.ledger, term.controllers), term.ledger.main_run(job)
 
     def statuses(self, asked: Collection[Question]) -> dict[Question, Reported | Exception]:
         """The leader's word, or its refusal, for each caller and run. It waits for nothing but the lock."""
@@ -309,11 +330,13 @@ class Queries:
 
     def timeline(self, caller: Caller, job: str, stale: bool = False) -> list[Frame]:
         """That of the job's main member."""
-        run = self._ledger_of(caller, job, stale).main_run(job)
+        ledger = self._ledger_of(caller, job, stale)
+        run, final_point = ledger.main_run(job), FinalPoint.of(ledger, job)
         with suppress(NotLeader), self._process.leading() as term:
             if controller := term.controllers.get(run.id):
                 return list(controller.timeline.frames)
-        return read_frames(partial(self._process.store.read, stale=stale), run.id)
+        frames = read_frames(partial(self._process.store.read, stale=stale), run.id)
+        return (self.up_to(final_point, frames) or frames) if final_point else frames
 
     def result_version(self, caller: Caller, name: str) -> object:
         """It changes with the job's result, except as a job that is under way saves more. It never blocks."""

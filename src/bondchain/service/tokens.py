@@ -39,6 +39,7 @@ CONFIRM_EVERY_S = 1.0
 TRUST_COPY_FOR_S = 4.0  # After it was last confirmed, with no witnesses.
 TRUST_WITNESSES_FOR_S = 300.0  # Likewise, or after our start. Then even a refused revocation holds.
 HEARD_WITHIN_S, LOOK_EVERY_S = 2.0, 0.05  # Orders, reports and surveys each go twice a second.
+MOST_ENDED_SESSIONS = 100_000  # About 10 MB. Anybody can begin one and end it. Beyond this, all are ended.
 _PREFIX, _SESSION = "token/", "session."
 
 
@@ -49,6 +50,7 @@ class Tokens:
         self._confirmed_s = -math.inf  # When our copy of the tokens was last known to be up to date.
         self._started_s = time.monotonic()
         self._sessions = Fernet(Fernet.generate_key())
+        self._ended_sessions: set[str] = set()
         start_thread("tokens", self._keep_confirming)
 
     def confirm_copy(self) -> None:
@@ -122,16 +124,36 @@ class Tokens:
         return Caller(known.user, known.operator)
 
     def session_key(self, token: str) -> str:
-        """The token's digest, which only this process can read from it."""
-        return _SESSION + self._sessions.encrypt(self._digest_behind(token).encode()).decode()
+        """The token's digest and a new session's id, which only this process can read from it."""
+        if token.startswith(_SESSION):
+            self._open_session(token)
+            return token  # Another would outlast its end.
+        return (
+            _SESSION + self._sessions.encrypt(f"{digest_of(token)} {secrets.token_hex(16)}".encode()).decode()
+        )
+
+    def end_session(self, key: str) -> None:
+        """Anything but the key of a session that lasts is ignored."""
+        with suppress(Unauthorised):
+            _, session = self._open_session(key)
+            self._ended_sessions.add(session)
+        if len(self._ended_sessions) > MOST_ENDED_SESSIONS:
+            self._sessions = Fernet(Fernet.generate_key())
+            self._ended_sessions.clear()
 
     def _digest_behind(self, token: str) -> str:
-        if not token.startswith(_SESSION):
-            return digest_of(token)
+        return self._open_session(token)[0] if token.startswith(_SESSION) else digest_of(token)
+
+    def _open_session(self, key: str) -> tuple[str, str]:
+        """Its token's digest and its id."""
         try:
-            return self._sessions.decrypt(token.removeprefix(_SESSION).encode(errors="replace")).decode()
+            sealed = key.removeprefix(_SESSION).encode(errors="replace")
+            digest, session = self._sessions.decrypt(sealed).decode().split()
         except InvalidToken:
             raise Unauthorised("the coordinator has restarted, so sign in again") from None
+        if session in self._ended_sessions:
+            raise Unauthorised("this session was signed out, so sign in again")
+        return digest, session
 
     def known_digest(self, token_id: str) -> str | None:
         """Of the token with this id, revoked or not, if that needs no look into the store."""

@@ -5,8 +5,10 @@ from unittest.mock import MagicMock
 
 import httpx
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from bondchain.protocol.files import FetchError
 from bondchain.protocol.ledger import timeline_key
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.readout.request import Request
@@ -15,6 +17,7 @@ from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.submission import Tuning
+from bondchain.service.assembling import Results
 from bondchain.service.endpoints import make_app
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
@@ -39,6 +42,7 @@ class Desk:
         self.process.leading().__exit__.return_value = False
         self.process.store.read = lambda key, **_: {key: keys[key]} if key in keys else {}
         self.process.store.read_keys = lambda wanted: {key: keys[key] for key in wanted if key in keys}
+        self.keys = keys
         self.frames = {run: decode_frames(keys[timeline_key(run)])[-1] for run in self.ledger.runs}
 
     def ask(self, **query) -> httpx.Response:
@@ -108,3 +112,13 @@ def test_a_member_that_has_caught_up_needs_no_quorum(desk, does_lead):
     if not does_lead:
         desk.process.leading.side_effect = NotLeader("another leads")
     desk.assert_tells_of_the_largest_cap(stale=not does_lead)
+
+
+@pytest.mark.parametrize("frame_count", [0, 1])
+def test_an_earlier_frame_does_not_pass_for_the_end_of_a_run(desk, monkeypatch, frame_count):
+    key = timeline_key(desk.ledger.main_run("r1").id)
+    desk.keys[key] = msgpack.encode(decode_frames(desk.keys[key])[:frame_count])
+    monkeypatch.setattr(Results, "work_on", MagicMock(side_effect=FetchError("no machine can be reached")))
+    status = desk.ask().json()
+    assert (status["state"], status["largest_bond"], status["log_fidelity_pessimistic"]) == ("done", 0, None)
+    assert "truncation error are unknown" in status["warnings"][-1]

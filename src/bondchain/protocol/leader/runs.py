@@ -19,9 +19,10 @@ from bondchain.protocol.effects import Elected, Emit
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.queue import WaitingRuns, estimate_claim
 from bondchain.protocol.leader.reads import BackgroundRead
+from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.store_quota import StoreQuota
 from bondchain.protocol.leader.upkeep import Upkeep, copying_s
-from bondchain.protocol.ledger import Run, timeline_key
+from bondchain.protocol.ledger import Changes, Ledger, Run, timeline_key
 from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.placement.shares import Claim
@@ -175,6 +176,25 @@ class ActiveRuns:
             self._close_if_idle(draft, has_nodes=bool(workers))
         elif name in self.opening:
             self._read_program(draft.run)
+
+    def keep_last_state(self, job: str, after: Ledger) -> Changes:
+        """What status is to go on saying of the job's runs, if they are cancelled in the ledger `after`."""
+        changes: Changes = {}
+        for run in after.runs_in(job) if job in after.runs else ():
+            before, controller = self._ledger.runs.get(run.id), self.controllers.get(run.id)
+            if run.phase != "cancelled" or before is None or before.phase == "cancelled":
+                continue
+            status = run_status(before, self._ledger.saved[run.id], self._roster, controller, detail=False)
+            if not status.gates_done:
+                continue
+            draft = Draft(run, after.saved[run.id], self._clock.wall_s)
+            draft.update(gates_when_cancelled=status.gates_done)
+            if isinstance(controller, RunController) and before.plan and run is after.main_run(job):
+                controller.timeline.add(draft.wall_s, controller.progress, before.plan.layout)
+                draft.extra[timeline_key(run.id)] = controller.timeline.encode()
+            changes |= draft.changes(after)
+        after.apply(changes)
+        return changes
 
     def close(self, name: str) -> None:
         """Forget all that is in memory about a run, except its timeline."""

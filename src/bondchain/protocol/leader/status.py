@@ -83,7 +83,7 @@ def job_status(
     if isinstance(job, Run):
         return main
     if job.spec.outline:
-        gates_done = sum(_final_gate_count(run) for run in done_members)
+        gates_done = sum(run.final_gate_count for run in done_members)
         gates_done += sum(each.gates_done for each in statuses.values())
         # A group counts all its gates, also those of the shots that it leaves out.
         gates_done = max(0, gates_done - sum(each.gate_count for each in job.spec.outline.shots_apart))
@@ -214,9 +214,15 @@ def run_status(
         whole_count = members_done - sum(each.member_count for each in saved.begun)
         gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
         gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
+    if run.phase == "cancelled":
+        gates_done = max(gates_done, run.gates_when_cancelled)
+    is_untouched = not (
+        gates_done or run.spec.inputs.start or (run.ended_at and run.attempt) or saved.is_read
+    )
+    knows_state = not outline and (is_untouched or bool(plan and progress.is_measured))
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
     holders = {_holders_in_sight(roster, name, saved.copies[name]) for name in files_of(saved.manifests[:1])}
-    return Status(
+    status = Status(
         run=short_id(run.id),
         id=run.id,
         stray_count=len(roster.strays.holders),
@@ -228,7 +234,7 @@ def run_status(
         phase=stage.phase,
         phase_done=stage.done,
         time_left_s=stage.left_s if state == "running" else None,
-        gates_done=_final_gate_count(run) if run.phase == "done" else gates_done,
+        gates_done=run.final_gate_count if run.phase == "done" else gates_done,
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
         saved_on_machines=min((count_apart(roster, each) for each in holders), default=0),
@@ -240,10 +246,10 @@ def run_status(
         priority=run.spec.tuning.priority,
         site_count=run.spec.site_count,
         max_bond=run.spec.inputs.truncation.max_bond,
-        largest_bond=0 if outline else int(progress.bonds.max()),
+        largest_bond=int(progress.bonds.max()) if knows_state else 0,
         truncation_error=float(progress.discarded.sum()),
-        log_fidelity_pessimistic=None if outline else progress.log_fidelity_pessimistic,
-        bonds=profile(progress.bonds) if layout else (),
+        log_fidelity_pessimistic=progress.log_fidelity_pessimistic if knows_state else None,
+        bonds=profile(progress.bonds) if layout and knows_state else (),
         cuts=cuts_of(layout) if layout else (),
         nodes=tuple(plan.layout.by_node) if plan else (),
         point_count=len(saved.points),
@@ -261,6 +267,7 @@ def run_status(
         long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
         lenders=tuple(controller.lendings) if controller and plan else (),
     )
+    return with_last_frame(status, controller.timeline.frames) if controller and not knows_state else status
 
 
 def _holders_in_sight(roster: Roster, name: str, named: tuple[str, ...]) -> tuple[str, ...]:
@@ -273,10 +280,6 @@ def _holders_in_sight(roster: Roster, name: str, named: tuple[str, ...]) -> tupl
         return named
     listers = (copy.machine for copy in roster.machines.places(name) if roster.machines.counts(copy.machine))
     return tuple(dict.fromkeys([*believed, *listers]))[: len(named)]
-
-
-def _final_gate_count(run: Run) -> int:
-    return run.spec.gate_count - run.gates_left_out
 
 
 def _count_small_members(saved: Saved, outline: ListOutline) -> int:
@@ -326,14 +329,22 @@ def _state(run: Run, roster: Roster, stall: Stall | None, stale: Hearsay | None)
     return "queued", "suspended to make room" if run.attempt else "waiting for nodes"
 
 
-def with_last_frame(status: Status, frames: Sequence[Frame]) -> Status:
-    """For a run that no node reports on: as it was at its last checkpoint, or at its end."""
+def with_last_frame(status: Status, frames: Sequence[Frame] | None) -> Status:
+    """For a run that no node reports on: as it was last known. With no frame, its state stays unknown.
+
+    `frames` is None if the run is done, and the frame of its end cannot be had.
+    """
+    if frames is None:
+        warning = "its largest bond and truncation error are unknown while its last reading is out of reach"
+        return replace(status, warnings=(*status.warnings, warning))
     if not frames:
         return status
     last = frames[-1]
     largest = max(last.bonds, default=1)
     return replace(
         status,
+        # Earlier releases have kept only the frames of a cancelled run.
+        gates_done=status.gates_done or (last.gates_done if status.state == "cancelled" else 0),
         largest_bond=largest,
         truncation_error=last.truncation_error,
         log_fidelity_pessimistic=last.log_fidelity_pessimistic,

@@ -46,6 +46,7 @@ from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import (
     Ask,
     CallOrder,
+    Cancel,
     Declare,
     Prune,
     Put,
@@ -272,6 +273,9 @@ class Term:
             except Exception as error:
                 own, answer = {}, error  # Whoever asked gets our bug, and logs it.
             ledger.apply(own)
+            if own and isinstance(ask.command, Cancel):
+                with self._containment.tolerate("the last state of a cancelled run"):
+                    own |= self._runs.keep_last_state(ask.command.job, ledger)
             if isinstance(answer, str) and isinstance(ask.command, Submit):
                 self._upkeep.note_upload(ledger.runs[answer], ask.command.folder)
             changes |= own

@@ -286,6 +286,7 @@ class Run(LedgerEntry, frozen=True):
     # Since when its losses count, and then when each of its last few attempts was lost: see run/interval.py.
     loss_times: tuple[float, ...] = ()
     adopted_after: int | None = None  # The attempt after which it last adopted another store's work.
+    gates_when_cancelled: int = 0  # Only status goes by it.
 
     @property
     def is_outdated(self) -> bool:
@@ -296,6 +297,11 @@ class Run(LedgerEntry, frozen=True):
     def needs_new_program(self) -> bool:
         """It must not go on before that."""
         return self.compiler_edition < OLDEST_RUNNING_EDITION
+
+    @property
+    def final_gate_count(self) -> int:
+        """Ask only once it is done."""
+        return self.spec.gate_count - self.gates_left_out
 
     @property
     def restart_count(self) -> int:

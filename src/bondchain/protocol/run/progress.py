@@ -82,6 +82,11 @@ class Progress:
         self._reading_done: dict[str, float] = {}  # By node, including those that have left.
 
     @property
+    def is_measured(self) -> bool:
+        """Every site has been reported. Until then, bonds are guesses, and the sums lack some sites."""
+        return bool(self._was_reported.all())
+
+    @property
     def slowest(self) -> int:
         """The lowest layer that still has a gate to apply."""
         return int(self.layers.min())
@@ -167,7 +172,7 @@ class Progress:
             self.horizon,
             self.fills,
             self.precision_costs,
-            is_measured=bool(self._was_reported.all()),
+            is_measured=self.is_measured,
         )
         return replace(chain, footprint=self.footprint.mean(chain))
 

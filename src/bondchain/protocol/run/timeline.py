@@ -20,7 +20,9 @@ def cuts_of(layout: Layout) -> tuple[int, ...]:
 
 
 def decode_frames(raw: bytes | None) -> list[Frame]:
-    return msgpack.decode(raw, type=list[Frame]) if raw else []
+    """Earlier releases stored frames with no gates while the nodes were loading. Those are left out."""
+    frames = msgpack.decode(raw, type=list[Frame]) if raw else []
+    return frames[:1] + [each for each in frames[1:] if each.gates_done or not frames[-1].gates_done]
 
 
 class Timeline:
@@ -37,6 +39,8 @@ class Timeline:
         return abs(wall_s - self.frames[-1].time) >= max(SHORTEST_STEP_S, span_s / FRAMES)
 
     def add(self, wall_s: float, progress: Progress, layout: Layout) -> None:
+        if not progress.is_measured:
+            return
         frame = Frame(
             wall_s,
             progress.gates_done,

@@ -26,6 +26,18 @@ export async function keyToKeep(typed) {
   return location.protocol === "https:" ? typed : (await get("/session", typed)).key;
 }
 
+/** Have the coordinator refuse what the tab has kept. False if it could not be told. */
+export async function endSession(kept) {
+  if (location.protocol === "https:") return true; // That is the token itself, which only an operator ends.
+  const response = await fetch("/session", {
+    method: "DELETE",
+    headers: { Authorization: `Bearer ${kept}` },
+    keepalive: true, // The tab may be closed next.
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  }).catch(() => null);
+  return Boolean(response?.ok);
+}
+
 export async function get(path, bearer = token.get()) {
   let response, body;
   try {

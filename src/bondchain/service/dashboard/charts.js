@@ -109,10 +109,11 @@ export class Charts {
   }
 
   #map(scale) {
-    const { site_count: siteCount, largest_bond: largest, cuts } = this.#run;
+    const { site_count: siteCount, cuts } = this.#run;
+    const largest = Math.max(...this.#frames.at(-1).bonds);
     const stretches = this.#stretches();
     const label =
-      `Bond dimension over qubit and time: now at most ${largest}, with ${count(cuts.length, "cut")}. ` +
+      `Bond dimension over site and time: lately at most ${largest}, with ${count(cuts.length, "cut")}. ` +
       "The arrow keys read values.";
     return h(
       "div",
@@ -126,7 +127,7 @@ export class Charts {
         multiples(roundStep(siteCount / 7), siteCount - 1).map((site) =>
           sideLabel(site / (siteCount - 1), number(site)),
         ),
-        s("svg", { x: -48, y: "50%" }, s("text", { class: "axis", transform: "rotate(-90)" }, "qubit")),
+        s("svg", { x: -48, y: "50%" }, s("text", { class: "axis", transform: "rotate(-90)" }, "site")),
       ),
       h("div", { class: "reading", "aria-live": "polite" }, this.#reading()),
     );
@@ -192,7 +193,7 @@ export class Charts {
     const depth = step * Math.ceil((top - Math.min(...frames.map(power))) / step);
     const points = frames.map((frame) => `${this.#x(frame.time)} ${(top - power(frame)) / depth}`);
     const line = `M${points.join("L")}H1`;
-    const label = `Truncation error over time, now ${scientific(this.#run.truncation_error)}`;
+    const label = `Truncation error over time, lately ${scientific(this.#frames.at(-1).truncation_error)}`;
     return h(
       "div",
       { class: "plot errors" },
@@ -215,7 +216,7 @@ export class Charts {
     const [x, y] = this.#pointer;
     const { frame } = this.#stretches().findLast(({ from }) => from <= x);
     const row = rowsOf(frame).findLast(({ from }) => from / frame.bonds.length <= y);
-    const qubit = (column) => number(Math.floor((column * (this.#run.site_count - 1)) / frame.bonds.length));
+    const site = (column) => number(Math.floor((column * (this.#run.site_count - 1)) / frame.bonds.length));
     const when = `${duration(frame.time - this.#startS)} · ${count(frame.gates_done, "gate")}`;
     return [
       s(
@@ -228,7 +229,7 @@ export class Charts {
         "p",
         { class: x < 0.5 ? "right" : "left" },
         h("strong", {}, `Bond ${number(row.bond)}`),
-        ` at qubits ${qubit(row.from)}–${qubit(row.to)}`,
+        ` at sites ${site(row.from)}–${site(row.to)}`,
         h("br", {}),
         muted(`${when} · error ${scientific(frame.truncation_error)}`),
       ),

@@ -1,9 +1,9 @@
 // Signing in, choosing a page, and keeping it fresh.
 //
 // A page has a `title`, `load()` to ask for what is new, and `draw()` to give its elements. It may have
-// `isStale` (what it holds is not the leader's word) and `restS` (it changes more slowly than usual).
+// `isStale` (what it holds is not the leader's word).
 
-import { Refusal, get, keyToKeep, now, token } from "./api.js";
+import { Refusal, endSession, get, keyToKeep, now, token } from "./api.js";
 import { h, update } from "./dom.js";
 import { MachinesPage } from "./machines.js";
 import { date, empty, foreign, notice, sentence } from "./parts.js";
@@ -13,7 +13,8 @@ import { RunPage } from "./run.js";
 const REST_S = 2;
 const REST_PER_SECOND_WAITED = 4; // So that viewers leave a struggling coordinator alone.
 const LONGEST_REST_S = 30;
-const DOUBT_AFTER_S = 3; // Of waiting for an answer.
+const LIVE_FOR_S = REST_S + 3; // From when the page asked for what it shows.
+const CHECK_AGE_EVERY_S = 0.25;
 
 const element = (id) => document.getElementById(id);
 let visit = null; // The page on show, when it last loaded, and the timer of its next refresh.
@@ -26,7 +27,7 @@ function choosePage() {
 
 function begin(refusal = "") {
   clearTimeout(visit?.timer);
-  visit = token.get() ? { page: choosePage() } : null;
+  visit = token.get() ? { page: choosePage(), liveUntilMs: Date.now() + 1000 * LIVE_FOR_S } : null;
   document.body.dataset.state = visit ? "loading" : "signed-out";
   document.title = "bondchain";
   element("sign-in").hidden = Boolean(visit);
@@ -56,23 +57,25 @@ async function refresh(own) {
   own.timer = null;
   if (document.hidden) return;
   own.isAsking = true;
-  const began = performance.now();
-  const doubt = setTimeout(
-    () => own === visit && warn("This coordinator is slow to answer."),
-    1000 * DOUBT_AFTER_S,
-  );
+  const beganMs = Date.now(); // Unlike performance.now(), it goes on while the computer sleeps.
   const refusal = await load(own);
   const leader = refusal?.status === 503 || own.page.isStale ? await findLeader() : null;
-  clearTimeout(doubt);
   own.isAsking = false;
   if (own !== visit) return;
-  const waitedS = (performance.now() - began) / 1000;
-  const restS = Math.max(
-    own.page.restS ?? REST_S,
-    Math.min(LONGEST_REST_S, REST_PER_SECOND_WAITED * waitedS),
-  );
+  const waitedS = (Date.now() - beganMs) / 1000;
+  const usualWaitS = Math.min(waitedS, own.waitedS ?? 0); // One slow answer is no struggle.
+  const restS = Math.max(REST_S, Math.min(LONGEST_REST_S, REST_PER_SECOND_WAITED * usualWaitS));
+  own.waitedS = waitedS;
+  own.liveUntilMs = beganMs + 1000 * LIVE_FOR_S;
   own.timer = setTimeout(refresh, 1000 * restS, own);
   show(refusal, leader);
+  checkAge();
+}
+
+/** "Live" goes by the age of what is shown, whether the page waits for an answer, rests or is hidden. */
+function checkAge() {
+  const isOld = visit && Date.now() > visit.liveUntilMs;
+  if (isOld && document.body.dataset.state !== "stale") warn("This page has had no fresh answer.");
 }
 
 async function load(own) {
@@ -140,16 +143,26 @@ element("sign-in").addEventListener("submit", async (event) => {
   }
   begin();
 });
-element("sign-out").addEventListener("click", () => signOut(""));
-element("page").addEventListener("click", (event) => visit?.page.click?.(event.target));
+element("sign-out").addEventListener("click", async () => {
+  const ending = endSession(token.get());
+  signOut("");
+  if (!(await ending) && !visit)
+    element("refusal").textContent = "This tab has forgotten its key, but the coordinator could not be told.";
+});
+element("page").addEventListener("click", (event) => {
+  const button = event.target.closest("button");
+  if (button) visit?.page.click?.(button);
+});
 for (const kind of ["pointermove", "pointerleave", "keydown"]) {
   element("page").addEventListener(kind, (event) => visit?.page.point?.(event));
 }
 addEventListener("hashchange", () => begin());
 document.addEventListener("visibilitychange", () => {
+  checkAge();
   if (!visit || visit.isAsking) return;
   clearTimeout(visit.timer);
   refresh(visit);
 });
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
+setInterval(checkAge, 1000 * CHECK_AGE_EVERY_S);
 begin();

@@ -1,22 +1,33 @@
-// The final values of a run that is done, each with its error bar if it has one.
+// The final values of a run that is done. The coordinator writes the cells, as `bondchain result` does.
 
 import { Refusal, get } from "./api.js";
 import { h } from "./dom.js";
-import { card, count, foreign, muted, notice, number, scientific, table } from "./parts.js";
+import { card, count, empty, foreign, muted, notice, number, sentence, table } from "./parts.js";
 
 const ROWS = 8;
+const RETRY_MS = 10_000; // Putting a result together may be much work, also if it fails.
+const TEXT_COLUMNS = { observable: "wide", member: "", circuit: "wide" };
 
+/** Those of one result. A job whose result has changed needs a new one. */
 export class Observables {
   #found = null;
+  #whyMissing = "Only the leader can serve them";
+  #askFromMs = 0;
   #rows = ROWS;
 
-  /** Only once, since a result never changes. The rest of the page does not need it to succeed. */
-  async load(path) {
+  /** The rest of the page does not wait for this. */
+  async load(path, redraw) {
+    if (performance.now() < this.#askFromMs) return;
+    if (!this.#askFromMs) this.#whyMissing = "They are being put together";
+    this.#askFromMs = Infinity;
     try {
-      this.#found ??= await get(`${path}/observables`);
+      this.#found = await get(`${path}/observables`);
     } catch (error) {
       if (!(error instanceof Refusal)) throw error;
+      if (error.status) this.#whyMissing = `They cannot be shown just now. ${sentence(error.message)}`;
+      this.#askFromMs = performance.now() + (error.status ? RETRY_MS : 0);
     }
+    redraw();
   }
 
   showMore() {
@@ -24,34 +35,25 @@ export class Observables {
   }
 
   draw() {
-    if (!this.#found) return null;
-    const { values, count: total, warnings } = this.#found;
-    const hasBars = values.some((each) => barText(each));
-    const rows = values
-      .slice(0, this.#rows)
-      .map((each) => [foreign(each.name), valueText(each), ...(hasBars ? [estimateText(each), barText(each)] : [])]);
-    const ofErrors = hasBars && { "Error estimate": "number", "Error bar": "number" };
-    const columns = { Observable: "wide", Value: "number", ...ofErrors };
-    const shown = `${number(rows.length)} of ${count(total, "observable")}`;
+    if (!this.#found) return card("Final values", null, empty(foreign(this.#whyMissing), "."));
+    const { values, warnings, notes, table: whole } = this.#found;
+    const rows = whole.rows.slice(0, this.#rows).map((cells) => cells.map((cell) => foreign(cell.trim())));
+    const columns = whole.heading.map((name) => [
+      foreign(name.trim()),
+      Object.hasOwn(TEXT_COLUMNS, name) ? TEXT_COLUMNS[name] : "number",
+    ]);
+    const shown = `${number(rows.length)} of ${count(whole.rows.length + whole.left_out, whole.heading[0])}`;
+    const lacksErrors = values.length > 0 && !values.some(hasError);
     return card(
       "Observables",
-      muted(hasBars ? shown : `${shown}, at one bond cap and so with no error bars`),
+      muted(lacksErrors ? `${shown}, at one bond cap and so with no error bars` : shown),
       warnings.map((warning) => notice("warning", "Warning:", foreign(warning))),
       table("Observables", columns, rows),
-      values.length > rows.length && h("button", { type: "button", "data-more": "observables" }, "Show more"),
+      whole.rows.length > rows.length &&
+        h("button", { type: "button", "data-more": "observables" }, "Show more"),
+      h("p", { class: "muted notes" }, foreign(notes.join(" "))),
     );
   }
 }
 
-function valueText({ value, not_converged_from: layer }) {
-  return layer === null ? value.toFixed(10) : muted(value.toFixed(10));
-}
-
-function estimateText({ error_estimate: estimate }) {
-  return estimate === null ? "" : scientific(estimate);
-}
-
-function barText({ error_bar: bar, not_converged_from: layer }) {
-  if (layer !== null) return `not converged from layer ${number(layer)}`;
-  return bar === null ? "" : `± ${scientific(bar)}`;
-}
+const hasError = (value) => (value.standard_error ?? value.error_bar ?? value.not_converged_from) !== null;

@@ -50,9 +50,9 @@ export const figures = (...items) =>
     ),
   );
 
-/** `columns` maps each heading to the class of its cells. */
+/** `columns` maps each heading to the class of its cells. If headings may repeat, it is a list of pairs. */
 export function table(label, columns, rows) {
-  const kinds = Object.values(columns);
+  const pairs = Array.isArray(columns) ? columns : Object.entries(columns);
   return h(
     "div",
     { class: "scroll", tabindex: 0, role: "region", "aria-label": label },
@@ -65,7 +65,7 @@ export function table(label, columns, rows) {
         h(
           "tr",
           {},
-          Object.keys(columns).map((name, at) => h("th", { scope: "col", class: kinds[at] }, name)),
+          pairs.map(([name, kind]) => h("th", { scope: "col", class: kind }, name)),
         ),
       ),
       h(
@@ -75,7 +75,7 @@ export function table(label, columns, rows) {
           h(
             "tr",
             {},
-            cells.map((cell, at) => h("td", { class: kinds[at] }, cell)),
+            cells.map((cell, at) => h("td", { class: pairs[at]?.[1] }, cell)),
           ),
         ),
       ),

@@ -42,7 +42,9 @@ const LISTS = {
     none: "None yet.",
     columns: { Gates: "number", Took: "number", Ended: "number" },
     cells: (run) => [
-      number(run.gate_count),
+      run.gates_done < run.gate_count
+        ? `${number(run.gates_done)} of ${number(run.gate_count)}`
+        : number(run.gate_count),
       run.started_at ? duration(run.ended_at - run.started_at) : "–",
       ago(run.ended_at),
     ],

@@ -26,7 +26,6 @@ import {
 } from "./parts.js";
 
 const EVENT_PAGES_AT_ONCE = 5;
-const ENDED_REST_S = 15;
 const ROWS = 8;
 const LONG_TASK_S = 3; // Shorter ones would come and go with every refresh.
 
@@ -34,6 +33,25 @@ const LONG_TASK_S = 3; // Shorter ones would come and go with every refresh.
 function fidelityNote({ log_fidelity_pessimistic: log }) {
   if (log === null) return "summed over gates";
   return `pessimistic fidelity ${Number(Math.exp(log).toPrecision(3))}`;
+}
+
+/** A largest bond of 0 says that the cluster knows neither figure. */
+function stateFigures(run, peak) {
+  const cap = `cap ${number(run.max_bond)}`;
+  if (!run.largest_bond)
+    return [
+      ["Largest bond", "unknown", cap],
+      ["Truncation error", "unknown", ""],
+    ];
+  return [
+    ["Largest bond", number(run.largest_bond), `peak ${number(peak)}, ${cap}`],
+    ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
+  ];
+}
+
+function whyNoMap(run) {
+  if (run.member_count) return "Lists, sweeps and shots have no picture.";
+  return hasEnded(run) ? "No picture was saved." : "The picture begins with the first gates.";
 }
 
 /** The share of the present phase that is done. A run that has no phase shows that of its gates. */
@@ -58,10 +76,11 @@ function ladderCard({ ladder, climb }) {
   const estimated = climb.estimate_met_at ? `; the estimates meet it at cap ${number(climb.estimate_met_at)}` : "";
   const columns = { "Bond cap": "", "Largest estimate": "", "Largest error bar": "", "Least certain": "wide" };
   const verdict = { true: "met", false: "not met", null: "not met yet" }[climb.tolerance_met];
+  const byWhat = ladder.trust === "estimate" ? " by the error estimates" : "";
   const likely = climb.likely_cap ? `, may need cap ${number(climb.likely_cap)}` : "";
   return card(
     `Tolerance ${scientific(ladder.tolerance)}`,
-    muted(verdict + likely + estimated),
+    muted(verdict + byWhat + likely + estimated),
     table("Bond caps", columns, rows),
   );
 }
@@ -96,7 +115,7 @@ export class RunPage {
   #rows = ROWS;
   #isCaughtUp = false;
   #charts = new Charts();
-  #observables = new Observables();
+  #observables = null;
 
   constructor(id, redraw) {
     this.#path = `/runs/${id}`;
@@ -109,29 +128,37 @@ export class RunPage {
   get isStale() {
     return this.#status?.stale;
   }
-  get restS() {
-    return this.#isCaughtUp && hasEnded(this.#status) ? ENDED_REST_S : undefined;
-  }
 
-  /** Frames and events only grow, so only the new ones are asked for. */
+  /** Events only grow, and so do the frames of one rung until it is done. So only new ones are asked for. */
   async load() {
     const status = await get(`${this.#path}?stale=true`);
-    if (!(this.#isCaughtUp && hasEnded(status) && hasEnded(this.#status))) {
-      this.#isCaughtUp = false;
-      this.#frames.push(
-        ...(await get(`${this.#path}/timeline?stale=true&after=${this.#frames.at(-1)?.time ?? 0}`)),
-      );
-      for (let page = 0; page < EVENT_PAGES_AT_ONCE && !this.#isCaughtUp; page++) {
-        const { events, more } = await get(
-          `${this.#path}/events?stale=true&after=${this.#events.at(-1)?.serial ?? 0}`,
-        );
-        this.#events.push(...events);
-        this.#isCaughtUp = !more;
-      }
+    const hasChanged = (...fields) => fields.some((field) => status[field] !== this.#status?.[field]);
+    const hasOtherEnd = hasChanged("state", "ended_at", "max_bond");
+    const mayHaveOtherFrames = hasChanged("max_bond", "stale") || (hasOtherEnd && status.state === "done");
+    let frames = mayHaveOtherFrames ? [] : this.#frames;
+    if (mayHaveOtherFrames || hasOtherEnd || hasChanged("largest_bond") || !hasEnded(status)) {
+      const after = frames.at(-1)?.time ?? 0;
+      frames = [...frames, ...(await get(`${this.#path}/timeline?stale=true&after=${after}`))];
     }
-    this.#status = status;
-    this.#charts.show(status, this.#frames, this.#events, status.ended_at ?? now());
-    if (status.state === "done" && !status.stale) await this.#observables.load(this.#path);
+    const news = await this.#loadEvents();
+    [this.#status, this.#frames] = [status, frames];
+    this.#charts.show(status, frames, this.#events, status.ended_at ?? now());
+    if (hasOtherEnd || news.some(({ event }) => event === "done"))
+      this.#observables = status.state === "done" ? new Observables() : null;
+    if (!status.stale) this.#observables?.load(this.#path, this.#redraw);
+  }
+
+  /** Returns the new ones. */
+  async #loadEvents() {
+    const knownCount = this.#events.length;
+    for (let page = 0; page < EVENT_PAGES_AT_ONCE; page++) {
+      const after = this.#events.at(-1)?.serial ?? 0;
+      const { events, more } = await get(`${this.#path}/events?stale=true&after=${after}`);
+      this.#events.push(...events);
+      this.#isCaughtUp = !more;
+      if (!more) break;
+    }
+    return this.#events.slice(knownCount);
   }
 
   click({ dataset: { more, toggle } }) {
@@ -162,7 +189,7 @@ export class RunPage {
         run.id,
         " · ",
         foreign(run.owner),
-        ` · ${count(run.site_count, "qubit")}`,
+        ` · ${run.member_count ? "up to " : ""}${count(run.site_count, "site")}`,
         run.nodes.length > 0 && ` on ${count(run.nodes.length, "node")}`,
         ` · submitted ${date(run.submitted_at)}`,
       ),
@@ -184,21 +211,11 @@ export class RunPage {
         this.#time(state),
         ...(run.member_count
           ? [["Members saved", number(run.members_done), `of ${number(run.member_count)}`]]
-          : [
-              ["Largest bond", number(run.largest_bond), `peak ${number(peak)}, cap ${number(run.max_bond)}`],
-              ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
-              ["Checkpoints", number(run.checkpoint_count), saved(run)],
-            ]),
+          : [...stateFigures(run, peak), ["Checkpoints", number(run.checkpoint_count), saved(run)]]),
       ),
       ladderCard(run),
-      this.#observables.draw(),
-      this.#frames.length
-        ? this.#charts.draw()
-        : card(
-            "Bond dimension",
-            null,
-            empty(hasEnded(run) ? "No picture was saved." : "The picture begins with the first gates."),
-          ),
+      this.#observables?.draw(),
+      this.#frames.length ? this.#charts.draw() : card("Bond dimension", null, empty(whyNoMap(run))),
       longTasksCard(run),
       lendersCard(run),
       this.#history(),
@@ -223,12 +240,14 @@ export class RunPage {
       .reverse()
       .map((group) => [
         muted(date(group.at(-1).time)),
-        describe(group),
+        describe(group, this.#status),
         foreign(group.findLast((each) => each.reason)?.reason),
       ]);
     return card(
       "History",
-      !this.#isCaughtUp && muted("still loading"),
+      this.#isCaughtUp
+        ? this.#events[0]?.serial > 1 && muted("the oldest events are no longer kept")
+        : muted("still loading"),
       table("History", { When: "", What: "", Why: "wide" }, rows),
       groups.length > rows.length && h("button", { type: "button", "data-more": "events" }, "Show more"),
     );
@@ -256,7 +275,14 @@ function grouped(events) {
   return groups;
 }
 
-function describe(group) {
+/** The number of a ladder's member is its cap. That of a list's is its place, or -1 for all the small ones. */
+function nameOfMember(member, { member_count: memberCount }) {
+  if (!memberCount) return `bond cap ${number(member)}`;
+  if (member < 0) return "small members";
+  return member < memberCount ? `member ${number(member)}` : "a shot that was set apart";
+}
+
+function describe(group, run) {
   if (group.length > 1) {
     const checkpoints = group.filter(({ event }) => event === "checkpoint").length;
     const layouts = group.length - checkpoints;
@@ -268,7 +294,7 @@ function describe(group) {
     checkpoint: `Checkpoint at gate ${number(gate)}`,
     restart: `Restarted from gate ${number(gate)}`,
     retired: `Retired the checkpoint at gate ${number(gate)}`,
-    member_started: `Began bond cap ${number(cap)}`,
+    member_started: `Began ${nameOfMember(member ?? cap, run)}`,
     rung_ended: `Bond cap ${number(cap)} ended`,
     layout: "New layout",
     lenders: "Lenders changed",
@@ -276,6 +302,7 @@ function describe(group) {
     taken_back: "Files that were given up came back",
     adopted: "Later work was found on the disks",
   };
-  const whichMember = member && !cap ? ` (bond cap ${number(member)})` : "";
+  const lacksMember = member !== null && !cap && event !== "submitted";
+  const whichMember = lacksMember ? ` (${nameOfMember(member, run)})` : "";
   return (words[event] ?? sentence(event.replaceAll("_", " "))) + whichMember;
 }

@@ -1,0 +1,92 @@
+"""The last numbers of a finished run whose timeline lacks them, from the reading that its result has too.
+
+A leader makes frames from the nodes' reports. There are none if the run finds its final point on the disks.
+"""
+
+import mmap
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple, Self
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.messages import profile
+from bondchain.results.result import Frame
+from bondchain.schemas.refusals import NotLeader
+
+PATIENCE_S = 2.0  # Then status answers without it. Our client asks elsewhere after 3 s.
+KEPT_ENDINGS = 1000  # Of up to 10 KB each.
+PARALLEL_READS = 4
+
+
+class PointTotals(Struct):
+    """The fields of a `Point` that a frame has too."""
+
+    gate_index: int = 0
+    truncation_error: float = 0.0
+    log_fidelity_pessimistic: float | None = None
+    bond_dimensions: tuple[int, ...] = ()
+
+
+def read_totals(path: Path) -> PointTotals:
+    """With the profile of its bonds. A point may have hundreds of megabytes, so it is only mapped."""
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapped:
+        totals = msgpack.decode(mapped, type=PointTotals)
+    totals.bond_dimensions = profile(np.array([1, *(totals.bond_dimensions or [1]), 1]))
+    return totals
+
+
+class FinalPoint(NamedTuple):
+    file: str
+    gate_index: int
+    ended_at: float
+
+    @classmethod
+    def of(cls, ledger: Ledger, job: str) -> Self | None:
+        """That of the job's main run. None unless that is of one chain, and is done."""
+        run = ledger.main_run(job)
+        saved = ledger.saved[run.id]
+        if run.phase != "done" or not saved.is_read:
+            return None
+        return cls(saved.points[-1].file, run.final_gate_count, run.ended_at or 0.0)
+
+    def is_last_of(self, frames: list[Frame]) -> bool:
+        return bool(frames) and frames[-1].gates_done == self.gate_index
+
+    def complete(self, frames: list[Frame], read: Callable[[str], PointTotals | None]) -> list[Frame] | None:
+        """The frames, ending at this point. None if that takes its file, which cannot be read."""
+        if self.is_last_of(frames):
+            return frames
+        if (totals := read(self.file)) is None:
+            return None
+        gates, error, log_fidelity = (
+            totals.gate_index,
+            totals.truncation_error,
+            totals.log_fidelity_pessimistic,
+        )
+        before = (each for each in frames if each.gates_done < gates and each.time < self.ended_at)
+        return [*before, Frame(self.ended_at, gates, error, totals.bond_dimensions, (), log_fidelity)]
+
+
+class Endings:
+    def __init__(self, read: Callable[[str], PointTotals]) -> None:
+        self._read, self._lock = read, threading.Lock()
+        self._readers = ThreadPoolExecutor(PARALLEL_READS, "ending")
+        self._reads: dict[str, Future[PointTotals]] = {}  # By the point's file, oldest first.
+
+    def get(self, name: str) -> PointTotals | None:
+        """None if that point cannot be read just now. A slow read goes on, for whoever asks next."""
+        with self._lock:
+            read = self._reads.get(name)
+            if read is None or (read.done() and read.exception()):
+                read = self._reads[name] = self._readers.submit(self._read, name)
+            if len(self._reads) > KEPT_ENDINGS:
+                del self._reads[next(iter(self._reads))]
+        try:
+            return read.result(PATIENCE_S)
+        except (OSError, NotLeader):
+            return None
