@@ -23,6 +23,7 @@ from bondchain.results.result import Result
 from bondchain.runtime.store.backup import Backup
 from bondchain.runtime.store.store import ledger_from, read_ledger
 from bondchain.runtime.workshop import IN_PROCESS_BYTES
+from bondchain.schemas.answers import Values
 from bondchain.service.assembling import Assembly, write_answer
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
@@ -141,7 +142,10 @@ def test_the_child_writes_the_very_bytes_of_a_list_too(cluster, tmp_path, monkey
     else:
         caps = "--max-bond=1" if kind == "sweep" else "--max-bond=1,2"
         assembly, paths = submit_sweep(cluster, tmp_path, 9, caps, "--at-barriers", "--entropies")
-    expected = msgspec.json.encode(assembly.result(lambda name: paths[name].open("rb")))
+    expected = msgspec.json.encode(result := assembly.result(lambda name: paths[name].open("rb")))
+    write_answer(assembly, paths, 3, tmp_path / "values")
+    assert (tmp_path / "values").read_bytes() == msgspec.json.encode(values := Values.of(result, 3))
+    assert values.table.left_out == len(result.members) - 3 and "The table ends after 3 rows." in values.notes
     for most_walked in 2, 1000:
         monkeypatch.setattr(compact, "MOST_WALKED", most_walked)
         write_answer(assembly, paths, None, tmp_path / "answer")

@@ -6,14 +6,17 @@ import pytest
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
+from bondchain.protocol.leader.commands import Cancel
 from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.status import job_status, with_duties
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Ledger, timeline_key
 from bondchain.protocol.run.chain import RunController
 from bondchain.protocol.run.progress import Stage
+from bondchain.protocol.run.timeline import decode_frames
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
@@ -67,3 +70,24 @@ def test_a_run_that_a_leader_has_yet_to_open_is_paused_for_what_keeps_its_node_a
         core.roster.declare({"m1": "revoked"} if is_revoked else {})
         status = job_status(core.term.ledger, "r1", core.roster, {})
         assert status.reason == ("m1 was revoked" if is_revoked else "no answer from n1")
+
+
+@pytest.mark.parametrize("ladder", [None, Ladder((4, 8))])
+def test_a_run_that_is_cancelled_before_any_checkpoint_keeps_its_gates_and_its_last_frame(ladder):
+    with scene() as cluster:
+        if ladder:
+            work = LadderWorkload(ladder, 8, brickwork(8, 60), Request())
+            cluster.submit_workload(work, Tuning(checkpoint_every_s=1000))
+        else:
+            cluster.submit(checkpoint_every_s=1000)
+
+        def status():
+            core = cluster.leader().core
+            return job_status(core.term.ledger, "r1", core.roster, core.term.controllers)
+
+        cluster.until(lambda: cluster.run and cluster.run.phase != "staging" and status().gates_done > 20)
+        cluster.world.spawn(insist(cluster, Cancel("r1")))
+        cluster.until(lambda: status().state == "cancelled")
+        main = cluster.leader().core.term.ledger.main_run("r1")
+        last = decode_frames(cluster.store.keys.get(timeline_key(main.id)))[-1]
+        assert not main.checkpoint_count and last.gates_done == status().gates_done > 20
