@@ -27,11 +27,21 @@ From reading the code:
 
 - `cluster down`, on another host that shares the folder, would kill whichever local process group has the stored id.
 - A guest that is left running through a restore may block every leader.
-- `verify` exits with 0 on a blank store, and skips the inputs of failed jobs.
+- `verify` skips the inputs of failed jobs.
 - `store backup` would overwrite another cluster's backup from release 0.1.
 - The guide's way to undo a restore omits `seed-salt`.
+- A job that was deleted after a backup is `done` again after the restore, with no files. That holds up a drain, and the guide's `resume --recompute` is refused for a job that has ended.
+- After a restore, `store prune` would tear a checkpoint that cannot be adopted while some machines are off. With `--strays` it would erase the later caps of a ladder that waits.
+- A restore that is run as root leaves a store that the user `bondchain` cannot read.
 
-Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and upgrades on etcd.
+Seen once:
+
+- After a restore, a drain stopped at `a file that was saved on it is missing`, though all results were served after a later restore. The cause was not found.
+- With etcd changed to SQLite on a revoked coordinator, `machine serve` for it succeeded, but no result was served in the next 30 s.
+- A finished `run --dir` whose circuit is missing from its disk waits, although the command has just sent that circuit.
+- The warning of a result of 0.1 calls its fidelity estimate the pessimistic fidelity. An unfinished run of 0.1 went on to one of 0.11, for 0.087.
+
+Not tried: cut links, a restore that is interrupted while the stores change places, five coordinators, quotas, and upgrades of lists with large members.
 
 ## From the tests of the fixes
 
@@ -43,8 +53,7 @@ Not tried: cut links, `store accept-loss` on SQLite, interrupted restores, and u
 - With 4,000 small files and syncs of 30 ms, a reboot used its whole notice of 20 s. It took 2 s before.
 - A client of 7a6028b3 cannot decode a continued series whose standard errors have nulls.
 - `Preparation.stored` skips the checks of a job's past. Deleting the stored job just then might admit an unchecked one. From reading.
-- OpenQASM 2 files that are read as version 3 are refused if they use `rccx`, `rc3x`, `c3sqrtx`, `u0`, `asin` or `opaque delay`, or a capitalised gate beside a reset.
-- `ctrl @ gphase` gets no noise of `p`. The inverse of a library gate that `gates/inverses.py` does not list still gets its parts' noise.
+- A library gate such as `QFTGate` that is inverted twice looks like a block of the user's, and gets its parts' noise.
 - With Qiskit 2.1, 49 tests fail. Their messages show missing interfaces and other refusals, but not each was traced.
 - Five audits with 29 faults and 471 results had no loss or wrong answer. In seeds 41 to 43, ten submissions waited 31 to 55 s, while three audits shared eight cores. Two of those faults passed alone. Those with older stores were not run again.
 - A lineage leaves out the precision and the rule of truncation. Shortages after leaving a sick disk might set a run aside. From reading.
