@@ -3,11 +3,13 @@
 import os
 import signal
 import threading
+from contextlib import suppress
 
 import pytest
 
 from bondchain.launch.inspection import status_in
 from bondchain.launch.one_host import processes
+from bondchain.schemas.submission import Tuning
 from bondchain.service import endings
 from bondchain.service.endings import Endings, PointTotals
 from tests.command import workload
@@ -18,14 +20,16 @@ from tests.service.clusters import files_in, one_host, submission
 def test_a_run_that_finds_its_final_point_on_the_disk_has_the_numbers_of_its_result(tmp_path):
     with one_host(tmp_path / "cluster", nodes=1, machines=1) as cluster:
         client, pids = cluster.operator, {each.role: each.pid for each in processes(cluster.folder)}
-        run = client.submit(workload("lab", tmp_path, 40, 24), submission(64))
+        needs_no_orders = submission(64, tuning=Tuning(run_ahead_layers=100))
+        run = client.submit(workload("lab", tmp_path, 40, 24), needs_no_orders)
         eventually(lambda: client.status(run).gates_done)
         os.kill(pids["coordinator"], signal.SIGSTOP)
         try:
             eventually(lambda: files_in(cluster.folder, ".point"))
         finally:
             for role in "node", "coordinator":
-                os.kill(pids[role], signal.SIGKILL)
+                with suppress(ProcessLookupError):
+                    os.kill(pids[role], signal.SIGKILL)
         result, live, frame = client.wait(run), client.status(run), client.timeline(run)[-1]
     for told in live, status_in(cluster.folder, run), frame:
         assert told.truncation_error == pytest.approx(result.truncation_error) and told.truncation_error
