@@ -148,6 +148,7 @@ Release 0.3 added these:
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 | [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |
@@ -186,6 +187,7 @@ Release 0.3 added these:
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [fixes-of-release-0.2.md](testing/fixes-of-release-0.2.md) | The full list of what release 0.2 fixed, added and sped up |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
+| [record-against-every-promise.md](testing/record-against-every-promise.md) | For each promise, what a record of clients' calls under faults showed |
 | [leads.md](testing/leads.md) | What independent tests suspected, and had no time to show |
 | [earlier-checks.md](testing/earlier-checks.md) | What the other checks counted up to release 0.2, what each kind of fault cost, and the trials on separate machines |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |

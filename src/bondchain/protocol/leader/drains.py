@@ -7,8 +7,9 @@ of a machine proves anything of its disk. A drain therefore ends in these steps:
     2. each file that the disk lists has been read on two other disks that count (cluster/evacuation.py);
     3. the leader commits an id for the drain, and the file keeper writes it to the file `DRAINED`.
 
-A folder that lacks the mark which the ledger expects never gets to the third step. The disk that belongs
-there may hold what only a newer store knows, so only `machine serve` can say that the folder is a new disk.
+A folder that lacks the expected mark never gets to the third step. That is the mark in the ledger, or else in
+the machine's own note (runtime/folder_note.py). The disk that belongs there may hold what only a newer store
+knows, so only `machine serve` can say that the folder is a new disk.
 
 No copy counts on a disk with that file. If the ledger does not know its id, the store is older than the file
 or the disk has moved, and the leader declares the machine `draining`. If the ledger knows the id and the
@@ -19,11 +20,12 @@ disk that is put back later is still drained.
 
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.disks import expected_mark, machine_mark_folder
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import DRAINED, Transfer, run_of
+from bondchain.protocol.files import DRAINED, Transfer, folder_of, run_of
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.protocol.restoration import last_restoration
 from bondchain.schemas.status import MachineState, MachineStatus
@@ -76,18 +78,21 @@ class Drain:
     def why_it_may_hide_files(self) -> str:
         """Empty unless its folder may be a bare mount point, whose disk may have a copy that is needed.
 
-        A machine that a backup does not know is expected to have whatever folder it first shows. So after a
-        restore, or while there are strays, a folder without the store's mark needs the operator's word too.
+        A machine that a backup does not know may have lost its own note too. So after a restore, or while
+        there are strays, a folder without the store's mark also needs the operator's word.
         """
         machine, cluster = self._roster.machines[self._name], self._ledger.cluster
-        is_expected = cluster.marks.get(self._name) in (None, *machine.marks)
+        is_expected = expected_mark(self._name, machine, cluster) in ("", *machine.marks)
         if machine.guest or (is_expected and (machine.stores or machine.drain_id)):
             return ""
         if is_expected:
             may_be_a_backup = self._roster.strays.holders or last_restoration(self._ledger)
             is_a_disk = not may_be_a_backup or self._name in cluster.taken_back
         else:
-            is_renamed = not machine.marks.isdisjoint(cluster.marks.values())
+            others = {machine_mark_folder(each) for each in self._roster.machines if each != self._name}
+            is_renamed = any(
+                each in cluster.marks.values() or folder_of(each) in others for each in machine.marks
+            )
             is_a_disk = is_renamed or bool(machine.stores and machine.drain_id)
         if not is_a_disk:
             return IS_UNEXPECTED
