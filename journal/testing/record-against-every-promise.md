@@ -90,4 +90,4 @@ It added P43 (1 frozen worker of a killed node) and P67 (1 revoked machine that 
 [reads]: ../../tests/open_bugs/faults/leader_whose_reads_hang_withholds_results.py
 [stray]: ../../tests/open_bugs/core/deleted_sweep_stays_on_the_disks.py
 [copies]: ../../tests/open_bugs/saving/list_leaves_its_start_state_on_every_machine.py
-[status]: ../../tests/open_bugs/core/adopted_result_has_a_false_status.py
+[status]: ../bugs/hangs-and-status/an-adopted-result-had-a-false-status.md
