@@ -154,7 +154,8 @@ def test_or_before_the_state_was_saved(tmp_path):
     circuit.cz(0, 1)
     name, tolerance = f"Y{2 * PAIR_COUNT - 1}", -exact / 2.2
     result = run(circuit, 64, name, tolerance=tolerance, start_state=tmp_path / "state")
-    assert 1e-3 < abs(result.values[0] - exact) < 8.1 * result.errors[0] and not result.tolerance_met
+    assert 1e-3 < abs(result.values[0] - exact) < result.estimated_errors[0] <= result.errors[0]
+    assert not result.tolerance_met
 
 
 def two_heavier_pairs() -> QuantumCircuit:
@@ -194,10 +195,7 @@ def hidden_pair(steps: int, block: QuantumCircuit, bond: tuple[int, int]) -> Qua
 
 
 def gathered_on_the_last_qubit(pair: QuantumCircuit) -> QuantumCircuit:
-    last = 6 * PAIR_COUNT - 1
-    circuit = QuantumCircuit(last + 1)
-    for first in range(0, last, 6):
-        circuit.compose(pair, range(first, first + 6), inplace=True)
+    circuit = side_by_side(pair, PAIR_COUNT)
     for count in range(1, PAIR_COUNT):
         cos, sin = np.sqrt(1 / (count + 1)), np.sqrt(count / (count + 1))
         circuit.swap(range(6 * count - 1, 6 * count + 4), range(6 * count, 6 * count + 5))
@@ -217,7 +215,7 @@ def test_so_can_what_the_cap_has_cut(steps):
     circuit.ryy(0.03, last - 1, last)
     result = run(circuit, [2, 4], f"Y{last}")
     error = abs(result.values[0] + np.sin(6e-4 * np.sqrt(PAIR_COUNT)))  # But for terms of higher order.
-    assert error > 5e-3 and not result.errors[0] < error / 4  # Only a worse miss meets a tolerance falsely.
+    assert 5e-3 < error < result.errors[0]
 
 
 def test_even_from_behind_weak_branches():
@@ -228,7 +226,17 @@ def test_even_from_behind_weak_branches():
     circuit.ryy(0.1, last - 1, last)
     result = run(circuit, [2, 4], f"Y{last}")
     error = abs(result.values[0] + np.sin(6e-4 * np.sqrt(PAIR_COUNT)) * np.cos(0.1))
-    assert error > 5e-3 and not result.errors[0] < error / 4
+    assert 5e-3 < error < result.errors[0]
+
+
+@pytest.mark.parametrize("steps", [2, 5, 20])
+def test_one_pair_that_is_dropped_in_steps_behind_weak_branches_is_within_its_bar(steps):
+    circuit = hidden_pair(steps, three_weak_branches(), (3, 4))
+    circuit.swap(range(4), range(1, 5))
+    circuit.rxx(0.1, 4, 5)
+    circuit.ryy(0.1, 4, 5)
+    result = run(circuit, [2, 4], "Y5")
+    assert 5e-4 < abs(result.values[0] - mean(Statevector(circuit), "Y", [5])) < result.errors[0] < 1e-3
 
 
 def test_and_into_one_long_string():
@@ -351,13 +359,13 @@ def test_nor_if_each_of_those_gates_hands_it_on_in_another_basis(monkeypatch):
     assert try_trap("near_iswap", 0).error_in_bars < 1
 
 
-@pytest.mark.parametrize("seed", [7, 28])
+@pytest.mark.parametrize("seed", [7, 28, 84])
 def test_nor_by_many_weak_gates(seed):
     assert not try_trap("drifting_pairs", seed).is_fooled
 
 
 @pytest.mark.parametrize("seed", [2022, 2145])
-def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
+def test_no_value_at_a_weak_link_is_outside_its_bar(seed):
     assert not try_trap("weak_links", seed).is_fooled
 
 
@@ -373,7 +381,7 @@ def test_nor_by_a_bar_that_is_just_below_it_and_misses_by_over_twice_its_width()
     )
     circuit = circuit_of(trap, trap.gates, is_first=True)
     result = run(circuit, 16, "Z85 Z86", tolerance=tolerance)
-    assert not result.tolerance_met or abs(result.values[0] - exact) < 2 * tolerance
+    assert not result.tolerance_met or abs(result.values[0] - exact) < tolerance
 
 
 def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
@@ -381,7 +389,7 @@ def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
     circuit, tolerance = circuit_of(trap, trap.gates, is_first=True), 0.0153
     result = run(circuit, 8, "X10 X11", tolerance=tolerance)
     error = abs(result.values[0] - mean(Statevector(circuit), "XX", [10, 11]))
-    assert not result.tolerance_met or error < 2 * tolerance
+    assert not result.tolerance_met or error < tolerance
 
 
 def returning_pair(seed: int) -> QuantumCircuit:
@@ -394,14 +402,14 @@ def test_a_small_cap_cannot_rule_out_a_pair_by_the_lack_of_a_cliff():
     strings = [(p + q, left) for p in "XYZ" for q in "XYZ" for left in (9, 10)]
     result = run(circuit, (2, 4), [f"{p}{left} {q}{left + 1}" for (p, q), left in strings])
     exact = [mean(state, letters, [left, left + 1]) for letters, left in strings]
-    assert np.all(abs(result.values - exact) < 4 * result.errors)
+    assert np.all(abs(result.values - exact) < result.errors)
 
 
 def test_no_tolerance_is_met_falsely_by_a_pair_that_is_cut_a_little_at_a_time():
     circuit, tolerance = returning_pair(1487), 0.004
     result = run(circuit, 8, "X10 Y11", tolerance=tolerance)
     error = abs(result.values[0] - mean(Statevector(circuit), "XY", [10, 11]))
-    assert not result.tolerance_met or error < 2 * tolerance
+    assert not result.tolerance_met or error < tolerance
 
 
 def pair_behind_a_weak_branch(angle: float, branch_angle: float, steps: int, hop: float) -> QuantumCircuit:
@@ -425,10 +433,11 @@ def pair_behind_a_weak_branch(angle: float, branch_angle: float, steps: int, hop
 @pytest.mark.parametrize(
     ("angle", "branch", "tolerance"), [(1e-4, (0.34, 4, 0.7), 4e-5), (1.1e-4, (0.94, 3, 0.67), 4.5e-5)]
 )
-def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance):
+@pytest.mark.parametrize("trust", ["bars", "estimate"])
+def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance, trust):
     """The second was tuned against a rule that counted an eighth of every loss."""
-    result = run(pair_behind_a_weak_branch(angle, *branch), 24, "X10 Y11", tolerance=tolerance)
-    assert not result.tolerance_met or abs(result.values[0] + np.sin(angle)) < 2 * tolerance
+    result = run(pair_behind_a_weak_branch(angle, *branch), 24, "X10 Y11", tolerance=tolerance, trust=trust)
+    assert_not_confident(result, -np.sin(angle), least_error=tolerance)
 
 
 def test_a_cut_moves_a_small_value_to_which_no_gate_leads_from_it():
@@ -438,3 +447,47 @@ def test_a_cut_moves_a_small_value_to_which_no_gate_leads_from_it():
 @pytest.mark.parametrize("seed", [500182, 500344])
 def test_a_pair_that_both_caps_cut_alike_counts_in_full(seed):
     assert try_trap("nested_pairs", seed).error_in_bars < 1
+
+
+def masked_turns() -> QuantumCircuit:
+    """Two pairs fill a bond of 4, which then cuts twelve small turns of qubit 2.
+
+    A bond of 2 loses five times as much there, so nothing points to a loss that both caps share.
+    """
+    block = QuantumCircuit(6)
+    for angle, moves in (np.pi / 2, 2), (0.014, 1):
+        block.rxx(angle, 2, 3)
+        for move in range(moves):
+            block.swap([2 - move, 3 + move], [1 - move, 4 + move])
+    for _ in range(12):
+        block.cx(2, 3), block.ry(2e-3, 2), block.rzz(0.01, [1, 3], [2, 4])
+        block.cx(2, 3), block.rzz(0.01, [1, 3], [2, 4])
+    block.cx(2, 3)
+    return block
+
+
+def side_by_side(block: QuantumCircuit, count: int) -> QuantumCircuit:
+    circuit = QuantumCircuit(6 * count)
+    for first in range(0, 6 * count, 6):
+        circuit.compose(block, range(first, first + 6), inplace=True)
+    return circuit
+
+
+@pytest.mark.parametrize("count", [1, 16])
+def test_a_string_gathers_what_full_bonds_have_cut_beside_each_of_its_qubits(count):
+    block = masked_turns()
+    block.ry(count**-0.5, 2), block.cx(1, 2)
+    result = run(side_by_side(block, count), [2, 4], " ".join(f"Z{at}" for at in range(2, 6 * count, 6)))
+    assert_not_confident(result, mean(Statevector(block), "Z", [2]) ** count, least_error=0.015)
+
+
+@pytest.mark.parametrize("trust", ["bars", "estimate"])
+def test_so_does_one_qubit_that_takes_their_parity_with_no_swap(trust):
+    block, count = masked_turns(), 16
+    block.swap([1, 3], [2, 4]), block.rxx(-0.014, 2, 3)  # Undoes the two pairs.
+    block.swap([0, 4, 1, 3], [1, 5, 2, 4]), block.rxx(-np.pi / 2, 2, 3)
+    block.ry(0.25, 0), block.rx(0.025, [1, 4])
+    circuit, exact = side_by_side(block, count), mean(Statevector(block), "Z" * 6, list(range(6))) ** count
+    circuit.cx(range(6 * count - 1), range(1, 6 * count))
+    result = run(circuit, 4, f"Z{6 * count - 1}", tolerance=0.05, trust=trust)
+    assert_not_confident(result, exact, least_error=0.05)
