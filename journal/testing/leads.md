@@ -7,17 +7,8 @@ Once one is shown, it moves to [the known issues](../../README.md#known-issues).
 
 Seen once:
 
-- `--start-bits`, given twice, keeps only one.
-- A Mac's `._sites-000000.npz` makes a state's folder unreadable.
-- `Client.save_state(run, "text")` raises `AttributeError`.
-- A circuit on `/dev/stdin` is called empty.
-- `after=` a stage whose swaps a transpiler has removed goes on with exchanged qubits, as `compose` would. The warning's advice, `apply_layout`, does not mend that.
-- The observable `Z0-2` is read as Z0 minus 2, though other options take that for a range.
 - A list on this host refuses files with includes, though each runs alone.
 - Qiskit's OpenQASM 3 exports of `asin` and `abs` are refused.
-- In plain OpenQASM 3, integers above 2⁵³ are rounded. The full parser keeps them.
-
-From reading the code: the `Estimator` gives 0 for a non-Hermitian observable that has skipped Qiskit's validation.
 
 Not tried: etcd, cut links, a reverse proxy, lists over raw HTTP, qiskit-machine-learning and qiskit-experiments.
 

@@ -40,6 +40,16 @@ def place_barriers(
         is_read = np.isin(places, own) & reads_own
         if events and events.ends_with_measure_all and len(own) > 1 and own[-1] == own[-2]:
             is_read[np.searchsorted(places, own[-1], "right") - 1] = False
+        if events and events.hidden_barriers:
+            hidden = np.array(events.hidden_barriers)
+            is_between_branches = np.isin(points, np.setdiff1d(own, np.delete(own, hidden)))
+            if (reads_own and events.unclear_barriers) or is_between_branches.any():
+                raise Refusal(
+                    "the circuit cannot be read at a barrier in one branch of an `if` or a `switch`, since "
+                    "the shots of the other branches are then at no barrier of their own.",
+                    "put the barrier after the whole statement, or one at the end of every branch.",
+                )
+            is_read[np.flatnonzero(np.isin(places, own))[hidden]] = False
         # Of several barriers at one place, each point takes the next.
         repeats = np.arange(len(points)) - np.searchsorted(points, points)
         is_read[np.searchsorted(places, points) + repeats] = True

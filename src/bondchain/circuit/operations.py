@@ -164,12 +164,15 @@ class Gate(Struct, frozen=True, eq=False):
     qubit_count: int
     unfold: Unfold
     size: int = 1  # How many standard gates it stands for.
+    opens_with_barrier: bool = False  # As in `Wiring`.
 
 
 NO_MATRICES = np.empty((0, 4, 4), complex)
 NOTHING = Operations(np.empty((0, 3), np.int32), NO_MATRICES)
 BLANK = np.zeros((1, 4, 4), complex)  # One matrix, for rows that are no gates, such as barriers.
-BARRIER = Gate(0, 0, lambda _: Operations(np.array([[[NONE, NONE, 0]]], np.int32), BLANK))
+BARRIER = Gate(
+    0, 0, lambda _: Operations(np.array([[[NONE, NONE, 0]]], np.int32), BLANK), opens_with_barrier=True
+)
 
 
 def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array]) -> Gate:

@@ -4,9 +4,11 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 from bondchain.mps.basis import StartOutline
 from bondchain.mps.program import Header
+from bondchain.mps.wiring import Wiring
 from bondchain.readout.request import Request
 
 
@@ -56,6 +58,14 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             has_start_ones="1" in request.start_bits,
             knows_start=True,
             **others,
+        )
+
+    def with_opening_noted(self, wiring: Wiring, opens_with_barrier: bool) -> Wiring:
+        """That matters only to a series at barriers that may follow another."""
+        return (
+            replace(wiring, opens_with_barrier=opens_with_barrier)
+            if self.start and self.keep_barriers
+            else wiring
         )
 
     @property

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import cache, partial
 from inspect import Parameter
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -30,15 +30,18 @@ from bondchain.frontend.options import (
     START_AND_TIMES,
     JobOption,
     make_job,
+    with_start_in_order,
 )
-from bondchain.frontend.run_together import check_each_is_one
 from bondchain.frontend.state import Connect, names_a_run
 from bondchain.frontend.text_files import read_observables, read_parameters
 from bondchain.launch.one_host import HostOptions
+from bondchain.readout.run_together import check_each_is_one
 from bondchain.results.result import Result
 from bondchain.results.tables import describe, series_table
 from bondchain.schemas.submission import MAX_UNSAVED_S, Tuning
 from bondchain.system.memory import parse_size
+
+_Value = TypeVar("_Value")
 
 SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 
@@ -76,7 +79,8 @@ def _as_parameter(option: JobOption, panel: str) -> Parameter:
         rich_help_panel=panel,
         show_default=str(option.default) if option.default else False,
     )
-    kind = list[Path] if option.kind is Path else option.kind  # So that a second file is noticed.
+    # As lists, so that a second file or start is noticed.
+    kind = list[Path] if option.kind is Path else list[str] if option.name == "start_bits" else option.kind
     annotation = Annotated[kind, flag]  # type: ignore[valid-type]
     # With None, an option that is left out can be told from an empty text, and `--after` can fill it in.
     return Parameter(option.name, Parameter.KEYWORD_ONLY, default=None, annotation=annotation)
@@ -143,6 +147,7 @@ def _read_job(
     options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
 ) -> JobAsGiven:
     caps = None if max_bond is None else _parse_caps(max_bond)
+    options["start_bits"] = _only("--start-bits", options["start_bits"])
     if options["start_bits"] == "":
         raise BadInput("--start-bits is empty.", "give a 0 or 1 for each qubit, or leave it out.")
     files = {each.name: _only(each.flag, options[each.name]) for each in JOB_OPTIONS if each.kind is Path}
@@ -157,8 +162,8 @@ def _read_job(
         check_each_is_one(texts := [*(observe or ()), *listed])
         job = make_job(circuits[0], caps, texts, connect, **options | files)
         if table := _only("--parameters", parameters):
-            return job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
-        return job.for_each(circuits) if len(circuits) > 1 else job
+            job = job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
+        return with_start_in_order(job.for_each(circuits) if len(circuits) > 1 else job)
 
     return JobAsGiven(job_for, arguments)
 
@@ -218,10 +223,10 @@ def _parse_caps(text: str) -> list[int]:
         ) from None
 
 
-def _only(flag: str, paths: list[Path] | None) -> Path | None:
-    if paths and len(paths) > 1:
-        raise BadInput(f"{flag} is given {len(paths)} times.", "give it once.")
-    return paths[0] if paths else None
+def _only(flag: str, values: list[_Value] | None) -> _Value | None:
+    if values and len(values) > 1:
+        raise BadInput(f"{flag} is given {len(values)} times.", "give it once.")
+    return values[0] if values else None
 
 
 def check_writable(path: Path | None) -> None:

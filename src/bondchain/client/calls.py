@@ -22,7 +22,7 @@ from bondchain.config.servers import (
 )
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
-from bondchain.mps.site import Site, read_sites
+from bondchain.mps.site import SHARD_PATTERN, Site, read_sites
 from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
 from bondchain.reference.state import StateLabel, StateSurvey, save_state
 from bondchain.results.following import End, not_its_state
@@ -97,7 +97,7 @@ class Client:
         settings = msgspec.json.encode(replace(submission, name=name))
         parts = [("circuit", circuit)]
         for part, folder in ("state", start), ("bra", bra):
-            shards = sorted(folder.glob("*.npz")) if folder else []
+            shards = sorted(folder.glob(SHARD_PATTERN)) if folder else []
             if folder and not shards:
                 raise BadInput(f"{folder} is not a saved state: it holds no .npz files.")
             parts += [(part, shard) for shard in shards]
@@ -263,10 +263,10 @@ class Client:
                 return file
         raise Unreachable(f"{name} keeps arriving damaged")
 
-    def save_state(self, run: str, folder: Path, of: Result | None = None) -> None:
+    def save_state(self, run: str, folder: str | Path, of: Result | None = None) -> None:
         """Write the state that the run has kept to a new folder. It must be that of the result `of`."""
         of = of or self.result(run)
-        save_state(folder, self.state(run, of), StateLabel.of(of))
+        save_state(Path(folder), self.state(run, of), StateLabel.of(of))
 
     def survey(self, run: str, of: Result | None = None) -> StateSurvey:
         """What it takes to compile a circuit that starts from that state, which stays on the cluster."""
@@ -279,8 +279,9 @@ class Client:
         if End.of(self.result(run)).digest != End.of(since).digest:
             raise not_its_state(run)
 
-    def save_checkpoint(self, run: str, folder: Path) -> Checkpoint:
+    def save_checkpoint(self, run: str, folder: str | Path) -> Checkpoint:
         """Save the newest checkpoint of a run that has not finished as a state, and say which it was."""
+        folder = Path(folder)
 
         def newest() -> Checkpoint:
             return self._connection.get(Checkpoint, "runs", run, "checkpoint")

@@ -13,7 +13,6 @@
     remote.py     submitting to a shared cluster, and following the run
     stopping.py   ending a climb to a tolerance where its error estimates meet it
     operators.py  Qiskit's operators as observables
-    run_together.py  notices several observables in one string
     display.py    the progress display
     idle_cores.py why a circuit could not use the cores that it was given
     examples.py   the circuits that `bondchain example` writes

@@ -4,8 +4,8 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 from bondchain.errors import BadInput
-from bondchain.frontend.run_together import check_each_is_one
 from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS
+from bondchain.readout.run_together import check_each_is_one
 
 _FIX = 'give a string such as "X10 Y11", a Pauli, a SparsePauliOp or a SparseObservable.'
 

@@ -6,18 +6,19 @@ its name in `Request`, so a new kind of reading needs only a row here.
 """
 
 from collections.abc import Iterable
+from dataclasses import replace
 from numbers import Integral
 from pathlib import Path
 from typing import Any, NamedTuple, get_args
 
 import numpy as np
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, UnsetType, structs
 
 from bondchain.circuit.dynamic.noise import FIX_OF_MODELS, as_json
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend import going_on
-from bondchain.frontend.job import JobDescription
+from bondchain.frontend.job import JobDescription, is_dynamic
 from bondchain.frontend.overlap import in_order_of_run
 from bondchain.frontend.state import Connect, KeptState, State, state_named
 from bondchain.mps.gate import Truncation
@@ -206,8 +207,7 @@ def make_job(
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
     is_echo, start = bra is start, None if start is None else state_named(start, connect)
     if start and _must_be_put_in_order(start, request, names_a_shot):
-        start, name = start.in_order(), start.name
-        start.name = name
+        start = _in_order(start)
     if bra is not None:
         others["bra"] = bra = in_order_of_run(state_named(start if is_echo else bra, connect), start, request)
     if earlier:
@@ -224,6 +224,30 @@ def _must_be_put_in_order(start: State, request: Request, names_a_shot: bool) ->
     return (
         request.needs_given_order and may_reorder and not isinstance(start, KeptState) and bool(start.order)
     )
+
+
+def with_start_in_order(job: JobDescription) -> JobDescription:
+    """For the whole job, with all its circuits. If none is dynamic, its shots have no draws to keep."""
+    each, start = job.members or (job,), job.start_state
+    if not (start and _must_be_put_in_order(start, structs.replace(each[0].request, shots=0), False)):
+        return job
+    for own in {id(own.circuit): own for own in each}.values():
+        request = structs.replace(own.request, entropies=False, spectra=())
+        alone: dict[str, Any] = {"earlier": None, "past": UNSET, "keep_state": False, "save_state": None}
+        if is_dynamic(replace(own, request=request, **alone)):
+            return job
+    start = _in_order(start)
+    states: dict[str, Any] = {
+        "start_state": start,
+        "bra": job.bra and in_order_of_run(job.bra, start, job.request),
+    }
+    return replace(job, members=tuple(replace(own, **states) for own in job.members), **states)
+
+
+def _in_order(start: State) -> State:
+    moved = start.in_order()
+    moved.name = start.name
+    return moved
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:

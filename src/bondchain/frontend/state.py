@@ -353,6 +353,12 @@ def state_named(given: Any, connect: Connect) -> State:
     )
 
 
+def renumbered(state: State, numbers: Sequence[int]) -> State:
+    """Its qubit i is now called numbers[i]. No site moves."""
+    order = [numbers[qubit] for qubit in state.order or range(state.qubit_count)]
+    return _in_memory(state._own_sites(), order, state.label)
+
+
 def _in_memory(sites: Sequence[Site], order: Sequence[int], label: saved.StateLabel) -> State:
     is_as_given = list(order) == list(range(len(order)))
     order = () if is_as_given else tuple(map(int, order))

@@ -29,16 +29,31 @@ class _Row(NamedTuple):
 
 
 def read_observables(path: Path) -> list[str]:
-    """One to a line. A name may have commas in it, so a line is not split into cells."""
-    observables = []
+    """One to a line. A name may have commas in it, so a line is not split into cells.
+
+    Only a named sum may go on in further lines, which are indented and begin with a sign.
+    """
+    observables, indent = list[str](), 0
     for number, line in _lines(path, _content(path)):
         text = line.strip().rstrip(_SEPARATORS)  # A spreadsheet pads its rows, and may quote them.
         if re.fullmatch('"([^"]|"")*"', text):
             text = next(csv.reader([text]))[0].strip()
         if _begins_with_an_error(text):
             raise _spreadsheet_error(path, number, text)
-        if text and not text.startswith("#"):
+        if not text or text.startswith("#"):
+            continue
+        own_indent = len(line) - len(line.lstrip())
+        may_go_on = observables and "=" in observables[-1] and text[0] in "+-*" and "=" not in text
+        if not may_go_on:
             observables.append(text)
+            indent = own_indent
+        elif own_indent > indent:
+            observables[-1] += f" {text}"
+        else:
+            raise BadInput(
+                f"{path}:{number}: this line may belong to the named sum before it, or stand by itself.",
+                "indent it if it belongs to that sum, or else give it a name of its own.",
+            )
     if not observables:
         raise BadInput(
             f"{path}: it holds no observable.",

@@ -164,6 +164,9 @@ def may_be_raw(file: IO[bytes], file_name: str) -> bool:
     return is_of_those_builds and has_had_gates and not has_our_name
 
 
+SHARD_PATTERN = "[!.]*.npz"  # A Mac adds hidden files, such as ._sites-000000.npz.
+
+
 def saved_shard_name(first_site: int) -> str:
     return f"sites-{first_site:06d}.npz"
 

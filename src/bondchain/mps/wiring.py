@@ -36,10 +36,13 @@ class Wiring(Struct, frozen=True):
     # The circuit has a `global_phase`, which belongs to no one place in it. It is noted only if it may show.
     has_global_phase: bool | UnsetType = UNSET
     set_bits: tuple[int, ...] | UnsetType = UNSET  # Those that a circuit with no draws leaves at a known 1.
-    # These three only decide whether the circuit may follow another, or be followed: see results/past.py.
+    # These four only decide whether the circuit may follow another, or be followed: see results/past.py.
     bits_read_first: tuple[int, ...] | UnsetType = UNSET  # It may read them before it has written them.
     ends_between_points: bool | UnsetType = UNSET  # Its layers are no multiple of `every_layers`.
     named_registers: tuple[Register, ...] | UnsetType = UNSET
+    initial_layout: tuple[int, ...] | UnsetType = UNSET  # Where a transpiler expects each original qubit.
+    # As it was written, only phases precede its first barrier. So that ends no step: see results/joining.py.
+    opens_with_barrier: bool | UnsetType = UNSET
 
     @classmethod
     def of(
@@ -95,7 +98,7 @@ class Wiring(Struct, frozen=True):
             and edges == sorted(edges)
             and all(len(name) <= LONGEST_NAME and first < end for name, first, end in registers)
             and all(0 <= bit < self._own_count for bit in named_bits)
-            and len(self.final_layout) <= qubit_count
+            and max(len(self.final_layout), len(self.initial_layout or ())) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
         )
 
@@ -173,7 +176,8 @@ def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:
         places = ", ".join(map(str, layout[:SHOWN_QUBITS])) + ", ..." * (len(layout) > SHOWN_QUBITS)
         warnings.append(
             f"The circuit was transpiled, and its original qubits, from 0 on, end on qubits {places}. "
-            "Observables, samples and amplitudes use the transpiled circuit's numbers: move an operator with "
-            "operator.apply_layout(circuit.layout). Outcomes follow the measurements, and need no change."
+            "Any start, observables, samples and amplitudes use the transpiled circuit's numbers: move an "
+            "operator with operator.apply_layout(circuit.layout). Outcomes follow the measurements, and need "
+            "no change."
         )
     return warnings

@@ -25,7 +25,7 @@ from bondchain.primitives.jobs import (
     pub_metadata,
     snapshot,
 )
-from bondchain.primitives.small_weights import coerced_pub
+from bondchain.primitives.small_weights import coerced_pub, hermitian_operators
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import check_trust
 from bondchain.results.result import Result
@@ -112,7 +112,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def _work_for(self, pub: EstimatorPub, rng: np.random.Generator) -> PubWork:
         pub = EstimatorPub(snapshot(pub.circuit), pub.observables, pub.parameter_values, pub.precision, False)
         points = points_of(pub)
-        operators = pub.observables.sparse_observables_array()
+        operators = hermitian_operators(pub.observables)
         texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)
         # Circuits and operators are broadcast against each other. Each run reads only the operators it meets.
         pairs = list(np.broadcast(_numbered(pub.parameter_values), _numbered(operators)))

@@ -21,6 +21,7 @@ from qiskit.circuit.library import PauliEvolutionGate
 from qiskit.primitives import BasePrimitiveJob, PrimitiveResult
 from qiskit.providers import JobStatus, JobV1
 
+from bondchain.circuit.readers.calls import initial_layout
 from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.client import Client
 from bondchain.errors import RunFailed
@@ -29,6 +30,7 @@ from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.options import ACCURACY, SPEED, START, check_names, make_job, noise_text
 from bondchain.frontend.run import choose_runner, describe_host
+from bondchain.frontend.state import State, renumbered
 from bondchain.mps.tensor import Array
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
@@ -90,7 +92,8 @@ def _primitive_result(pub_results: list[Any], job_id: str) -> PrimitiveResult:
 class Launcher:
     """How accurately circuits run, and where. The arguments are those of `bondchain.run`.
 
-    Of its options, only those in the tables `ACCURACY`, `START` and `SPEED` are taken.
+    Of its options, only those in the tables `ACCURACY`, `START` and `SPEED` are taken. A start follows a
+    transpiled circuit's initial layout.
     """
 
     def __init__(
@@ -113,6 +116,7 @@ class Launcher:
         # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
         self._runner = choose_runner(describe_host(nodes, threads, memory), server, token, keep=False)
         self._progress, self._noise_model = progress, options.get("noise_model")
+        self._starts: dict[tuple[int, ...], State] = {}  # The start state, for the last layout that came.
 
     def read_noise_again(self) -> None:
         """As in Aer, errors that were added to a model since count too. A file is read only once."""
@@ -122,12 +126,31 @@ class Launcher:
     def job(
         self, point: PubPoint, tolerance: float | None = None, trust: Trust = "bars", **to_read: Any
     ) -> JobDescription:
-        job, (circuit, values) = self.template, point
+        circuit, values = point
+        job = self._with_start_laid_out(circuit)
         ladder = Ladder((job.truncation.max_bond,), float(tolerance)) if tolerance else job.ladder
         if ladder and ladder.tolerance:
             ladder = structs.replace(ladder, trust=trust)
         request = structs.replace(job.request, **to_read)
         return replace(job, circuit=circuit, values=values, request=request, ladder=ladder)
+
+    def _with_start_laid_out(self, circuit: QuantumCircuit) -> JobDescription:
+        """A start is that of the qubits before transpiling, unless it also covers a device's spare ones."""
+        job, count = self.template, circuit.num_qubits
+        bits, state = job.request.start_bits, job.start_state
+        places = initial_layout(circuit) if bits or state else ()
+        if places in ((), tuple(range(count))) or len(places) != (state.qubit_count if state else len(bits)):
+            return job
+        places += tuple(sorted(set(range(count)).difference(places)))
+        if not state:
+            moved = "".join(bit for _, bit in sorted(zip(places, bits.ljust(count, "0"), strict=True)))
+            return replace(job, request=structs.replace(job.request, start_bits=moved))
+        if (start := self._starts.get(places)) is None:
+            wide = state.add_qubits(count - state.qubit_count)
+            start = renumbered(wide, places)
+            start = start.in_order() if job.request.keep_order else start
+            self._starts = {places: start}
+        return replace(job, start_state=start)
 
     def start(
         self,
@@ -145,7 +168,7 @@ class Launcher:
         def work() -> Any:
             results: Sequence[Result] = ()
             with display:
-                if len(jobs) > 1:
+                if len(jobs) > 1 and all(job.start_state is jobs[0].start_state for job in jobs):
                     with suppress(LargeLadder):  # Then each must be a job of its own.
                         results = run(JobDescription.of_list(jobs)).members
                 results = results or [run(job) for job in jobs]

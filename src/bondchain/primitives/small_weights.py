@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from qiskit.primitives import ObservablesArray
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
-from qiskit.quantum_info import SparseObservable, SparsePauliOp
+from qiskit.quantum_info import Pauli, SparseObservable, SparsePauliOp
 
 _QISKITS_ZERO = 1e-8  # Here it is only a share, and only of imaginary parts.
 
@@ -15,6 +15,17 @@ def coerced_pub(pub: Any, precision: float) -> EstimatorPub:
     if isinstance(pub, tuple | list) and len(pub) > 1 and not isinstance(pub[1], ObservablesArray):
         pub = pub[0], _WholeObservables(pub[1]), *pub[2:]
     return EstimatorPub.coerce(pub, precision)
+
+
+def hermitian_operators(observables: ObservablesArray) -> Any:
+    """As an array of `SparseObservable`. It may have been made without Qiskit's validation."""
+    operators = observables.sparse_observables_array().copy()
+    for at, each in np.ndenumerate(operators):
+        if isinstance(each, Pauli | SparsePauliOp | SparseObservable):
+            whole = SparseObservable(each)
+            if np.imag(np.array(whole.coeffs)).any():
+                operators[at] = _WholeObservables.coerce_observable(whole)
+    return operators
 
 
 class _WholeObservables(ObservablesArray):  # type: ignore[misc]

@@ -4,6 +4,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
 
     What is read
     request.py        what the researcher wants, and when
+    run_together.py   notices several observables in one string
     ladders.py        products of ladder operators, such as S+ S- and c†c, as sums of Pauli strings
     point.py          the values of one reading
     numbering.py      from the user's qubits to the sites of the chain, and back

@@ -21,7 +21,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site, read_sites
+from bondchain.mps.site import SHARD_PATTERN, Site, read_sites
 from bondchain.readout.request import Request
 from bondchain.reference.order import order_at
 from bondchain.reference.state import DAMAGE, StateLabel, check_destination, write_shards
@@ -99,7 +99,7 @@ def load_checkpoint(folder: Path) -> tuple[Checkpoint, Program, Request, list[Si
     try:
         checkpoint = msgspec.json.decode((own / "checkpoint.json").read_bytes(), type=Checkpoint)
         program, sites = Program(io.BytesIO((own / "program").read_bytes())), list[Site]()
-        for path in list(own.glob("*.npz")) or folder.glob("*.npz"):
+        for path in list(own.glob(SHARD_PATTERN)) or folder.glob(SHARD_PATTERN):
             with path.open("rb") as shard:
                 sites += read_sites(shard)
         sites.sort(key=lambda site: site.index)

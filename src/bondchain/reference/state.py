@@ -28,6 +28,7 @@ from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import (
     ERRORS,
+    SHARD_PATTERN,
     Site,
     may_be_raw,
     may_hide_warm_gates,
@@ -233,7 +234,7 @@ def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list
 
 
 def shards_in(folder: Path) -> list[Path]:
-    if not (paths := sorted(path for path in folder.glob("*.npz") if path.is_file())):
+    if not (paths := sorted(path for path in folder.glob(SHARD_PATTERN) if path.is_file())):
         raise BadInput(
             f"{folder} is not a saved state: it holds no .npz files.",
             f"{_FIX} A state that a cluster keeps is named as in run:r12. "

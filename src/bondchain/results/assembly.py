@@ -10,7 +10,7 @@ from operator import attrgetter
 from typing import Any
 
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from bondchain.mps.charges import symmetry_warnings
@@ -68,6 +68,8 @@ def assemble(
         has_final_measurements=header.wiring.has_final_measurements,
         registers=header.wiring.named_registers or (),
         ends_between_points=bool(header.wiring.ends_between_points),
+        start_layer=start_layer_of(header),
+        final_layout=header.wiring.final_layout,
         plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
@@ -152,6 +154,14 @@ def totals_of(members: Sequence[Result]) -> tuple[Timing, Counts]:
     )
     counts = {name: sum(getattr(member.counts, name) for member in members) for name in GATE_COUNTS}
     return timing, Counts(**counts)
+
+
+def start_layer_of(header: Header) -> int:
+    """As in `Result`. Layers alone do not tell, since a phase makes one, and a delay makes none."""
+    if not header.barrier_layers or header.wiring.opens_with_barrier is UNSET:
+        return 0
+    first = header.barrier_layers[0]
+    return first if header.wiring.opens_with_barrier else min(0, first - 1)
 
 
 def truncation_warning(found: Point | Result) -> str | None:

@@ -24,6 +24,7 @@ from bondchain.readout.request import (
     parse_request,
     series_layers,
 )
+from bondchain.results.assembly import start_layer_of
 from bondchain.results.joining import ERRORS_OF, MAY_BE_MISSING, Column, columns_of
 from bondchain.results.result import Result, Series, json_key
 
@@ -135,7 +136,7 @@ def _other_readings(name: str) -> BadInput:
 
 def _check_size(earlier_count: int, request: Request, header: Header) -> None:
     """The joined series has the limits of any other."""
-    count = earlier_count + len({*series_layers(request, header), header.depth} - {0})
+    count = earlier_count + len({*series_layers(request, header), header.depth} - {start_layer_of(header)})
     most = min(MAX_POINTS, MAX_SERIES_NUMBERS // numbers_per_point(request, header))
     if request.sample_series:
         most = min(most, min(MAX_SHOTS, MAX_SAMPLED_BITS // header.qubit_count) // max(1, request.shots))

@@ -3,6 +3,7 @@
 following.py has seen to it that they fit. So joining only appends, and an error that one part lacks is None.
 """
 
+from bisect import bisect_right
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, get_args, get_origin
 
@@ -69,15 +70,17 @@ def continued(earlier: Series | None, result: Result) -> Result:
     """
     if not earlier or (own := result.plain_series) is None:
         return result
-    first_layer = earlier.plain_layers[-1]
-    series, warnings = _counting_on(earlier, own), result.warnings
+    idle_count = int(result.start_layer < 0)  # Within one circuit too, an idle step counts as a gate.
+    first_layer, first_gate = earlier.plain_layers[-1] + idle_count, earlier.gate_indices[-1] + idle_count
+    series, warnings = _counting_on(own, first_layer, first_gate), result.warnings
     if own and _values_in(own) != _values_in(earlier):  # A release that checked less has confirmed the job.
         warnings = [*warnings, DOES_NOT_FIT]
     else:
-        series = _one_after_the_other(earlier, series)
+        repeated_count = bisect_right(own.plain_layers, result.start_layer)
+        series = _one_after_the_other(earlier, series, repeated_count)
     whole = _with_series(replace(result, warnings=warnings), series, first_layer)
     smaller = (
-        _with_series(rung, _counting_on(earlier, rung.plain_series or own), first_layer)
+        _with_series(rung, _counting_on(rung.plain_series or own, first_layer, first_gate), first_layer)
         for rung in result.ladder[:-1]
     )
     largest = (_with_series(rung, series, first_layer) for rung in result.ladder[-1:])
@@ -88,17 +91,16 @@ def _values_in(series: Series) -> set[Column]:
     return {each for each in columns_of(series) if each.field not in MAY_BE_MISSING}
 
 
-def _counting_on(earlier: Series, later: Series) -> Series:
+def _counting_on(later: Series, first_layer: int, first_gate: int) -> Series:
     return replace(
         later,
-        plain_layers=[earlier.plain_layers[-1] + layer for layer in later.plain_layers],
-        gate_indices=[earlier.gate_indices[-1] + index for index in later.gate_indices],
+        plain_layers=[first_layer + layer for layer in later.plain_layers],
+        gate_indices=[first_gate + index for index in later.gate_indices],
     )
 
 
-def _one_after_the_other(earlier: Series, later: Series) -> Series:
-    # A point before any gate is the earlier's last.
-    repeated_count = list(later.plain_layers[:1]).count(earlier.plain_layers[-1])
+def _one_after_the_other(earlier: Series, later: Series, repeated_count: int) -> Series:
+    """So many points of the later come before its first step, and only repeat the earlier's last."""
     firsts, seconds = columns_of(earlier), columns_of(later)
     last_compared = max((at for at, is_so in enumerate(earlier.is_compared) if is_so), default=None)
     patterns = {each: entries[-1] for each, entries in (seconds | firsts).items()}

@@ -40,6 +40,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     broken_spacing: int | None = None  # The last stage's `every_layers`, if it ended between two such points.
     has_final_measurements: bool = False  # As in `End`, which not every state has.
     is_state_in_doubt: bool = False  # Only its readings say that the start state is the last stage's.
+    final_layout: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()  # The last stage's.
 
     @classmethod
     def of(cls, result: Result) -> Self:
@@ -60,6 +61,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             tuple(sorted(ones.union(result.earlier_set_bits))),
             asked.every_layers if result.ends_between_points else None,
             End.of(result).has_final_measurements,
+            final_layout=result.final_layout,
         )
 
     def check_may_begin(self, request: Request, header: Header) -> None:
@@ -72,6 +74,15 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                 "name its run, and that run's own state is not at hand.",
                 f"give the state as the run kept or saved it. {NEW_SERIES}",
             )
+        expected = header.wiring.initial_layout or range(header.qubit_count)
+        for qubit, (left_on, expected_on) in enumerate(zip(self.final_layout, expected, strict=False)):
+            if left_on != expected_on and header.gate_count:
+                raise BadInput(
+                    f"the earlier circuit was transpiled, and left its qubit {qubit} on qubit {left_on}. "
+                    f"This one expects it on qubit {expected_on}.",
+                    "run the stages without transpiling them. To go on with the qubits where they are, use "
+                    "start_state.",
+                )
         if self.broken_spacing and self.broken_spacing == request.every_layers:
             raise BadInput(
                 f"the series cannot go on every {self.broken_spacing:,} layers, since the earlier circuit "

@@ -52,6 +52,8 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # The JSON of an Aer NoiseModel, for each circuit. Only the confined compiler looks inside it.
     noise: Annotated[str, Meta(max_length=MAX_NOISE_TEXT)] = ""
     names_a_shot: bool | UnsetType = UNSET  # The request's trajectory was asked for by number, even if 0.
+    # Names were given apart from their observables, so a string is one observable even if it looks like two.
+    has_separate_names: bool | UnsetType = UNSET
     has_drawn_seeds: bool | UnsetType = UNSET  # Its user named no seed, so any that it has is the sender's.
     # The sender's arithmetic, if it has compiled the circuit and the bits of the program may depend on that.
     compiled_with: Annotated[str, Meta(pattern=r"^[0-9a-f]{16}(?!\n)$")] | UnsetType = UNSET

@@ -18,6 +18,7 @@ from bondchain.mps.program import Header, Program
 from bondchain.protocol.ledger import Inputs, Spec, StatePart
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
+from bondchain.readout.run_together import check_each_is_one
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.start import NOTE_SUFFIX, StateNote
 from bondchain.reference.state import StateSurvey, check_needs_no_state
@@ -74,6 +75,8 @@ class Preparation:
 
     def spec(self, weaves: bool) -> Spec:
         began_s, parts = time.monotonic(), self.upload.parts
+        if self._checks_observables:
+            check_each_is_one(self.submission.request.observables)
         start = self._given_state("start", parts.get("state", []))
         bra = self._given_state("bra", parts.get("bra", []))
         if "series" in parts and ("members" in parts or not (start and self.submission.request.wants_series)):
@@ -97,6 +100,11 @@ class Preparation:
             command_digest=self.submission.command_digest,
             past=self.submission.past,
         )
+
+    @property
+    def _checks_observables(self) -> bool:
+        """A job that an earlier release has stored must open, whatever it reads."""
+        return not (self.stored or self.submission.has_separate_names)
 
     @property
     def _is_trusted(self) -> bool:
@@ -175,6 +183,8 @@ class Preparation:
             )
             outline = self.compilers.do(task, (sources, members, programs), self.limits, ListOutline)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
+            for request in decode_list(members.read_bytes()).requests if self._checks_observables else ():
+                check_each_is_one(request.observables)
         spec = self._of_members(programs, members, outline, self._shards_of(given, None))
         return replace(spec, compiled_with="" if self._is_trusted else own_arithmetic())
 

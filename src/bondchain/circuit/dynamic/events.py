@@ -84,6 +84,9 @@ class EventList(NamedTuple):
     rewrites: list[Write]  # In order, all writes of the bits that are written more than once.
     skipped_resets: list[SkippedReset]
     ends_with_measure_all: bool  # It was written so, and noise has left events behind that barrier.
+    # By their numbers: barriers in branches that have no point, and those of them for which no other stands.
+    hidden_barriers: tuple[int, ...] = ()
+    unclear_barriers: tuple[int, ...] = ()
 
 
 def is_event(rows: Array, matrices: Array) -> Array:

@@ -11,6 +11,7 @@
     noise_places.py which operations get a model's noise, for dynamic.py
     writes.py       the events that give bits their values, for dynamic.py
     final_measurements.py  finds the measurements that are final, for writes.py
+    branch_barriers.py  which barriers in branches may be read, for dynamic.py
     classical.py    classical bits and expressions on them, for dynamic.py
     sweep.py        reads a parametrised circuit for all its points at once
     bulk.py         a shortcut for large files with plain syntax

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.circuit import library, loops, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, NONE, Gate, Operations, Parsed, PlacedCalls, Repeat
@@ -90,12 +91,14 @@ class _BulkReader:
         self._bit_register_sizes: list[int] = []
         self._qubit_of_bit: dict[int, int] = {}
         self._has_include = False
+        self._opens_with_barrier: bool | None = None  # None until there is a statement that is no phase.
         self._is_physical = False  # Are qubits written $0, $1, ...?
         self._declarations: list[tuple[int, int]] = []  # Where they are in the text.
         self._measured = np.zeros(refusals.MAX_QUBITS + 1, bool)  # The last entry stands for NONE.
 
     def wiring(self) -> Wiring:
-        return Wiring.of(self._qubit_of_bit, self._bit_count, self._bit_register_sizes)
+        wiring = Wiring.of(self._qubit_of_bit, self._bit_count, self._bit_register_sizes)
+        return self._options.with_opening_noted(wiring, bool(self._opens_with_barrier))
 
     def read(self, shapes: list[bytes], statements: Array, numbers: Array) -> tuple[Operations, Array]:
         """Read one batch, and say where the rows of each statement end.
@@ -222,7 +225,9 @@ class _BulkReader:
         if size > refusals.MAX_GROWTH + len(self._text):
             raise Unusual
         unfold, keeps_steps = functools.partial(_unfold, parameters, steps), self._options.keeps_steps
-        return operations.composite_gate(len(parameters), len(wires), unfold, size, keeps_steps)
+        gate = operations.composite_gate(len(parameters), len(wires), unfold, size, keeps_steps)
+        openings = (step.gate.opens_with_barrier for step in steps if step.gate is not library.GLOBAL_PHASE)
+        return replace(gate, opens_with_barrier=next(openings, False))
 
     def _parse_call(self, shape: str) -> tuple[Gate, Angles, str]:
         if not (match := _CALL.fullmatch(shape)):
@@ -252,6 +257,8 @@ class _BulkReader:
 
     def _apply(self, shape: str, numbers: Array) -> Operations | None:
         """The rows[statement, :, 3] of all statements of one shape."""
+        if is_first := self._opens_with_barrier is None:
+            self._opens_with_barrier = False
         if match := _OLD_MEASURE.fullmatch(shape):
             return self._measure(self._operands([match[1], match[2]], [True, False], numbers))
         if self._version == 3 and (match := _NEW_MEASURE.fullmatch(shape)):
@@ -261,6 +268,8 @@ class _BulkReader:
             self._delays.add(match[1])
             return None
         gate, angles, rest = self._parse_call(shape)
+        if is_first:
+            self._opens_with_barrier = None if gate is library.GLOBAL_PHASE else gate.opens_with_barrier
         texts = rest.split(",") if rest.strip() else []
         operands = self._operands(texts, [True] * len(texts), numbers[:, angles.number_count :])
         values = angles.evaluate(numbers, {}, len(numbers))

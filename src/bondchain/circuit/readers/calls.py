@@ -23,6 +23,7 @@ from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
 from bondchain.circuit.readers.gates.preparations import definition_on_zeros
+from bondchain.circuit.readers.gates.shared import blocks_of
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.wiring import Wiring
@@ -36,6 +37,7 @@ class CallCollector:
     def __init__(self, converter: "GateConverter", qubit_count: int, starts_from_zero: bool = False) -> None:
         self.size = 0  # In standard gates.
         self.needs_zero_start = False
+        self.opens_with_barrier: bool | None = None  # None until there is an instruction that is no phase.
         self._fresh = set(range(qubit_count) if starts_from_zero else ())  # The qubits that are still in |0>.
         self._just_reset: set[int] = set()  # Those that are there again. Only a dynamic circuit has any.
         self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
@@ -138,9 +140,9 @@ class CallCollector:
             case qk.Instruction(name="measure") if bits and operation.definition is None:
                 self._measure(qubits, bits)  # Aer's way to measure many qubits. The name is all that it has.
             case qk.Delay() | _U0Gate():
-                pass
+                self._note_opening(False)
             case qk.BoxOp():
-                self.add(operation.blocks[0], qubits, bits, repeats)
+                self.add(blocks_of(operation)[0], qubits, bits, repeats)
             case qk.ForLoopOp():
                 self._add_loop(operation, qubits, bits, repeats)
             case qk.Reset():
@@ -158,7 +160,7 @@ class CallCollector:
         return True
 
     def _add_loop(self, loop: qk.ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
-        values, variable, body = loop.params
+        (values, variable, _), (body,) = loop.params, blocks_of(loop)
         count = guarded(lambda: len(values), "loop over a fixed range.")
         uses_variable, bounds = variable in body.parameters, [self._calls_so_far]
         is_unchanging = bool(qubits) and not bits and not uses_variable
@@ -215,10 +217,17 @@ class CallCollector:
             self._measure_one(qubit, bit)
 
     def _measure_one(self, qubit: int, bit: int) -> None:
+        self._note_opening(False)
         self._measured.add(qubit)
         self.qubit_of_bit[bit] = qubit
 
+    def _note_opening(self, is_barrier: bool) -> None:
+        if self.opens_with_barrier is None:
+            self.opens_with_barrier = is_barrier
+
     def _call(self, gate: Gate, angles: list[float], qubits: list[int]) -> None:
+        if self.opens_with_barrier is None and gate is not library.GLOBAL_PHASE:
+            self.opens_with_barrier = gate.opens_with_barrier
         positions, all_angles, all_qubits = self._calls[gate]
         positions.append(self._call_count)
         all_angles += angles
@@ -304,26 +313,42 @@ class GateConverter:
             raise refusals.oversized_definition(name)
         # A circuit from a file may have thousands of copies of one definition, each a separate object.
         if (outline := calls.outline()) in self._known:
-            return replace(self._known[outline][0])  # A copy, so that its calls are grouped as they would be.
-        gate = self._composite(operations.join(calls.flush()), qubit_count, calls.size)
-        if outline is not None:
-            self._known[outline] = gate, None
-        return gate
+            gate = self._known[outline][0]
+        else:
+            gate = self._composite(operations.join(calls.flush()), qubit_count, calls.size)
+            if outline is not None:
+                self._known[outline] = gate, None
+        # Always a copy, so that its calls are grouped as they would be.
+        return replace(gate, opens_with_barrier=bool(calls.opens_with_barrier))
 
 
 def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOptions) -> Wiring:
     in_order = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
     register_sizes = [register.size for register in circuit.cregs] if in_order else []
-    # The OpenQASM 3 loader gives a layout to a circuit on qubits $0, $1, ..., but not what it started from.
-    was_transpiled = getattr(circuit.layout, "_input_qubit_count", None) is not None
     layout = []
-    if was_transpiled and options.keep_layout:
+    if _was_transpiled(circuit) and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
+    wiring = options.with_opening_noted(wiring, bool(calls.opens_with_barrier))
+    if options.start and options.keep_layout and (places := initial_layout(circuit)):
+        wiring = replace(wiring, initial_layout=places)
     if circuit.cregs and (local := circuit.cregs[-1]).name == kinds.LOCAL_BITS:
         shown = Wiring.of({}, circuit.num_clbits - local.size, register_sizes[:-1])
         wiring = replace(wiring, register_sizes=shown.register_sizes)
     return with_phase_noted(replace(wiring, needs_zero_start=calls.needs_zero_start), circuit, options)
+
+
+def _was_transpiled(circuit: QuantumCircuit) -> bool:
+    """The OpenQASM 3 loader gives a layout to a circuit on qubits $0, $1, ..., but not what it came from."""
+    return getattr(circuit.layout, "_input_qubit_count", None) is not None
+
+
+def initial_layout(circuit: QuantumCircuit) -> tuple[int, ...]:
+    """Where a transpiler has put each original qubit at the start. Empty if the circuit has no layout."""
+    if not _was_transpiled(circuit):
+        return ()
+    fix = "transpile the circuit again."
+    return tuple(guarded(lambda: circuit.layout.initial_index_layout(filter_ancillas=True), fix))
 
 
 def with_phase_noted(wiring: Wiring, circuit: QuantumCircuit, options: CompileOptions) -> Wiring:

@@ -34,11 +34,13 @@ from bondchain.circuit.dynamic.events import (
 )
 from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed, Repeat
 from bondchain.circuit.readers import classical
+from bondchain.circuit.readers.branch_barriers import sort_out_barriers
 from bondchain.circuit.readers.calls import CallCollector, GateConverter, is_channel, wiring_of
 from bondchain.circuit.readers.classical import formula, negated
 from bondchain.circuit.readers.final_measurements import Measurement
 from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.exported import is_too_wide_to_tell
+from bondchain.circuit.readers.gates.shared import blocks_of
 from bondchain.circuit.readers.noise_places import NoisePlaces
 from bondchain.circuit.readers.writes import CellWriter
 from bondchain.circuit.refusals import Refusal
@@ -140,6 +142,7 @@ class _EventCollector(CallCollector):
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._noise_count = 0  # How many of the model's channels have been placed.
         self._read_bits: set[int] = set()
+        self._choices: list[list[int]] = []  # As in branch_barriers.py, but in calls.
         self._skipped_resets: list[tuple[int, int]] = []  # The qubit of each, and the calls before it.
         self._ends_with_measure_all = _ends_with_measure_all(circuit)
         self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
@@ -192,12 +195,19 @@ class _EventCollector(CallCollector):
             action = self._actions[number]
             bits = tuple(names[bit] for bit in action.bits if names[bit] in wanted)
             actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
-        rows = np.delete(joined.rows, event_rows[~is_kept], axis=0)
-        self._row_ends = [ends - np.searchsorted(event_rows[~is_kept], ends) for ends in self._row_ends]
+        rows = self._without(joined.rows, event_rows[~is_kept])
         has_noisy_end = self._ends_with_measure_all and bool(rows[-1, 0] != NONE)
-        events = EventList(actions, self._matrices, rewrites, self._placed_resets(rows), has_noisy_end)
+        row_ends, skipped = np.concatenate(self._row_ends), self._placed_resets(rows)
+        hidden, unclear = sort_out_barriers(rows[:, 0] == NONE, (row_ends[each] for each in self._choices))
+        events = EventList(actions, self._matrices, rewrites, skipped, has_noisy_end, hidden, unclear)
+        if not actions:  # The branches have nothing but barriers, and no draw needs them.
+            rows = self._without(rows, np.flatnonzero(rows[:, 0] == NONE)[list(hidden)])
         loops = self.repeats() if self._converter.options.counts_layers else ()
         return Operations(rows, joined.matrices), events, loops
+
+    def _without(self, rows: Array, dropped: Array) -> Array:
+        self._row_ends = [ends - np.searchsorted(dropped, ends) for ends in self._row_ends]
+        return np.delete(rows, dropped, axis=0)
 
     def _placed_resets(self, rows: Array) -> list[SkippedReset]:
         qubits, calls = np.array(self._skipped_resets, int).reshape(-1, 2).T
@@ -262,12 +272,16 @@ class _EventCollector(CallCollector):
         for condition, _ in branches:
             self.cells.read(condition)
         before, written = self._memory.surely_written, []
+        edges = [self._calls_so_far]
         for condition, block in branches:
             with self.cells.branch(condition):
                 if self._guard != 0:
                     self._memory.surely_written = [*before, set()]
                     self.add(block, qubits, bits, repeats)
                     written.append(self._memory.surely_written[-1])
+                    edges.append(self._calls_so_far)
+        if len(edges) > 2:
+            self._choices.append(edges)
         self._memory.surely_written = before
         if written and (_has_branch_for_the_rest(operation) or any(each == 1 for each, _ in branches)):
             before[-1] |= set.intersection(*written)
@@ -275,10 +289,10 @@ class _EventCollector(CallCollector):
     def _branches(self, operation: Any, bit_of: Mapping[qk.Clbit, int]) -> Iterator[tuple[Expression, Any]]:
         if isinstance(operation, qk.IfElseOp):
             condition = self._memory.condition(operation.condition, bit_of)
-            yield from zip((condition, negated(condition)), operation.blocks, strict=False)
+            yield from zip((condition, negated(condition)), blocks_of(operation), strict=False)
             return
         target, taken = self._memory.translate(expr.lift(operation.target), bit_of), list[Expression]([0])
-        for values, block in operation.cases_specifier():
+        for (values, _), block in zip(operation.cases_specifier(), blocks_of(operation), strict=True):
             if any(value is qk.CASE_DEFAULT for value in values):  # Qiskit lets no case follow it.
                 yield negated(formula("|", *taken)), block
             else:

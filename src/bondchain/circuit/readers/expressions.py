@@ -67,6 +67,12 @@ class Angles:
         """angles[call, :], from numbers[call, :] (or one row for all) and a column for each parameter."""
 
         def value(node: ast.expr) -> Array:
+            found = rounded(node)
+            if self._version == 3 and (is_large := abs(found) >= 2**53).any() and self._is_whole(node):
+                raise Unusual(int(is_large.argmax()))  # OpenQASM 3 keeps all digits of an integer.
+            return found
+
+        def rounded(node: ast.expr) -> Array:
             match node:
                 case ast.Name(name) if (token := self._token(name)) in (INTEGER, REAL):
                     return numbers[:, self._columns[int(name[1:])]]

@@ -19,6 +19,7 @@ from bondchain.circuit.readers.dynamic import read_dynamic
 from bondchain.circuit.readers.gates import choices, kinds
 from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.kinds import guarded
+from bondchain.circuit.readers.gates.shared import with_own_parameters
 from bondchain.circuit.refusals import NotUnitary, Refusal
 
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
@@ -87,7 +88,7 @@ def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: 
 
 
 def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -> Parsed:
-    converter = GateConverter(options, is_one_file)
+    circuit, converter = with_own_parameters(circuit), GateConverter(options, is_one_file)
     if not options.noise:
         with suppress(NotUnitary):
             calls = CallCollector(converter, circuit.num_qubits, options.starts_from_zero)

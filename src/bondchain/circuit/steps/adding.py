@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from bondchain.circuit.dynamic.events import EventList
 from bondchain.circuit.operations import Operations
 from bondchain.circuit.options import CompileOptions
@@ -22,12 +24,16 @@ def add_steps(
     if not (options.counts_layers or events):
         return marks
     steps = GuessedSteps(gates, marks, events, wiring.measured_qubits)
+    step_ends = steps.all_ends() if events else None
+    if options.every_layers:
+        steps.follow_marks(options.every_layers)
     if options.counts_layers:
-        points, every_layers, every_barriers = _points(steps, marks.barriers, options)
+        readable = np.delete(marks.barriers, events.hidden_barriers if events else ())
+        points, every_layers, every_barriers = _points(steps, readable, options)
         marks = marks._replace(points=points, every_layers=every_layers, every_barriers=every_barriers)
         if options.every_layers and len(gates.rows):
             marks = marks._replace(ends_between_points=bool(steps.layer_count % options.every_layers))
-    return marks._replace(step_ends=steps.all_ends() if events else marks.points)
+    return marks._replace(step_ends=marks.points if step_ends is None else step_ends)
 
 
 def _points(steps: GuessedSteps, barriers: Array, options: CompileOptions) -> tuple[Array, int | None, int]:
@@ -36,7 +42,7 @@ def _points(steps: GuessedSteps, barriers: Array, options: CompileOptions) -> tu
         _check_spacing(every_layers, steps.layer_count)
         return steps.places(every_layers, f"{USE_BARRIERS}, and read at the barriers."), every_layers, 1
     if len(steps.inner_barriers) > 1:  # A single barrier more likely ends the preparation than a step.
-        stride = math.ceil(len(barriers) / FIDELITY_CHECKS)
+        stride = math.ceil(len(barriers) / FIDELITY_CHECKS) or 1
         return barriers[stride - 1 :: stride], None, stride
     step = steps.longest_step()
     every_layers = step * math.ceil(max(FIDELITY_CHECK_LAYERS, steps.layer_count / FIDELITY_CHECKS) / step)

@@ -58,6 +58,25 @@ class Layers:
                 self.has_passes = True
                 self._set_layers(passes)
 
+    def follow_marks(self, every_layers: int) -> None:
+        """Count the layers anew, as the user's marks go before any pattern.
+
+        If the pairs never change, only marks end a layer. Otherwise a barrier inside a layer ends it,
+        provided that each point then has a mark.
+        """
+        marks = self.inner_barriers if len(self.inner_barriers) else self._loop_ends
+        if len(marks) == 0:
+            return
+        qubits, cuts, guessed = self.shapes[self.pairs, :2], np.searchsorted(self.pairs, marks), self.firsts
+        has_fixed_pairs = self.step_layers < 2 and len(_first_gates(qubits)) == 1
+        if not has_fixed_pairs and np.isin(cuts, guessed).all():
+            return
+        self._set_layers(_first_gates(qubits, cuts))
+        if not has_fixed_pairs and self.marked_places(every_layers) is None:
+            self._set_layers(guessed)
+        elif not np.array_equal(self.firsts, guessed):
+            self.step_layers = 0
+
     def _set_layers(self, firsts: Array) -> None:
         """`firsts` numbers, among the two-qubit gates, the first of each layer."""
         self.firsts, self.layer_count = firsts, len(firsts)

@@ -11,6 +11,7 @@
     exported.py     recognises Qiskit's gates among the definitions of a file
     inverses.py     recognises their inverses, which Qiskit makes plain blocks
     binding.py      gives values to a circuit's parameters
+    shared.py       undoes what Qiskit's own binding has done to the gates that circuits share
     draws.py        keeps the draws of random product formulas, also in our copies of a circuit
     formulas.py     those of their expressions that Qiskit must not work out
 

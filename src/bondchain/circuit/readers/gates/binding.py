@@ -14,6 +14,7 @@ from qiskit import circuit as qk
 
 from bondchain.circuit.readers.gates.draws import share_draws
 from bondchain.circuit.readers.gates.formulas import worked_out
+from bondchain.circuit.readers.gates.shared import blocks_of, with_own_parameters
 from bondchain.circuit.refusals import Refusal
 
 
@@ -38,7 +39,7 @@ def _own_circuit(
     """`bases` gathers the definitions that Qiskit would not bind, such as that of a controlled base."""
     own = circuit.copy_empty_like()
     own.global_phase = worked_out(circuit.global_phase, values)
-    for item in circuit.copy().data:
+    for item in with_own_parameters(circuit).copy().data:
         if not item.is_standard_gate():
             own._append(item.replace(operation=_own_operation(item.operation, values, bases)))
         elif item.is_parameterized() and _changes(given := item.params, angles := _angles(given, values)):
@@ -50,7 +51,9 @@ def _own_circuit(
 
 def _own_operation(operation: Any, values: dict[qk.Parameter, Any], bases: list[QuantumCircuit]) -> Any:
     if isinstance(operation, qk.ControlFlowOp):
-        return operation.replace_blocks([_own_circuit(block, values, bases) for block in operation.blocks])
+        return operation.replace_blocks(
+            [_own_circuit(block, values, bases) for block in blocks_of(operation)]
+        )
     if isinstance(operation, qk.AnnotatedOperation):
         base, modifiers = _own_operation(operation.base_op, values, bases), list(operation.modifiers)
         if isinstance(base, qk.AnnotatedOperation):  # Qiskit looks only one base deep.

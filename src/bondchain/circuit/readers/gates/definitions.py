@@ -23,6 +23,7 @@ from bondchain.circuit.readers.gates import algebra, choices, kinds, modifiers, 
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.draws import copy_with_same_draw
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
+from bondchain.circuit.readers.gates.shared import blocks_of
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.tensor import Array
@@ -71,9 +72,9 @@ def parts_of(circuit: QuantumCircuit, wires: Sequence[int]) -> Iterator[tuple[An
             case qk.Barrier() | qk.Delay():
                 pass
             case qk.BoxOp():
-                yield from parts_of(operation.blocks[0], qubits)
+                yield from parts_of(blocks_of(operation)[0], qubits)
             case qk.ForLoopOp():
-                values, variable, body = operation.params
+                (values, variable, _), (body,) = operation.params, blocks_of(operation)
                 refusals.check_gate_count(len(values) * max(1, len(body.data)))
                 for value in values:
                     is_used = isinstance(variable, qk.Parameter)

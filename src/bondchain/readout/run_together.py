@@ -17,21 +17,28 @@ _NUMBER = r"[\d.]++(?:[eE][+-]?+\d++)?+j?+"
 _ANY_SUM = rf"(?:(?:[-+*\s]|{_NUMBER})*+{_FACTOR})++(?:\s*+[+-]\s*+{_NUMBER})*+"
 _SECOND_NAME = re.compile(rf"={_SUM}[\s,;]++\S|={_ANY_SUM} *+[,;\t]\s*+\S")
 _NAME_BEHIND_SUM = re.compile(rf"{_SUM}[,;\t](?![\d,]++\s*+$)\S")  # But "X1,2" has only indices there.
+_RANGE = re.compile(rf"\s*+(?x: {OPERATOR_NAME})\d++-\d++\s*+")  # As other options name many qubits.
 _BRACKETS = re.compile(r"[(\[{<][^()\[\]{}<>]*+[)\]}>]")
 
 
 def check_each_is_one(observables: Iterable[str]) -> None:
-    for text in observables:
-        name, _, observable = text.rpartition("=")
-        name = _BRACKETS.sub("()", name)
-        # "n0,up = n0" loses nothing, as its name only repeats the observable.
-        hides_a_sum = _NAME_BEHIND_SUM.match(name) and _factors(name) != observable.split()
-        if hides_a_sum or _SECOND_LINE.search(text) or _SECOND_NAME.search(name):
-            raise BadInput(
-                f"{text[:60]!r} seems to be several observables.",
-                "give each by itself. To go on with one in the next line, break it at a + or a *.",
-            )
+    if text := next(filter(seems_several, observables), None):
+        raise BadInput(
+            f"{text[:60]!r} seems to be several observables.",
+            "give each by itself. To go on with one in the next line, break it at a + or a *. To subtract a "
+            "number, put blanks around the -.",
+        )
 
 
-def _factors(name: str) -> list[str]:
-    return [found[0] for found in re.finditer(_FACTOR, name)]
+def seems_several(text: str) -> bool:
+    name, _, observable = text.rpartition("=")
+    name = _BRACKETS.sub("()", name)
+    # "n0,up = 2 n0" is one, as its name only repeats the observable's factors.
+    hides_a_sum = _NAME_BEHIND_SUM.match(name) and _factors(name) != _factors(observable)
+    return bool(
+        hides_a_sum or _RANGE.fullmatch(observable) or _SECOND_LINE.search(text) or _SECOND_NAME.search(name)
+    )
+
+
+def _factors(text: str) -> set[str]:
+    return {found[0] for found in re.finditer(_FACTOR, text)}

@@ -1,0 +1,94 @@
+"""What happens where one run goes on from another: to the points, and to the places of the qubits."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, transpile
+from qiskit.circuit import Parameter
+from qiskit.transpiler import CouplingMap
+
+from bondchain import BadInput
+from tests.stages import run
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def steps_read(stage, caps=4, **options):
+    """How many turns by 0.3 each point of three stages has had."""
+    result = run(stage, caps, "Z0", at_barriers=True, keep_state=True, **options)
+    for _ in range(2):
+        result = run(stage, after=result)
+    assert all(np.diff(result.series.layers) > 0)
+    return np.rint(np.arccos(result.series.values.ravel().clip(-1, 1)) / 0.3).tolist()
+
+
+def stage_of(phase, waits):
+    stage = QuantumCircuit(3, global_phase=phase)
+    if waits:
+        stage.delay(100, 0)
+    stage.barrier()
+    stage.rxx(0.3, 0, 1)
+    stage.barrier()
+    return stage
+
+
+@pytest.mark.parametrize("form", ["plain", "ladder", "block", "dynamic"])
+@pytest.mark.parametrize("phase", [0, 0.3])
+@pytest.mark.parametrize("waits", [False, True])
+def test_an_idle_first_step_has_a_point_and_a_phase_has_none(form, phase, waits):
+    stage = stage_of(phase, waits)
+    if form == "block":
+        (stage := QuantumCircuit(3)).append(stage_of(phase, waits).to_instruction(), range(3))
+    elif form == "dynamic":
+        del stage.data[-1]
+        stage.h(2), stage.reset(2), stage.barrier()
+    assert steps_read(stage, [2, 4] if form == "ladder" else 4) == (
+        [0, 1, 1, 2, 2, 3] if waits else [0, 1, 2, 3]
+    )
+
+
+@pytest.mark.parametrize(("phase", "waits", "count"), [(0, True, 4), (0.3, False, 3)])
+def test_so_it_is_in_a_mean_of_shots(phase, waits, count):
+    first = run(stage := stage_of(phase, waits), 4, "Z0", at_barriers=True, keep_state=True)
+    del stage.data[-1]
+    stage.h(2), stage.reset(2), stage.barrier()
+    assert len(run(stage, after=first, shots=4).series) == count
+
+
+@pytest.mark.parametrize(
+    ("opening", "steps"),
+    [
+        ("gphase(0.3); barrier q;", [0, 1, 2, 3]),
+        ("gate begin a { gphase(0.3); barrier a; } begin q[0];", [0, 1, 2, 3]),
+        ("delay[100dt] q[0]; barrier q;", [0, 1, 1, 2, 2, 3]),
+    ],
+)
+def test_so_it_is_in_a_plain_file(opening, steps, tmp_path):
+    text = f'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q; {opening} rx(0.3) q[0]; barrier q;'
+    (tmp_path / "stage.qasm").write_text(text)
+    assert steps_read(tmp_path / "stage.qasm") == steps
+
+
+def test_a_stage_must_find_the_qubits_where_the_last_left_them():
+    stage = stage_of(0, False)
+    placed = transpile(stage, coupling_map=CouplingMap.from_line(3), initial_layout=[0, 1, 2][::-1])
+    first = run(placed, 4, "Z2", keep_state=True)
+    assert run(placed, after=first).values == pytest.approx([np.cos(0.6)])
+    stage.swap(0, 2)
+    first = run(without_swap := transpile(stage, optimization_level=2), 4, keep_state=True)
+    for following in without_swap, stage:
+        with pytest.raises(BadInput, match="left its qubit 0 on qubit 2"):
+            run(following, after=first)
+
+
+def test_a_unitary_run_from_a_reordered_state_has_entropies_and_shots():
+    pairs, step = QuantumCircuit(6), QuantumCircuit(6)
+    pairs.h(range(3))
+    pairs.cx(range(3), range(3, 6))
+    first = run(pairs, 16, keep_state=True)
+    assert first.state.order
+    step.rx(Parameter("t"), 0)
+    asked = {"entropies": True, "shots": 10, "bra": first.state}
+    swept = run(step, 16, start_state=first.state, parameters=[0.4, 0.4], **asked)
+    for result in run(step.assign_parameters([0.4]), after=first, **asked), *swept.members:
+        assert result.entropies == pytest.approx([1, 2, 3, 2, 1])
+        assert result.overlap == pytest.approx(np.cos(0.2))
