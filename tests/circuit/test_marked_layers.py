@@ -23,9 +23,9 @@ def test_each_point_is_at_the_next_barrier(steps, every_layers):
 
 
 def test_equal_halves_of_a_pass_are_one_layer():
-    circuit = QuantumCircuit(2)
+    circuit = QuantumCircuit(4)
     with circuit.for_loop(range(3)):
-        circuit.rxx(0.2, [0, 0], [1, 1])
+        circuit.rxx(0.2, [0, 2, 0, 2], [1, 3, 1, 3])
     assert run(circuit, 2, "Z0", every_layers=1).series.values.ravel() == pytest.approx(
         np.cos(0.4 * np.arange(4))
     )
