@@ -4,7 +4,7 @@
 
 **Cause.** Each line was an observable, only the clients checked for several in one string, and that check let a name repeat only a bare product.
 
-**Fix.** An indented line with a sign goes on with a named sum, and an unindented one is refused. The cluster checks new jobs and their members. A name may have just the factors of its observable. What looks like a range is refused.
+**Fix.** An indented line with a sign goes on with a named sum, and an unindented one is refused. The first version also refused `-X1` there, which is an ordinary observable. The cluster checks new jobs and their members. A name may have just the factors of its observable. What looks like a range is refused.
 
 **Test.** `tests/frontend/test_input_as_meant.py`.
 

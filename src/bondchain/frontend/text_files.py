@@ -44,7 +44,8 @@ def read_observables(path: Path) -> list[str]:
             continue
         own_indent = len(line) - len(line.lstrip())
         may_go_on = observables and "=" in observables[-1] and text[0] in "+-*" and "=" not in text
-        if not may_go_on:
+        is_negated = own_indent <= indent and re.match(r"-\S", text)  # As "-X1" is.
+        if is_negated or not may_go_on:
             observables.append(text)
             indent = own_indent
         elif own_indent > indent:
