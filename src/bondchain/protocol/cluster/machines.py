@@ -65,6 +65,7 @@ class KnownMachine(Struct):
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
+    noted_mark: str = ""  # Of the folder that the machine itself remembers, which may be another.
     is_foreign: bool = False
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
@@ -95,7 +96,7 @@ class Machines(dict[str, KnownMachine]):
         # See leader/departures.py, for these two. The first has new holders, by run and file.
         self.rescued: dict[str, dict[str, tuple[str, ...]]] = {}
         self.are_last_copies_moving = False
-        self.sites_in: dict[str, tuple[int, ...]] = {}  # Of the shards that this term has asked about.
+        self.summaries: dict[str, tuple[int, ...]] = {}  # Of the files that this term has asked about.
         self._asked_since_s = 0.0  # When the term last changed.
         self._has_several_hosts = False
         self._in_doubt: set[str] | None = None  # See `needs_fresh_mark`. None if it is out of date.
@@ -107,7 +108,7 @@ class Machines(dict[str, KnownMachine]):
 
     def begin_term(self) -> None:
         """Every machine is to list its files anew."""
-        self._asked_since_s, self.rescued, self.sites_in = self._clock.now_s, {}, {}
+        self._asked_since_s, self.rescued, self.summaries = self._clock.now_s, {}, {}
         for machine in self.values():
             machine.listed_s = self._clock.now_s
             self.dismiss_keeper(machine)
@@ -279,7 +280,7 @@ class Machines(dict[str, KnownMachine]):
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
         machine.doubted.difference_update(inventory.read)
-        self.sites_in |= {} if machine.guest else inventory.sites_in
+        self.summaries |= {} if machine.guest else inventory.summaries
         for name in inventory.removed:
             had_it = name in machine.files
             machine.files.discard(name)
@@ -294,7 +295,7 @@ class Machines(dict[str, KnownMachine]):
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
         marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
-        machine.marks = marks
+        machine.marks, machine.noted_mark = marks, "" if machine.guest else inventory.noted_mark
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )
