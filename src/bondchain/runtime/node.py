@@ -37,7 +37,15 @@ from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Task, TaskDone
+from bondchain.protocol.tasks import (
+    ComputeTask,
+    FetchFile,
+    HoldWork,
+    LoadSites,
+    ReadBegunBatch,
+    Task,
+    TaskDone,
+)
 from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
@@ -92,7 +100,8 @@ class NodeProcess:
         self._slow_link = slow_link = self._deliver if isinstance(self._deliver, SlowLink) else None
         self._peers = peers.Peers(trust, self._is_due, wire=slow_link.outward if slow_link else None)
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
-        self._fetches = copying.WatchedFetches(partial(copying.fetch_file, trust))
+        self._fetch_streams = copying.FetchStreams(trust)
+        self._fetches = copying.WatchedFetches(self._fetch_streams.fetch)
         self._disk = Disk(self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name))
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
@@ -126,6 +135,7 @@ class NodeProcess:
         self._workers: list[threading.Thread] = []
         self._awaiting_memory: set[Task] = set()
         self._disk_threads = Threads(DISK_THREADS, "disk")
+        self._holding_thread = Threads(1, "holding")  # All the disk's threads may hang.
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         identity = self._node.identity
@@ -136,7 +146,7 @@ class NodeProcess:
             peers.SERVICE: partial(
                 peers.receive_messages, self._deliver, guests=guests, receive_array=receive_array
             ),
-            copying.SERVICE: copying.file_service(self._file_system),
+            copying.SERVICE: copying.file_service(self._file_system, self._node.held_files.find),
             revocations.SERVICE: self._revocations.serve,
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
         }
@@ -154,7 +164,7 @@ class NodeProcess:
                 with self._lock:
                     self._peers.close_idle()
                     if notice and notice.is_given:
-                        notice.answer(identity.name, self._node.leave())
+                        notice.answer(identity.name, self._node.leave(notice.left_s))
                 self._follow_orders_until_next_tick()
 
     def shares_a_run(self, guest: Holder) -> bool:
@@ -232,6 +242,7 @@ class NodeProcess:
 
     def _next_tick(self) -> Tick:
         now_s = time.monotonic()
+        self._fetch_streams.tick()
         self._link_meter.tick(self._node.orders.link_partners, is_busy=self._node.has_work)
         if now_s - self._measured_s >= MEASURE_EVERY_S:
             self._measured_s = now_s
@@ -274,6 +285,8 @@ class NodeProcess:
                         own = effect
                     case ComputeTask():
                         self._tasks.put(effect)
+                    case HoldWork():
+                        self._holding_thread.submit(crash_on_error(self._do_task), effect)
                     case Task():
                         self._disk_threads.submit(crash_on_error(self._do_task), effect)
                     case LogBug(run, error):
@@ -318,7 +331,8 @@ class NodeProcess:
             result = error
             is_load = isinstance(task, LoadSites | ReadBegunBatch)
             is_file_on_its_way = is_load and isinstance(error, FileNotFoundError)
-            if not is_file_on_its_way and not isinstance(error, Stopped):
+            was_called_off = isinstance(error, OSError) and task.watch.is_stopped
+            if not (is_file_on_its_way or was_called_off or isinstance(error, Stopped)):
                 is_bug = not isinstance(error, OSError | MemoryError | BadInput | BadParcel)
                 log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
             if isinstance(error, OutOfMemory):
@@ -329,6 +343,8 @@ class NodeProcess:
 
     def _perform(self, task: Task) -> object:
         """Computing and loading first reserve their memory. The flight recorder notes a task's place."""
+        if isinstance(task, FetchFile):
+            self._fetch_streams.use_watch(task.watch)
         if task.place is None and not isinstance(task, ComputeTask):
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)

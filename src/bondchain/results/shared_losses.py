@@ -1,0 +1,73 @@
+"""Losses that two caps seem to share, and that their step therefore hides from an error estimate.
+
+A bar counts every loss with its worst (light_cones.py). An estimate does so only where there is a sign that
+the loss is shared, and that it acts on the string.
+"""
+
+import math
+
+import numpy as np
+
+from bondchain.mps.tensor import Array
+from bondchain.readout.point import Probes, unpack
+from bondchain.results.light_cones import LightCones
+from bondchain.results.losses import largest_between, site_total
+
+ALIKE_EXPONENT = 8  # Both caps have lost *alike* on a bond by this power of the ratio of their weights.
+CLIFF = 0.01  # Below this ratio, the step is due to quite other states than the larger cap has lost.
+_NO_WEIGHT = 1e-60  # Keeps a bond that has lost nothing from dividing by zero.
+
+
+class SharedLosses:
+    """Each method gives an amplitude for each string. `cones` are the larger cap's."""
+
+    def __init__(self, cones: LightCones, smaller: Probes, cutoff: float, is_unmoved: Array) -> None:
+        self._cones, self._is_unmoved = cones, is_unmoved
+        probes, weights = cones.probes, cones.weights
+        self._by_cutoff = np.minimum(cones.path, probes.layer * math.sqrt(cutoff))
+        self._is_below_cap = weights <= probes.layer * cutoff
+        self._ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + _NO_WEIGHT)
+        # A swap, or nearly one, that crosses a bond can carry off a pair that was dropped there.
+        crossed = cones.on_string("crossed_weight")
+        self._crossed_share = np.sqrt(crossed / np.maximum(cones.largest(weights), crossed + _NO_WEIGHT))
+
+    def likely_by_cutoff(self) -> Array:
+        """Cuts add up as amplitudes only while the state stays much the same.
+
+        That is about as long as an error takes to travel one site. Those stretches of time add in squares.
+        """
+        return np.asarray(self._by_cutoff / math.sqrt(max(1, self._cones.probes.travelled)))
+
+    def likely_inherited(self) -> Array:
+        """Half the worst along one chain of gates, or all that swaps can have gathered."""
+        cones = self._cones
+        return np.asarray(np.maximum(cones.inherited_path / 2, self._crossed_share * cones.inherited))
+
+    def direct(self) -> Array:
+        """The losses that often do their worst.
+
+        Those are what both caps cut alike on a bond; what swaps can have gathered of the cutoff's losses, or
+        of those below a cliff in the spectrum; and a pair, if a qubit of the string is the same at both caps.
+        """
+        cones = self._cones
+        cut_alike = cones.of_one_bond(cones.amplitudes * self._ratios**ALIKE_EXPONENT * ~self._is_below_cap)
+        apart = cones.amplitudes * (self._is_below_cap | (self._ratios < CLIFF))
+        carried = self._crossed_share * cones.worst_of(cones.total(apart))
+        one_pair = cones.of_one_bond(np.sqrt(cones.weights) * ~self._is_below_cap)
+        return np.asarray(np.max([cut_alike, carried, self._is_unmoved * one_pair], axis=0))
+
+    def of_one_full_bond(self) -> Array:
+        return self._cones.of_one_bond(self._cones.amplitudes * ~self._is_below_cap)
+
+    def undone(self) -> Array:
+        """A gate of angle θ inside the string adds a weight θ² to the state.
+
+        A cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation: much, at a weak link.
+        """
+        cones = self._cones
+        return largest_between(site_total(cones.probes, "undone")[1:], cones.first, cones.last)
+
+    def inside_long_strings(self) -> Array:
+        """A loss inside a string that is longer than the probes may have been its own correlation."""
+        first, last = self._cones.first, self._cones.last
+        return np.asarray((last - first > 1) * np.sqrt(largest_between(self._cones.weights, first, last)))
