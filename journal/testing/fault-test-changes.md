@@ -1157,3 +1157,8 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | Needed, and as strict: without it seeds that read anything but local values would stop guessing. No draw or assertion changed. They now also guess under samples and long strings, which the product never does |
 | The audit's `Nemesis.drain` | It says `machine serve` first only for a disk that the audit has emptied | An independent check found that it vouched for every disk | Stricter: a wrong refusal of an unchanged disk is now a breach. Every emptied or older disk goes through `wipe`. It still vouches once for an emptied disk that has been told to serve since |
 | The planted bugs "a ladder ends before it has a verdict" and "a ladder drops the points of a rung that it gives up" | Planted in `JobDraft.are_done`, and after `each.park()` | Their old lines are gone | As strict: the same two faults, promises and seeds, and both are caught |
+| `test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop` | Replaced by the first two tests of `test_spending_a_notice.py` | [Confirmed data goes first](../bugs/notice/kept-states-gave-way-to-a-hopeless-checkpoint.md) | The old test demanded the order that lost states. Stricter for those. But nothing tests the rollback that it ruled out, which is now a known issue. And the new tests have one receiver, so they miss that [a race makes a checkpoint seem hopeless](../../tests/open_bugs/saving/saved_checkpoint_gives_way_to_an_unsaved_one.py) |
+| `test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs` | It demands a checkpoint, a warning and the end while the disk is sick, not a failed checkpoint and a pause | [Saving elsewhere](../surviving/saving-elsewhere.md) | The old test demanded the bug. Stricter |
+| `test_a_run_is_not_failed_if_the_sound_machines_prove_too_small` | It demands one attempt and no shortage, with the disk still full | The same | Stricter in its outcome. It no longer reaches the shortage in its name, as the rule that led there is gone |
+| `test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses_nothing` | It takes away the first checkpoint's files | [Other draws](../bugs/notice/a-notice-waited-for-a-far-checkpoint.md) let a power cut bring them back | As strict. The old test had its premise by chance. Without the new lines both jobs end unaided, and lose nothing |
+| The simulator's `let_leave`, `give_notice`, `NarrowLink` and `Process` | They pass on the notice left, count and call off fetches, and serve held files | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit or assertion changed. `NarrowLink` is one link for all sources and carries no sites, so it shows neither an idle second source nor a hand-over that crowds out copies |
