@@ -96,6 +96,7 @@ class Wiring(Struct, frozen=True):
             and all(size > 0 for size in self.register_sizes)
             and sum(self.register_sizes) <= self._own_count
             and edges == sorted(edges)
+            and all(name.isprintable() for name, _, _ in registers)
             and all(len(name) <= LONGEST_NAME and first < end for name, first, end in registers)
             and all(0 <= bit < self._own_count for bit in named_bits)
             and max(len(self.final_layout), len(self.initial_layout or ())) <= qubit_count

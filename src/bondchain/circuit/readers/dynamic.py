@@ -89,7 +89,7 @@ def _named_registers(circuit: QuantumCircuit) -> tuple[Register, ...]:
     for register in filter(len, circuit.cregs):
         first = circuit.find_bit(register[0]).index
         if first >= end and circuit.clbits[first : first + register.size] == list(register):
-            found.append((register.name[:LONGEST_NAME], first, end := first + register.size))
+            found.append((ascii(register.name)[1:-1][:LONGEST_NAME], first, end := first + register.size))
     return tuple(found)
 
 
