@@ -31,7 +31,6 @@ Seen once, with `tests/open_bugs/stalled_reads.py`:
 From reading the code:
 
 - Once a suspended list has lost its controller, status works out its gates as if all members were alike.
-- After a failover, a sweep may take its own unsaved batch for a newer store's, and adopt it at the cost of a restart.
 - A large result is built among the temporary files only if the leader's data folder is full, and not if that is read-only or hangs.
 - A run that is done again by taking files back, or by a cancelled extension, may keep an earlier truncation error in its status.
 
@@ -43,9 +42,7 @@ From reading the code:
 
 - `cluster down`, on another host that shares the folder, would kill whichever local process group has the stored id.
 - A guest that is left running through a restore may block every leader.
-- `verify` skips the inputs of failed jobs.
 - A job that was deleted after a backup is `done` again after the restore, with no files. That holds up a drain, and the guide's `resume --recompute` is refused for a job that has ended.
-- After a restore, `store prune` would tear a checkpoint that cannot be adopted while some machines are off. With `--strays` it would erase the later caps of a ladder that waits.
 - A restore that is run as root leaves a store that the user `bondchain` cannot read.
 
 Seen once:
@@ -61,7 +58,6 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 
 - With a state of 0.1 GB as both start and bra, on two nodes of 400 MiB, a list failed for memory after five restarts, and six shots had six restarts. 7a6028b3 ran short too.
 - A plain job keeps `--new-arithmetic` after a cancelled repair, so submitting it again replaced its result unasked. Seen once.
-- A shot that is set apart after a backup changes the lineage, so its list's work may not be adopted. From reading.
 - Copies that notice has rescued stay named in the ledger, so coordinators may keep them for good. From reading.
 - With 4,000 small files and syncs of 30 ms, a reboot used its whole notice of 20 s. It took 2 s before.
 - A client of 7a6028b3 cannot decode a continued series whose standard errors have nulls.

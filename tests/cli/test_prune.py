@@ -75,3 +75,39 @@ def test_a_run_in_a_folder_ends_without_the_leftovers_of_its_earlier_starts(tmp_
     (leftover := run / "checkpoint-1-zzzzzz-layer-2").mkdir()
     shutil.copy(next(run.glob("input/*.program")), leftover)
     assert say(*arguments).returncode == 0 and not leftover.exists()
+
+
+def test_pruning_keeps_a_further_checkpoint_until_its_job_is_cancelled(tmp_path, say):
+    def start():
+        assert say("cluster", "up", "--machines", 1, "--nodes", 1).returncode == 0
+
+    start()
+    run = say("submit", workload("lab", tmp_path, 24, 2000), "--max-bond", 256).stdout.strip()
+    assert say("suspend", run).returncode == 0
+    say("cluster", "down")
+    [folder] = (tmp_path / "cluster").glob(f"machines/*/{run}")
+    (leftover := folder / "checkpoint-99-zzzzzz-layer-99999").mkdir()
+    shutil.copy(next(folder.glob("input/*.program")), leftover)
+    start()
+    assert f"may yet adopt: {run}" in say("store", "prune").stdout and leftover.exists()
+    say("cancel", run)
+    assert "adopt" not in say("store", "prune").stdout and not leftover.exists()
+
+
+def test_a_leader_skips_the_numbers_that_a_restore_could_not_see(tmp_path, say):
+    folder, circuit, ids = tmp_path / "cluster", workload("lab", tmp_path, 6, 4), []
+    for turn in range(3):
+        if turn:
+            [note] = folder.rglob("last-job")
+            hidden = note.rename(tmp_path / "hidden")
+            shutil.rmtree(folder / "coordinator")
+            assert say("store", "restore", tmp_path / "backup").returncode == 0
+            hidden.rename(note)
+        assert say("cluster", "up", "--machines", 1, "--nodes", 1).returncode == 0
+        ids.append(say("submit", circuit, "--max-bond", 8).stdout.strip())
+        say("cluster", "down")
+        if turn:
+            shutil.rmtree(next(folder.glob(f"machines/*/{ids[-1]}")))
+        else:
+            say("store", "backup", tmp_path / "backup")
+    assert [each.partition("-")[0] for each in ids] == ["r1", "r100002", "r200003"]

@@ -7,7 +7,7 @@ import socket
 import sqlite3
 import tarfile
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
@@ -359,6 +359,38 @@ def test_a_store_that_was_put_back_does_not_replace_a_newer_backup(config, file,
     restore(config, nightly)
     for _ in range(2):
         backups.back_up(config, nightly)
+
+
+@pytest.mark.parametrize("is_put_back", [True, False])
+def test_nor_does_a_copy_that_has_overtaken_it_in_all_numbers(config, tmp_path, is_put_back) -> None:
+    def take_a_job(term):
+        ledger = Ledger()
+        ledger.apply(peek(config.sqlite_path, Ledger.PREFIX))
+        commit(config, ledger.cluster_with(last_run=ledger.cluster.last_run + 1) | next_count(ledger, term))
+
+    take_a_job("first")
+    shutil.copytree(folder := config.sqlite_path.parent, tmp_path / "copy")
+    take_a_job("first")
+    backups.back_up(config, nightly := tmp_path / "nightly")
+    if is_put_back:
+        shutil.rmtree(folder)
+        (tmp_path / "copy").rename(folder)
+    for term in "abc":
+        take_a_job(term)
+    with pytest.raises(BadInput, match="has work that this store lacks") if is_put_back else nullcontext():
+        assert last_job_in(backups.back_up(config, nightly).ledger_keys) == 12
+
+
+def test_a_job_of_release_0_1_whose_readings_are_still_here_was_not_deleted(tmp_path) -> None:
+    backups.back_up(old := store_of_release_0_1(tmp_path), nightly := tmp_path / "nightly")
+    job = migrated(old).job_ids()[-1]
+    commit(old, {run_key(job): None, saved_key(job): None})
+    (points := old.machine(old.coordinators[0].machine).data_dir / job / "points").mkdir(parents=True)
+    (points / "reading").touch()
+    with pytest.raises(BadInput, match="has work that this store lacks"):
+        backups.back_up(old, nightly)
+    (points / "reading").unlink()
+    assert run_key(job) not in backups.back_up(old, nightly).ledger_keys
 
 
 def test_a_damaged_store_is_replaced_but_not_backed_up(config, file) -> None:

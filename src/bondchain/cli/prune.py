@@ -9,7 +9,7 @@ from bondchain.cli.connect import AsJson, Connected, print_json
 from bondchain.errors import Unreachable
 from bondchain.schemas.answers import Pruned
 
-MOST_NAMED_STRAYS = 20
+MOST_NAMED_RUNS = 20
 
 
 def prune(
@@ -46,12 +46,15 @@ def _lines(pruned: Pruned, with_strays: bool, dry_run: bool) -> list[str]:
     lines = [f"{erased} {_amount(pruned.leftover_count, 'leftover', pruned.leftover_bytes)}"]
     if pruned.strays or with_strays:
         amount = _amount(len(pruned.strays), "stray run", pruned.stray_bytes)
-        named = ", ".join(pruned.strays[:MOST_NAMED_STRAYS]) + ", ..." * (
-            len(pruned.strays) > MOST_NAMED_STRAYS
-        )
         line = f"{erased} {amount}" if with_strays else f"kept {amount}, which only --strays erases"
-        lines.append(f"{line}: {named}" if named else line)
+        lines.append(f"{line}: {_name_some(pruned.strays)}" if pruned.strays else line)
+    if pruned.kept_for:
+        lines.append(f"kept the work that these jobs may yet adopt: {_name_some(pruned.kept_for)}")
     return lines
+
+
+def _name_some(runs: list[str]) -> str:
+    return ", ".join(runs[:MOST_NAMED_RUNS]) + ", ..." * (len(runs) > MOST_NAMED_RUNS)
 
 
 def _amount(count: int, noun: str, size_bytes: int) -> str:

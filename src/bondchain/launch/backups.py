@@ -19,6 +19,7 @@ from bondchain.launch.kinship import are_strangers, is_of_another_store, knows_m
 from bondchain.launch.this_host import (
     coordinators_here,
     has_had_jobs,
+    has_readings_here,
     is_listening,
     last_job_here,
     own_folder,
@@ -79,7 +80,7 @@ def back_up(config: Config, path: Path, names: Sequence[str] = ()) -> Backup:
             raise BadInput("the store is empty, so there is nothing to back up.", "is its disk mounted?")
         if not last_job_in(backup.ledger_keys):
             _check_cluster_is_new(config)
-        _check_may_replace(path, backup)
+        _check_may_replace(config, path, backup)
         return backup
 
 
@@ -96,7 +97,7 @@ def _check_cluster_is_new(config: Config) -> None:
             raise
 
 
-def _check_may_replace(path: Path, backup: Backup) -> None:
+def _check_may_replace(config: Config, path: Path, backup: Backup) -> None:
     """If the coordinator's disk is lost and another store serves, the earlier backup is all that is left."""
     try:
         with open_backup(path) as earlier:
@@ -105,7 +106,7 @@ def _check_may_replace(path: Path, backup: Backup) -> None:
         return
     if is_of_another_store(earlier_keys, backup.ledger_keys):
         raise BadInput(f"{path} is the backup of another store, and is left as it is.", "name a new file.")
-    if knows_more(earlier, backup):
+    if knows_more(earlier, backup, partial(has_readings_here, config)):
         raise BadInput(
             f"{path} has work that this store lacks, as it has been put back. The file is left as it is.",
             "name a new file. If you miss that work, restore that backup.",

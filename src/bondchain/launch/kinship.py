@@ -1,5 +1,7 @@
 """How two copies of a store are related: whether they are one cluster's, and which of them knows more."""
 
+from collections.abc import Callable
+
 from bondchain.protocol import migration
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import job_number, job_of
@@ -25,16 +27,23 @@ def are_strangers(one: Keys, other: Keys) -> bool:
     return ours.items().isdisjoint(theirs.items()) and not ours.keys().isdisjoint(theirs)
 
 
-def knows_more(earlier: Backup, backup: Backup) -> bool:
+def knows_more(earlier: Backup, backup: Backup, has_readings_here: Callable[[str], bool]) -> bool:
     """Is there a sign that the store has not come by way of the earlier backup?"""
     try:
         before, now = _ledger_in(earlier.ledger_keys), _ledger_in(backup.ledger_keys)
     except migration.NewerStore:
         return earlier.head.revision > backup.head.revision
+    term, count = before.progress  # Only a release before 0.2 does not count its commits.
+    if term and now.commit_counts.get(term, 0) < count:
+        return True
+    forgotten = [] if term else [job for job in before.job_ids() if not (job in now.runs or job in now.gone)]
+    if any(map(has_readings_here, forgotten)):  # Those releases leave no tombstone, but do erase the files.
+        return True
     if (restored := last_restoration(now)) != last_restoration(before):
         if restored is None or restored.backup_made_at < earlier.head.made_at:
             return True
-        if restored.backup_made_at > earlier.head.made_at and _has_never_had_a_job_of(before, now):
+        newest = max(before.job_ids(), key=job_number, default="")  # Whoever has had it has had the others.
+        if restored.backup_made_at > earlier.head.made_at and newest in forgotten:
             return True  # A later backup may be of an older store.
     elif earlier.head.revision > backup.head.revision or before.cluster.last_run > now.cluster.last_run:
         return True
@@ -44,15 +53,6 @@ def knows_more(earlier: Backup, backup: Backup) -> bool:
         or now.runs.get(name, run).attempt < run.attempt
         for name, run in before.runs.items()
     )
-
-
-def _has_never_had_a_job_of(before: Ledger, now: Ledger) -> bool:
-    """It may just as well have deleted one. Not every release or deletion leaves a tombstone."""
-    term, count = before.progress
-    if term and (now.old_terms | now.recent_terms | dict([now.progress])).get(term, -1) >= count:
-        return False
-    newest = sorted(before.job_ids(), key=job_number)[-1:]  # Whoever has had it has had the others.
-    return any(job not in now.runs and job not in now.gone for job in newest)
 
 
 def _submissions_in(keys: Keys) -> dict[int, float]:

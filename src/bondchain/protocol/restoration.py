@@ -24,6 +24,7 @@ class SignsOfNewerStore:
     def __init__(self, ledger: Ledger) -> None:
         """Give the ledger as the term has found it. From then on, two stores count the same numbers."""
         self._runs, self._restoration = dict(ledger.runs), last_restoration(ledger)
+        self._ledger = ledger
 
     def is_from_a_backup(self, job: str) -> bool:
         return self._restoration is not None and job_number(job) < self._restoration.first_job
@@ -42,5 +43,8 @@ class SignsOfNewerStore:
             return folder.serial > run.checkpoint_serial
         attempt, label = attempt_of(leftover) or (0, ""), Label.parse(leftover)
         if label and label.kind == "batch" and run.plan and attempt == (run.plan.attempt, run.plan.tag):
+            dealer, stop = self._ledger.runs.get(run.id, run).dealt
+            if dealer != run.dealt[0] and label.numbers[1] <= stop:
+                return False
             return not any(label.numbers[:2] in each.batches for each in run.plan.participants.values())
         return attempt[0] > run.attempt

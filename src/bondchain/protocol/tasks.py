@@ -287,7 +287,7 @@ class ScanFiles(Task):
 
     known: frozenset[str]
     keeper_epoch: tuple[int, int]  # Of the file keeper that asks.
-    store_id: str = ""  # This and the next are as in `FileOrders`.
+    note_id: str = ""  # This and the next are as in `FileOrders`.
     expected_mark: str = ""
 
 

@@ -88,6 +88,16 @@ def with_only_ended_shots(paused: Paused, member: Member, arithmetic: str) -> Pa
     return replace(paused, data=data, gates_done=shot_count * (member.gate_count // member.shot_count))
 
 
+def shots_left_out(outcome: bytes | Paused) -> list[int]:
+    """Those that were set apart, as a member's encoded result or its bookmark has them."""
+    if not isinstance(outcome, Paused):
+        parts = msgpack.decode(outcome, type=Result | Branches | None)
+        return [each for each in parts if isinstance(each, int)] if isinstance(parts, list) else []
+    bookmark = msgpack.decode(outcome.data, type=Bookmark)
+    in_block = [each.shots[0] for each in bookmark.block.ended if not each.points]
+    return [each for each in bookmark.branches if isinstance(each, int)] + in_block
+
+
 def _count_shots(branches: Branches) -> int:
     return sum(each.trajectory_count if isinstance(each, Result) else 1 for each in branches)
 

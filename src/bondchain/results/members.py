@@ -124,6 +124,10 @@ class ShotApart(Struct, frozen=True, array_like=True):
     site_count: int
     gate_count: int
 
+    @classmethod
+    def of(cls, number: int, member: Member, shot: int) -> "ShotApart":
+        return cls(number, shot, member.site_count, member.gate_count // len(member.shots))
+
 
 class Paused(Struct, frozen=True):
     """A small member between two of its turns (reference/members.py)."""

@@ -68,6 +68,7 @@ from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
 from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.restored import last_job_to_skip
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
@@ -480,7 +481,8 @@ class CoordinatorProcess:
             self._founded.note(ledger.cluster.last_run)
             founded_by = str(self._founded.path) if self._founded.is_set() else ""
             fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
-            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket()))
+            skipped = last_job_to_skip(ledger, self._founded.last_job())
+            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped))
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:

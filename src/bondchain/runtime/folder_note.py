@@ -1,7 +1,8 @@
 """A machine's own note of which data folder it has had, so that it can tell a bare mount point from its disk.
 
 The ledger has such a mark too, but a store that is put back may be older than the machine. The note lies
-outside the data folder, beside `last-job`. There is one for each store, so a blank one overwrites nothing.
+outside the data folder, beside `last-job`. There is one for each store, so a blank one overwrites nothing,
+and one for each time that the operator has said that the disk may be new.
 """
 
 import logging
@@ -23,29 +24,29 @@ class FolderNote:
 
     def __init__(self, machine: str) -> None:
         self._machine = machine
-        self._marks: dict[str, str] = {}  # By store.
+        self._marks: dict[str, str] = {}  # By note.
 
-    def after_scan(self, store_id: str, expected_mark: str, found: Collection[str]) -> str:
+    def after_scan(self, note_id: str, expected_mark: str, found: Collection[str]) -> str:
         """Note the first folder, and any that the store has since accepted. Returns the noted mark."""
-        if not store_id.isalnum():
+        if not note_id.isalnum():
             return ""
-        if store_id not in self._marks:
-            self._marks[store_id] = self._read(store_id)
-        mark = before = self._marks[store_id]
+        if note_id not in self._marks:
+            self._marks[note_id] = self._read(note_id)
+        mark = before = self._marks[note_id]
         if expected_mark in found:
             mark = expected_mark
         elif not (expected_mark or before):
             own = machine_mark_folder(self._machine)
             mark = min((name for name in found if folder_of(name) == own and is_sound(name)), default="")
         if mark != before:
-            self._marks[store_id] = mark
-            self._write(store_id, mark)
+            self._marks[note_id] = mark
+            self._write(note_id, mark)
         return mark
 
-    def _read(self, store_id: str) -> str:
+    def _read(self, note_id: str) -> str:
         return ""
 
-    def _write(self, store_id: str, mark: str) -> None:
+    def _write(self, note_id: str, mark: str) -> None:
         pass
 
 
@@ -56,17 +57,17 @@ class DurableFolderNote(FolderNote):
         super().__init__(machine)
         self._folder = flag_path(config).parent
 
-    def _path(self, store_id: str) -> Path:
-        return self._folder / f"folder-{self._machine}-{store_id}"
+    def _path(self, note_id: str) -> Path:
+        return self._folder / f"folder-{self._machine}-{note_id}"
 
-    def _read(self, store_id: str) -> str:
+    def _read(self, note_id: str) -> str:
         with suppress(OSError):
-            if WHOLE_NAME.fullmatch(mark := self._path(store_id).read_text(errors="replace")):
+            if WHOLE_NAME.fullmatch(mark := self._path(note_id).read_text(errors="replace")):
                 return mark
         return ""
 
-    def _write(self, store_id: str, mark: str) -> None:
+    def _write(self, note_id: str, mark: str) -> None:
         try:
-            write_whole(self._path(store_id), mark.encode())
+            write_whole(self._path(note_id), mark.encode())
         except OSError as error:
             log.warning("cannot keep a note in %s (%s). Set BONDCHAIN_NOTES to a folder", self._folder, error)

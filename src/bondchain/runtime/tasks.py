@@ -42,7 +42,13 @@ from bondchain.readout import step_queue
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
-from bondchain.reference.members import BRA_FOLLOWS, MemberRunner, TurnOrder, with_only_ended_shots
+from bondchain.reference.members import (
+    BRA_FOLLOWS,
+    MemberRunner,
+    TurnOrder,
+    shots_left_out,
+    with_only_ended_shots,
+)
 from bondchain.reference.start import read_bra, read_start
 from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, MemberList, Paused
@@ -119,7 +125,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            noted = disk.note.after_scan(task.store_id, task.expected_mark, found) if task.store_id else ""
+            noted = disk.note.after_scan(task.note_id, task.expected_mark, found) if task.note_id else ""
             return tasks.Scanned(
                 new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes(), noted
             )
@@ -169,13 +175,25 @@ def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
 
 
 def _summary_of(name: str, disk: Disk) -> tuple[int, ...]:
-    """As in `Inventory`. It is empty for a file that fits its name, and yet is neither shard nor point."""
+    """As in `Inventory`. It is empty for a file that fits its name, and yet is not what its suffix says."""
     with disk.open(name) as file, suppress(ValueError, KeyError, zipfile.BadZipFile, msgspec.DecodeError):
         if name.endswith(".point"):
             point = msgspec.msgpack.decode(file.read(), type=Point)
             return point.layer, int(point.final)
+        if label := Label.parse(name):
+            return _summary_of_batch(label, file.read())
         return read_layer_and_indices(file)
     return ()
+
+
+def _summary_of_batch(label: Label, data: bytes) -> tuple[int, ...]:
+    if label.kind == "begun":
+        outcomes = msgspec.msgpack.decode(data, type=list[bytes | Paused | None])
+    else:
+        outcomes = [*map(bytes, msgspec.msgpack.decode(data, type=tuple[object, list[msgspec.Raw]])[1])]
+    members = ((at, each) for at, each in enumerate(outcomes, label.numbers[0]) if each)
+    pairs = [(at, shot) for at, each in members for shot in shots_left_out(each)]
+    return len(pairs), *(number for pair in pairs for number in pair)
 
 
 def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:

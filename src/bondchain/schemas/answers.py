@@ -159,6 +159,7 @@ class Pruned(Struct, frozen=True):
     stray_bytes: int
     unseen_machines: list[str]  # Their disks were out of sight, and keep what they have.
     is_finished: bool  # Otherwise some machine has yet to erase its part.
+    kept_for: list[str] = []  # The jobs that may yet adopt some files. Those stay, and are not counted above.
 
 
 class Declaration(Struct, frozen=True, forbid_unknown_fields=True):

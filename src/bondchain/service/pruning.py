@@ -22,7 +22,8 @@ def prune(process: CoordinatorProcess, wanted: Pruning, ticket: int | None) -> P
     with process.leading() as term:
         job = wanted.run and term.ledger.full_id(wanted.run, roster.strays.jobs_called(wanted.run))
         find_leftovers = term.tidier.made_up_for if wanted.only_made_up_for else term.tidier.leftovers
-        leftovers, strays = find_leftovers(job), term.tidier.strays(job)
+        found = find_leftovers(job), term.tidier.strays(job)
+        leftovers, strays = map(term.tidier.prunable, found)
         chosen = {name: paths + strays[name] * wanted.strays for name, paths in leftovers.items()}
         leftover_bytes, stray_bytes = _size_bytes(roster, leftovers), _size_bytes(roster, strays)
         cluster = term.ledger.cluster
@@ -35,14 +36,20 @@ def prune(process: CoordinatorProcess, wanted: Pruning, ticket: int | None) -> P
         if any(chosen.values()):
             process.ask(Prune(chosen), ticket)
         is_finished = _wait_until(process, lambda term: not term.tidier.is_erasing(job))
+    kept = _all_of(*found) - _all_of(leftovers, strays)
     return Pruned(
-        leftover_count=len({path for paths in leftovers.values() for path in paths}),
+        leftover_count=len(_all_of(leftovers)),
         leftover_bytes=leftover_bytes,
-        strays=sorted({run_of(path) for paths in strays.values() for path in paths}, key=_in_order),
+        strays=sorted(set(map(run_of, _all_of(strays))), key=_in_order),
         stray_bytes=stray_bytes,
         unseen_machines=sorted(unseen),
         is_finished=is_finished,
+        kept_for=sorted({job_of(run_of(path)) for path in kept}, key=_in_order),
     )
+
+
+def _all_of(*found: Paths) -> set[str]:
+    return {path for each in found for paths in each.values() for path in paths}
 
 
 def _in_order(run: str) -> tuple[int, str, str]:

@@ -173,6 +173,25 @@ def test_nor_under_a_store_that_is_older_than_the_machine_though_files_are_saved
         assert drain(cluster, "m2").drained
 
 
+@pytest.mark.parametrize("word", ["serving", "gone"])
+def test_nor_under_a_copy_that_still_has_the_word_that_the_disk_may_be_new(word):
+    with scene(machine_count=4) as cluster:
+        save(cluster, "done")
+        switch_off(cluster, ["m2"])
+        cluster.world.run_for(20)
+        declare(cluster, word, "m2")
+        backup = dict(cluster.store.keys)
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(10)
+        switch_off(cluster, ["m2"])
+        cluster.machines["m2"].volume.restore({})
+        Story.restart_with(SimpleNamespace(cluster=cluster), backup)
+        cluster.world.run_for(10)
+        assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
+        declare(cluster, "serving", "m2")
+        assert drain(cluster, "m2").drained
+
+
 def test_a_restored_store_drains_a_blank_folder_only_at_the_operators_word():
     with scene(machine_count=3) as cluster:
         put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=False, is_restored=True)

@@ -49,11 +49,15 @@ def insist(cluster, command):
     return answer
 
 
-def prune(cluster, strays=False):
-    """An operator says `store prune`, and does not wait for the answer."""
+def prune(cluster, strays=False, spares_work=False):
+    """An operator says `store prune`, and does not wait for the answer.
+
+    The real command `spares_work` that a job may adopt. It is harder on the runs if that goes too.
+    """
     if (leader := cluster.leader()) and not leader.pauses:
         tidier = leader.core.term.tidier
         chosen = {name: own + tidier.strays()[name] * strays for name, own in tidier.leftovers().items()}
+        chosen = tidier.prunable(chosen) if spares_work else chosen
         if any(chosen.values()):
             cluster.world.tally["prunes"] += 1
             if other_stores := cluster.observer.other_stores:

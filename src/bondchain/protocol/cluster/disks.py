@@ -30,12 +30,21 @@ def machine_mark_folder(name: str) -> str:
     return f"{MARKS}/machine-{crc32(name.encode()):08x}"
 
 
-def expected_mark(name: str, machine: KnownMachine, cluster: Cluster) -> str:
+def expected_mark(name: str, roster: Roster, cluster: Cluster) -> str:
     """Of the folder that the machine should have. Empty if any will do.
 
-    A store that has never seen the machine may be an old copy, so it goes by the machine's own note.
+    A store that has never seen the machine may be an old copy, so it goes by the machine's own note. So does
+    one that has the operator's word from an earlier term, as the machine may have had its new disk since.
     """
-    return cluster.marks.get(name) or ("" if name in cluster.may_have_new_disks else machine.noted_mark)
+    word = cluster.new_disk_words.get(name)
+    is_just_said = word and word.startswith(roster.tag)
+    return cluster.marks.get(name) or ("" if is_just_said else roster.machines[name].noted_mark)
+
+
+def note_id(name: str, ledger: Ledger) -> str:
+    """Which of its notes the machine is to keep. Each word gets its own, and so admits only one folder."""
+    cluster = ledger.cluster
+    return ledger.store_id + ("" if name in cluster.marks else cluster.new_disk_words.get(name, ""))
 
 
 def fresh_mark_to_write(name: str, roster: Roster) -> str:

@@ -1,29 +1,28 @@
 """What work a leftover holds, as its name says, and how that compares with what its run has saved.
 
 Two copies of a store compute the same bits for a run as long as it has the same *lineage* in both: the same
-inputs, the same arithmetics from the same gates on, and the same shots set apart. The name of all saved
-work has a digest of that. So a store can tell which leftovers its run may adopt (leader/adoption.py), and
-which of them the other store could do without, by adopting what this one has saved.
+inputs, and the same arithmetics from the same gates on. The name of all saved work has a digest of that. So a
+store can tell which leftovers its run may adopt (leader/adoption.py), and which of them the other store could
+do without, by adopting what this one has saved.
 """
 
 from collections.abc import Iterable, Iterator
 
 from xxhash import xxh3_64_hexdigest
 
-from bondchain.protocol.files import CheckpointName, Label, folder_of, run_of
-from bondchain.protocol.ledger import Batch, BegunBatch, GivenUp, Ledger, Run, SavedBatch, SavedPoint
+from bondchain.protocol.files import CheckpointName, Label, folder_of, is_sound, run_of
+from bondchain.protocol.ledger import Batch, BegunBatch, GivenUp, Ledger, Run, Saved, SavedBatch, SavedPoint
 from bondchain.protocol.names import job_of, tag_of
 from bondchain.results.arithmetic import within
 
 
 def lineage_of(run: Run) -> str:
     """Names on the disks have it, so the way in which it is worked out must not change."""
-    inputs, outline = run.spec.inputs, run.spec.outline
+    inputs = run.spec.inputs
     facts = (
         within(run.policy.scope_of_work, run.arithmetic or ""),
         [(each.fingerprint, each.gate_index, list(map(tuple, each.batches))) for each in run.earlier],
-        [(each.member, each.shot) for each in (outline.shots_apart if outline else ())],
-        (inputs.member, inputs.shot),  # Each store numbers the runs of such shots in its own order.
+        (inputs.member, inputs.shot),  # Each store numbers the runs of shots in its own order.
         # A release before 0.2 may give one id to two jobs, if its store is put back.
         (
             run.spec.owner,
@@ -39,18 +38,23 @@ def lineage_of(run: Run) -> str:
     return xxh3_64_hexdigest(repr(facts + more).encode())[:12]
 
 
-def has_lineage(file: str) -> bool:
+def with_gaps(lineage: str) -> str:
+    """What batches have in its place if they may leave out shots. Only their content says which."""
+    return xxh3_64_hexdigest(lineage.encode())[:12]
+
+
+def lineage_in(file: str) -> str:
     named = CheckpointName.parse(folder_of(file)) or Label.parse(file)
-    return bool(named and named.lineage)
+    return named.lineage if named else ""
 
 
-def work_in(files: Iterable[str], lineage: str) -> GivenUp:
-    """The points, batches and checkpoints of batches among these files that have this lineage, in order."""
+def work_in(files: Iterable[str], *lineages: str) -> GivenUp:
+    """The points, batches and checkpoints of batches among these files that have such a lineage, in order."""
     labelled = sorted((label, name) for name in files if (label := Label.parse(name)))
 
     def of_kind(kind: str) -> Iterator[tuple[str, tuple[int, ...]]]:
         return (
-            (name, each.numbers) for each, name in labelled if (each.kind, each.lineage) == (kind, lineage)
+            (name, each.numbers) for each, name in labelled if each.kind == kind and each.lineage in lineages
         )
 
     return GivenUp(
@@ -71,6 +75,22 @@ def is_made_up_for(ledger: Ledger, leftover: str) -> bool:
         return False
     needs_no_state = run.phase == "done" and not ledger.job(job_of(run.id)).spec.keep_state
     return needs_no_state or folder.layer < saved.newest_layer
+
+
+def may_be_further_on(saved: Saved, leftover: str) -> bool:
+    """Than what its run has saved. The lineage is no matter, as `resume --new-arithmetic` changes that."""
+    if folder := CheckpointName.parse(leftover):
+        return folder.layer is None or folder.layer > saved.newest_layer
+    if (label := Label.parse(leftover)) is None:
+        return is_sound(leftover) and not saved.is_read
+    if label.kind == "batch":
+        return not is_among(Batch(*label.numbers[:2]), (each.batch for each in saved.batches))
+    return label.numbers[0] > saved.read_through
+
+
+def is_among(batch: Batch, others: Iterable[Batch]) -> bool:
+    """Have those all of its members? They must have none in common."""
+    return sum(overlap(batch, each) for each in others) == batch.stop - batch.first
 
 
 def overlap(one: Batch, other: Batch) -> int:

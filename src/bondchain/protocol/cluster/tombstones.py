@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct, msgpack
 
-from bondchain.protocol.cluster.leftovers import overlap
+from bondchain.protocol.cluster.leftovers import is_among
 from bondchain.protocol.files import CheckpointName, Label, attempt_of, folder_of, is_sound
 from bondchain.protocol.ledger import Batch, Ledger, Run, Saved
 from bondchain.protocol.names import tag_of
@@ -28,6 +28,9 @@ class KnownWork(Struct, frozen=True, array_like=True):
     attempt: int
     checkpoint_serial: int
     cancelled_in: str  # That term has served this store, so no other has confirmed more of what it named.
+    dealt_up_to: int = (
+        0  # Nor more of the batches that it dealt in an earlier term's attempt: see `Run.dealt`.
+    )
 
     def covers(self, file: str, own_tag: str) -> bool:
         if self.is_done:
@@ -43,7 +46,8 @@ class KnownWork(Struct, frozen=True, array_like=True):
             return writer[0] <= self.attempt
         if label.kind == "batch":
             batch = Batch(*label.numbers[:2])
-            return sum(overlap(batch, each) for each in self.members) == batch.stop - batch.first
+            is_dealt_here = writer[0] <= self.attempt and batch.stop <= self.dealt_up_to
+            return is_dealt_here or is_among(batch, self.members)
         layer, is_final = label.numbers
         return layer <= self.read_through or (writer[0] <= self.attempt and not is_final)
 
@@ -86,6 +90,7 @@ def _known_work_of(run: Run, saved: Saved, signs: SignsOfNewerStore, cancelled_i
         else:
             members.append(Batch(first, stop))
     read_through, numbers = max(layers, default=-1), signs.own_numbers(run.id)
+    is_done, dealt_up_to = run.phase == "done", run.dealt[1] if run.dealt[0] == cancelled_in else 0
     return KnownWork(
-        run.phase == "done", saved.furthest_layer, read_through, tuple(members), *numbers, cancelled_in
+        is_done, saved.furthest_layer, read_through, tuple(members), *numbers, cancelled_in, dealt_up_to
     )

@@ -10,6 +10,7 @@
     safekeeping.py  repairing leftovers, strays and what is given up
     tidying.py      what each machine is told to erase, and when
     adoption.py     saving the leftovers that bring a run further on
+    adopted_shots.py  setting apart the shots that such leftovers leave out
     commit_count.py counting the commits, for etcd's guard
     runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes

@@ -6,6 +6,7 @@ backup has saved meanwhile. Either store may have erased the checkpoints that th
 Names say which leftovers have the run's lineage, and what each holds (cluster/leftovers.py). Only two things
 must be read: the sites in each shard, by a file keeper that has it, and the run's program, which says whether
 a reading is missing. The rest goes as when files that were given up are taken back (cluster/giving_up.py).
+A batch is read in that way only if it may leave out shots (adopted_shots.py).
 
 The names that earlier releases gave have no lineage, so nothing says which arithmetic computed that work. A
 run adopts it once its owner has let it change its arithmetic, and then calls that of the work "unrecorded".
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.giving_up import give_up, take_back
-from bondchain.protocol.cluster.leftovers import has_lineage, lineage_of, overlap, work_in
+from bondchain.protocol.cluster.leftovers import lineage_in, lineage_of, overlap, with_gaps, work_in
 from bondchain.protocol.cluster.racks import Ring
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.review import REPAIRS_PER_RUN
@@ -28,6 +29,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import CheckpointName, Transfer, folder_of
+from bondchain.protocol.leader.adopted_shots import set_apart
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.ledger import (
@@ -45,6 +47,7 @@ from bondchain.protocol.restoration import SignsOfNewerStore
 from bondchain.protocol.run.checkpoints import restart_point
 from bondchain.protocol.tasks import OpenProgram, Task
 from bondchain.readout.request import Request, reading_layers
+from bondchain.results.members import MOST_LARGE_MEMBERS, ListOutline, MemberList, ShotApart
 from bondchain.schemas.shards import Shard
 
 LOOK_EVERY_S, HURRY_EVERY_S = 0.5, 0.05  # The second while files are being read or copied.
@@ -81,7 +84,7 @@ class Adoptions:
             return False
         return self._roster.clock.now_s < (self._by_run[run.id].holds_up_until_s or -math.inf)
 
-    def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
+    def finish_read(self, task: Task, result: tuple[Program, Request] | MemberList) -> None:
         if adoption := self._by_run.get(task.run):
             adoption.finish_read(task, result)
 
@@ -99,9 +102,14 @@ class _Adoption:
         self._reading = BackgroundRead(roster.clock, emit)
         self._readings: Sequence[int] = ()  # These two are empty until the program has been read.
         self._layer_starts: Sequence[int] = ()
+        self._listed: MemberList | None = None  # A list has this in their place.
 
-    def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
-        if self._reading.finish(task, result):
+    def finish_read(self, task: Task, result: tuple[Program, Request] | MemberList) -> None:
+        if not self._reading.finish(task, result):
+            return
+        if isinstance(result, MemberList):
+            self._listed = result
+        else:
             program, request = result
             self._readings = reading_layers(request, program.header)
             self._layer_starts = program.layer_starts.tolist()
@@ -110,12 +118,12 @@ class _Adoption:
         """Adopt the best of these files if it is safe. Say whether that waits for a read or a copy."""
         self.replicator.begin()
         run, lineage = draft.run, lineage_of(draft.run)
-        labelled, self.arithmetic = work_in(files, lineage), run.arithmetic
+        self.arithmetic = run.arithmetic
         found: GivenUp | None
         if run.spec.outline:
-            found = _fitting_batches(labelled, draft.saved, run.spec.outline.member_count)
+            found = self._of_list(draft, run.spec.outline, files, lineage)
         else:
-            found = self._of_chain(draft, labelled.points, files, lineage)
+            found = self._of_chain(draft, work_in(files, lineage).points, files, lineage)
             if found and not found.has_work and (old := self._without_lineage(draft, files)):
                 self.holds_up_until_s = self.holds_up_until_s or self.looked_s + OLD_WORK_WITHIN_S
                 found, lineage = self._of_chain(draft, self._points_among(old), old, ""), ""
@@ -135,8 +143,8 @@ class _Adoption:
         has_own_id = not run.spec.former_defaults  # A release before 0.2 may have given one id to two jobs.
         if not (has_just_moved and has_own_id and draft.saved.read_through <= own.layer):
             return set()
-        old = {name for name in files if not has_lineage(name)}
-        may_follow = own.shards and not any(has_lineage(each.file) for each in own.shards)
+        old = {name for name in files if not lineage_in(name)}
+        may_follow = own.shards and not any(lineage_in(each.file) for each in own.shards)
         return old if may_follow and any(map(self._signs.point_to, old)) else set()
 
     def _points_among(self, files: set[str]) -> list[SavedPoint]:
@@ -148,6 +156,27 @@ class _Adoption:
         if not run.plan or any(point.final for point in found.points):
             return True
         return any(map(self._signs.point_to, replace(found, points=()).files))
+
+    def _of_list(self, draft: Draft, outline: ListOutline, files: set[str], lineage: str) -> GivenUp | None:
+        """The batches that fit. None until an earlier commit has set apart each shot that they leave out."""
+        gapped, summaries = with_gaps(lineage), self._roster.machines.summaries
+        legible = (name for name in files if summaries.get(name) != ())
+        found = _fitting_batches(work_in(legible, lineage, gapped), draft.saved, outline.member_count)
+        if not self._is_wanted(draft.run, found):
+            return GivenUp()
+        told = [self._summary_of(name) for name in sorted(found.files) if lineage_in(name) == gapped]
+        if not all(told):
+            return None
+        left_out = {pair for each in told for pair in zip(each[1::2], each[2::2], strict=False)}
+        if not (new := sorted(left_out - {(each.member, each.shot) for each in outline.shots_apart})):
+            return found
+        if len(outline.shots_apart) + len(new) > MOST_LARGE_MEMBERS:
+            return _fitting_batches(work_in(files, lineage), draft.saved, outline.member_count)
+        if listed := self._listed:
+            set_apart(draft, (ShotApart.of(at, listed.members[at], shot) for at, shot in new), self._roster)
+        else:
+            self._read_program(draft.run)
+        return None
 
     def _of_chain(
         self, draft: Draft, points: Sequence[SavedPoint], files: set[str], lineage: str

@@ -205,7 +205,8 @@ def carry_out(
             facts = [revocations.revocation_of(machine, wall_s)] if state == "revoked" else []
             if state == "serving":
                 facts = revocations.undoing(machine, revocations.known_facts(ledger))
-            return _declare(ledger, machine, state, is_answering(machine)) | revocations.noting(facts), ""
+            changes = _declare(ledger, machine, state, is_answering(machine), f"{tag}{int(1000 * wall_s)}")
+            return changes | revocations.noting(facts), ""
         case Put(key, value):
             if revocations.is_noted(key, ledger):
                 raise Refused("this token has been revoked, and that is for good; draw a new one")
@@ -239,7 +240,9 @@ def _recall(ledger: Ledger, facts: tuple[str, ...]) -> Changes:
     return revocations.noting(facts) | counted
 
 
-def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bool) -> Changes:
+def _declare(
+    ledger: Ledger, machine: str, state: MachineState, is_answering: bool, word: str = ""
+) -> Changes:
     """A machine that answers or is revoked keeps its state at `gone`, which is then only about its disk."""
     cluster = ledger.cluster
     machines, written_off = dict(cluster.machines), dict.fromkeys(cluster.written_off)
@@ -255,6 +258,7 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
     # Its disk may be new. But a drain must still tell that disk from its mount point.
     renewed = [] if state == "draining" else [machine]
     marks = {name: mark for name, mark in cluster.marks.items() if name not in renewed}
+    words = cluster.new_disk_words | dict.fromkeys(renewed, word)
     served = [machine] if state == "serving" else []
     taken_back = tuple(
         name for name in dict.fromkeys([*cluster.taken_back, *served]) if name not in written_off
@@ -269,7 +273,7 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
         written_off=tuple(written_off),
         taken_back=taken_back,
         marks=marks,
-        may_have_new_disks=tuple(sorted({*cluster.may_have_new_disks, *renewed}.difference(marks))),
+        new_disk_words={name: each for name, each in words.items() if name not in marks},
         ended_drain_ids=ended,
     )
 

@@ -27,7 +27,7 @@ NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so lo
 class DiskWatch:
     def __init__(self, roster: Roster, elected: Elected) -> None:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
-        self._founded_by = elected.founded_by
+        self._founded_by, self._last_job_to_skip = elected.founded_by, elected.last_job_to_skip
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
@@ -74,7 +74,7 @@ class DiskWatch:
                 continue
             own = max(filter(is_sound, machine.marks), default="")
             has_lasted = now_s - self._unexpected_since_s.get(name, now_s) > NEW_DISK_AFTER_S
-            if name not in cluster.marks and (first := expected_mark(name, machine, cluster) or own):
+            if name not in cluster.marks and (first := expected_mark(name, self._roster, cluster) or own):
                 new[name] = first
             elif own and has_lasted and name not in cluster.machines:  # Or else it has not served.
                 new[name] = own
@@ -83,6 +83,10 @@ class DiskWatch:
     def highest_listed_job(self) -> int:
         """The highest number of a job that any disk has shown files of. A guest's word does not count."""
         return max((each.highest_job for each in self._roster.machines.values() if not each.guest), default=0)
+
+    def highest_job_elsewhere(self) -> int:
+        """The highest number that anything outside the store shows to be taken."""
+        return max(self.highest_listed_job(), self._last_job_to_skip)
 
     def must_wait(self, command: Command) -> bool:
         """A blank store takes its first job once the machines have said whose their folders are."""

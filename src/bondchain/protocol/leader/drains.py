@@ -82,7 +82,7 @@ class Drain:
         there are strays, a folder without the store's mark also needs the operator's word.
         """
         machine, cluster = self._roster.machines[self._name], self._ledger.cluster
-        is_expected = expected_mark(self._name, machine, cluster) in ("", *machine.marks)
+        is_expected = expected_mark(self._name, self._roster, cluster) in ("", *machine.marks)
         if machine.guest or (is_expected and (machine.stores or machine.drain_id)):
             return ""
         if is_expected:

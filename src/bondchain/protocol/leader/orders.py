@@ -12,7 +12,7 @@ from itertools import chain, islice, zip_longest
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write
+from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write, note_id
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Send
@@ -110,7 +110,8 @@ class Dispatcher:
             self._sent[name] = now_s, content
             if file_orders:  # These can wait for a heartbeat, as only the next scan needs them.
                 mark = self._ledger.cluster.marks.get(identity.machine, "")
-                file_orders = replace(file_orders, store_id=self._ledger.store_id, expected_mark=mark)
+                note = note_id(identity.machine, self._ledger)
+                file_orders = replace(file_orders, note_id=note, expected_mark=mark)
             orders = Orders(
                 sequence_number,
                 name,

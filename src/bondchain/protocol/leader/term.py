@@ -257,7 +257,7 @@ class Term:
                 self._disks.check_allows(ask.command)
                 if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
                     # The tag makes the full id new. This keeps the short one from naming a stray too.
-                    last_run = max(ledger.cluster.last_run, self._disks.highest_listed_job())
+                    last_run = max(ledger.cluster.last_run, self._disks.highest_job_elsewhere())
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 is_answering, tag = self._roster.machines.is_listed, self._roster.tag
                 own, answer = carry_out(

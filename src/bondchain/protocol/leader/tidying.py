@@ -11,16 +11,19 @@ Strays go only at `store prune --strays`. The files of a deleted job are strays 
 further with it, as its owner has not seen that work. So they go only once so many disks have been held
 against its tombstone that any such work would have shown (cluster/tombstones.py).
 
+An operator who prunes says that no other store will serve. This one still needs what its jobs may adopt.
+
 A leader that has been deposed without knowing it would take its successor's files for leftovers. So those
 that are to go are *chosen* first, and *condemned* only once a later commit has shown that we still lead.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from functools import cache
 
 from msgspec import Struct
 
-from bondchain.protocol.cluster.leftovers import is_made_up_for
+from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_on
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.tombstones import COVERS_ALL, goes_beyond, tombstone_for
@@ -136,6 +139,28 @@ class Tidier:
     def strays(self, job: str | None = None) -> Paths:
         """Likewise."""
         return {name: _paths_of(job, kept.strays) for name, kept in self._listed()}
+
+    def prunable(self, found: Paths) -> Paths:
+        """Those of these leftovers or strays that no job may yet adopt.
+
+        Names alone decide, since the rest of a checkpoint may be on a machine that is off.
+        """
+        ledger, is_on_the_disks = self._ledger, cache(self._is_on_the_disks)
+
+        @cache
+        def may_go(path: str) -> bool:
+            run = run_of(path)
+            if job_of(run) not in ledger.runs or (phase := ledger.job(job_of(run)).phase) == "cancelled":
+                return True
+            if run not in ledger.runs:
+                return phase == "done"
+            return is_on_the_disks(run) and (
+                phase == "done"
+                or is_made_up_for(ledger, path)
+                or not may_be_further_on(ledger.saved[run], path)
+            )
+
+        return {name: tuple(filter(may_go, paths)) for name, paths in found.items()}
 
     def files_to_adopt(self, run: str) -> set[str]:
         """The sound files of its leftovers. A guest's word does not count."""

@@ -95,6 +95,11 @@ class Ledger(Struct):
         """It has had a run, a token or a declaration."""
         return bool(self.cluster.last_run or self.notes or self.cluster.machines)
 
+    @property
+    def commit_counts(self) -> dict[str, int]:
+        """How far each term that has served this store got."""
+        return self.old_terms | self.recent_terms | dict([self.progress])
+
     def job(self, name: str) -> Job | Run:
         return self.jobs.get(name) or self.runs[name]
 

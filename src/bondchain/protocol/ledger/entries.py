@@ -287,6 +287,9 @@ class Run(LedgerEntry, frozen=True):
     # Since when its losses count, and then when each of its last few attempts was lost: see run/interval.py.
     loss_times: tuple[float, ...] = ()
     adopted_after: int | None = None  # The attempt after which it last adopted another store's work.
+    # Once an attempt's nodes have brought a batch to a later term: its tag, and the member up to which
+    # batches are dealt. Nodes are stopped before a store is put back, so no other store has saved those.
+    dealt: tuple[str, int] = ("", 0)
 
     @property
     def is_outdated(self) -> bool:
@@ -446,7 +449,8 @@ class Cluster(Struct, frozen=True):
     workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside,
     largest_node_bytes: int = 0  # and the most memory that any of those nodes has had.
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
-    may_have_new_disks: tuple[str, ...] = ()  # By the operator's word. It counts until `marks` has them.
+    # By machine, an id of the operator's word that its disk may be new, which begins with the term's tag.
+    new_disk_words: dict[str, str] = {}  # Each counts until `marks` has its machine.
     drain_ids: dict[str, str] = {}  # By machine, that of its last drain: see leader/drains.py.
     ended_drain_ids: dict[str, str] = {}  # Those of them that `machine serve` has ended.
     revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.

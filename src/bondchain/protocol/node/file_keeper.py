@@ -366,7 +366,7 @@ class FileKeeper:
     def _scan(self) -> None:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
         self._fresh_mark.note_scan_start()
-        task = ScanFiles(known, self._orders.keeper_epoch, self._orders.store_id, self._orders.expected_mark)
+        task = ScanFiles(known, self._orders.keeper_epoch, self._orders.note_id, self._orders.expected_mark)
         self._start_scan(task, SCAN_EVERY_S + len(known) / 1000)
 
     def _start_scan(self, task: Task, rest_s: float) -> None:

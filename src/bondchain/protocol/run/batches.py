@@ -23,7 +23,7 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.leftovers import lineage_of
+from bondchain.protocol.cluster.leftovers import lineage_of, with_gaps
 from bondchain.protocol.cluster.losses import if_replaced
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import describe_copies
@@ -151,10 +151,11 @@ class BatchController(Controller):
             plan = AttemptPlan(
                 attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt, tag=self._roster.tag
             )
-            plan = replace(plan, lineage=lineage_of(draft.run))
             plan = replace(plan, has_control=run.failure_history.calls_for_control)
             plan = replace(plan, has_memory_control=run.failure_history.calls_for_memory_control)
             plan = replace(plan, shots_apart=run.spec.outline.shots_apart if run.spec.outline else ())
+            lineage = lineage_of(draft.run)
+            plan = replace(plan, lineage=with_gaps(lineage) if plan.shots_apart else lineage)
             draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
             draft.update(started_at=run.started_at or draft.wall_s, gates_done_at=None)
             if attempt > 1:
@@ -183,6 +184,7 @@ class BatchController(Controller):
     def _manage_attempt(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> Stall | None:
         roster, reports = self._roster, reports_on(draft.run, self._roster)
         participants = self._save_batches(draft, plan, reports)
+        has_saved_here = participants != plan.participants or draft.run.dealt[0] == roster.tag
         if self._has_result(draft):
             self._finish(draft)
             return None
@@ -208,6 +210,9 @@ class BatchController(Controller):
             draft.record("suspended")
             return None
         if participants != plan.participants:
+            if has_saved_here and plan.tag != roster.tag:
+                stops = [batch.stop for each in participants.values() for batch in each.batches]
+                draft.update(dealt=(roster.tag, max([draft.run.dealt[1], *stops])))
             draft.update(epoch=draft.run.epoch + (list(participants) != list(plan.participants)))
             draft.replan(
                 epoch=draft.run.epoch, layout=_stand_in_layout(participants), participants=participants
@@ -225,8 +230,7 @@ class BatchController(Controller):
         assert outline is not None
         for number, shots in self._suspects(draft.run, loss):
             member = self._members[number]
-            gate_count = member.gate_count // len(member.shots)
-            each_shot = (ShotApart(number, shot, member.site_count, gate_count) for shot in shots)
+            each_shot = (ShotApart.of(number, member, shot) for shot in shots)
             new = [each for each in each_shot if each not in outline.shots_apart]
             if new and member.can_be_spread and len(outline.shots_apart) + len(new) <= MOST_LARGE_MEMBERS:
                 outline = replace(outline, shots_apart=(*outline.shots_apart, *new))

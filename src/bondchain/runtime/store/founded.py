@@ -2,8 +2,8 @@
 
 While the store and all data folders are away, only this shows that the cluster is not new. So its file is
 neither with the store nor in a data folder. It lies beside the keys, without which no coordinator starts, or
-in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes. It is the store's last job as of about the
-time when the coordinator last started, so a restore can tell by it what an earlier restore has skipped.
+in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes. It is the store's last job as of the
+coordinator's last start, or the first job after that. So it shows what an earlier restore has skipped.
 """
 
 import logging
@@ -20,6 +20,7 @@ log = logging.getLogger(__name__)
 
 FILE_NAME = "last-job"
 HUNG_AFTER_S = 10.0
+WRITES_PER_START = 2  # The second shows that the store has gone on to take a job.
 
 T = TypeVar("T")
 
@@ -36,24 +37,28 @@ class FoundedFlag:
 
     def __init__(self, config: Config) -> None:
         self.path = flag_path(config)
-        self._counter, self._is_written, self._has_warned = Counter(self.path), False, False
+        self._counter, self._has_warned = Counter(self.path), False
+        self._written: set[int] = set()
         self._thread = ThreadPoolExecutor(1, "note")
         self._thread.submit(int)  # It starts now, as there may be no room for a thread later.
         self._overdue: Future[Any] | None = None
 
     def is_set(self) -> bool:
+        return self.last_job() > 0
+
+    def last_job(self) -> int:
         try:
-            return self._in_time(self._counter.read) > 0
+            return self._in_time(self._counter.read)
         except OSError as error:
             self._warn(error)
-            return False
+            return 0
 
     def note(self, last_job: int) -> None:
         """Set the flag if the store has had a job. Call it before anybody is told of that job."""
-        if last_job and not self._is_written:
+        if last_job and last_job not in self._written and len(self._written) < WRITES_PER_START:
             try:
                 self._in_time(lambda: self._counter.raise_to(last_job))
-                self._is_written = True
+                self._written.add(last_job)
             except OSError as error:
                 self._warn(error)
 

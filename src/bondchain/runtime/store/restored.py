@@ -48,6 +48,13 @@ def restoring_changes(backup: Backup, found: Findings, keep_tokens: bool) -> tup
     return changes, record.first_job
 
 
+def last_job_to_skip(ledger: Ledger, noted_job: int) -> int:
+    """0 unless the restore has missed this note of a coordinator's, whose folder only its unit may name."""
+    restored = restoration.last_restoration(ledger)
+    is_missed = restored and ledger.cluster.last_run < restored.first_job <= noted_job
+    return noted_job + SKIPPED_NUMBERS if is_missed else 0
+
+
 def last_job_in(keys: Mapping[str, bytes]) -> int:
     last_job = _cluster_in(keys).get("last_run")
     return last_job if isinstance(last_job, int) else 0

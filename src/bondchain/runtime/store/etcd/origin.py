@@ -67,8 +67,7 @@ def last_logged_progress(etcd_dir: Path) -> tuple[str, int]:
 def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0, revision: int = 0) -> StoreOrigin:
     ledger = Ledger()
     ledger.apply(keys)
-    counts = ledger.old_terms | ledger.recent_terms | dict([ledger.progress])
-    oldest_first = sorted(counts.items(), key=lambda item: item[1])
+    oldest_first = sorted(ledger.commit_counts.items(), key=lambda item: item[1])
     return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]), revision)
 
 
