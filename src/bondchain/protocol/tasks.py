@@ -39,7 +39,7 @@ class Task(Struct, eq=False, kw_only=True):
     least_memory_bytes: int | None = None
     is_slight: bool = False  # It takes what it declares from the node's reserve, and waits for no other task.
     # By this the node follows the task, and has it end early with `Stopped`. It is a handle, and not an
-    # immutable value. Arithmetic counts its terms there, and a load or a write its bytes.
+    # immutable value. Arithmetic counts its terms there, and a load, write or fetch its bytes.
     watch: Watch = field(default_factory=Watch)
 
 
@@ -270,6 +270,20 @@ class WriteBegunBatch(WriteWork):
         return sum(isinstance(each, bytes) for each in self.results)
 
 
+class HoldWork(Task):
+    """Work out the file that this write would make, and touch no disk. Gives a `HeldFile`."""
+
+    write: WriteWork
+
+
+TakeChunk = Callable[[bytes], object]
+
+
+class HeldFile(NamedTuple):
+    name: str
+    pour: Callable[[TakeChunk], int]  # Hands over all its bytes, and returns their number.
+
+
 class ReadBegunBatch(Task):
     """Gives the `results` that were written, less what an earlier arithmetic has left unfinished."""
 
@@ -306,6 +320,7 @@ class FetchFile(Task):
     """Raises FetchError if the other machine does not deliver. Gives a shard's sites, if asked to."""
 
     transfer: Transfer
+    is_listed: bool = False  # The file keeper knows the file, which only has to be read.
 
 
 class WriteMark(Task):
