@@ -13,8 +13,10 @@ from tests.simulation.files.test_restored_store import move_aside
 from tests.simulation.harness.people import prune
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
+from tests.simulation.harness.world import Breach
 from tests.simulation.memory import test_heavy_shots as heavy
 from tests.simulation.promises.other_stores import work_of
+from tests.simulation.test_saving import switch_on
 
 
 @pytest.fixture(autouse=True)
@@ -103,6 +105,29 @@ def test_a_list_adopts_its_work_though_shots_were_set_apart_after_the_backup(has
         told.finish()
         assert (told.attempts() == attempts) == has_finished
         heavy.assert_is_the_reference(cluster, workload)
+
+
+@pytest.mark.xfail(reason="an open bug", raises=Breach)
+def test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result():
+    with swaps("a series") as told:
+        cluster = told.cluster
+        told.save_more(2)
+        told.suspend()
+        backup, old_disks = (
+            told.back_up(),
+            {name: each.volume.image() for name, each in cluster.machines.items()},
+        )
+        first_readings = cluster.saved.point_files
+        cluster.add_machine(), cluster.add_machine()
+        told.finish()
+        told.put_back(backup, is_restored=False, away=cluster.machines)
+        for name, disk in old_disks.items():  # As if all later files had gone to the two new machines.
+            cluster.machines[name].volume.restore(disk)
+        switch_on(cluster, list(old_disks))
+        command(cluster, Cancel("r1"))
+        command(cluster, Delete("r1"))
+        cluster.world.run_for(20)
+        assert all(map(cluster.files, first_readings))
 
 
 @pytest.mark.parametrize("deleter", ["the same leader", "the next leader"])
