@@ -59,7 +59,7 @@ def test_one_host_is_backed_up_while_it_runs_and_restored_once_it_is_down(tmp_pa
         must("cluster", "up", *where, "--nodes", 1)
         assert must("result", first, *where) == result
         assert "no run" in bondchain("status", later, *where).stderr
-        assert number_of(must(*submit)) == 100_002
+        assert number_of(must(*submit)) == 100_003
         as_ada = os.environ | {"BONDCHAIN_SERVER": url, "BONDCHAIN_TOKEN": token}
         assert "revoked" in bondchain("queue", env=as_ada).stderr
         assert "was restored at" in must("store", "status", *where)

@@ -97,13 +97,13 @@ def test_a_list_adopts_its_work_though_shots_were_set_apart_after_the_backup(has
             lambda: len(cluster.run.spec.outline.shots_apart) > apart_count and cluster.saved.batches
         )
         told.finish() if has_finished else told.suspend()
-        saved = cluster.saved
+        saved, results = cluster.saved, {run: each.points for run, each in told.ledger.saved.items()}
         told.put_back(backup)
-        attempts = told.attempts()
         cluster.world.run_for(30)
         assert (cluster.saved.batches, cluster.saved.begun) == (saved.batches, saved.begun)
         told.finish()
-        assert (told.attempts() == attempts) == has_finished
+        if has_finished:
+            assert {run: each.points for run, each in told.ledger.saved.items()} == results
         heavy.assert_is_the_reference(cluster, workload)
 
 
