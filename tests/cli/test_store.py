@@ -68,7 +68,7 @@ def test_one_host_is_backed_up_while_it_runs_and_restored_once_it_is_down(tmp_pa
         must("store", "restore", tmp_path / "newer.backup", *where)
         must("cluster", "up", *where, "--nodes", 1)
         must("result", later, *where)
-        assert number_of(must(*submit)) == 200_003
+        assert number_of(must(*submit)) == 200_004
         eventually(lambda: "keeps another store in" in must("store", "status", *where))
         must("verify", *where)
     finally:
