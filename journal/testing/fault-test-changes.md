@@ -1143,6 +1143,17 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The fuzzer's `staircases` | Its program no longer passes the check of uploads | That check now refuses it | As strict for the order of steps. `test_canonical.py` covers the refusal |
 | `test_no_name_is_obeyed_by_a_shell_or_a_terminal` | The name ends in `.qpy` | Other names no longer reach the command | As strict |
 
+### Changes that came with the wider bars and the charged cuts
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `scenes/test_ladders.py` | The tolerance is 6e-4, and was 1e-4 | [Wider bars](../readout/shared-losses.md) miss 1e-4 at cap 200 | A changed workload, which had no row. The old test was not wrong: its tolerance was rightly met, with a true error of 5e-9, and now needs cap 304. It fails only in its set-up, before any fault: without that line, the old workload passes at both moments. As strict about faults: the same traps and assertions, and six rungs for five. It stands only as a cost of the fix. The old workload should stay as a second case |
+| `test_accepting.py`, `files/test_finished_results.py` | The tolerance is 2.5e-3, and was 1e-3 | At 1e-3 both trusts now end at cap 48, so nothing is left to accept | As strict. The old figure relied on the unsound rule for estimates. The new one gives just the old rungs: 16 and 32 by the estimates, and 48 too by the bars. `TIGHT` has gained a rung |
+| `results/test_error_bars.py` | The limits on the width are 800, 300 and 800, for 150, 200 and 400. The series runs at cap 24, for 16 | Wider bars | Weaker, and the old limits were not wrong. They record a cost: at caps 16 and 32 the medians rose from 39-320 to 218-702. Coverage is asked as before. At cap 16 the series loses 25 bars and the table all 20, where none was lost, and the larger cap hides that. The limit of 1,000 for close caps is now needless |
+| `cli/test_options.py`, `service/test_dashboard.py`, `frontend/test_stopping.py`, two tests in `results/test_estimates.py` | Twice the caps, or larger tolerances | Wider bars | They check the same behaviour on easier jobs. `quick.errors.max() > 1e-3 / 2` follows from the new rule. By reading |
+| `results/test_moving_cuts.py`, `results/test_shared_errors.py`, `readout/test_stretches.py` | One bar or tolerance, for two to eight; an allowance of 1e-11 | The fixes | Stricter. The removed test was of a warning that is gone, and its successor has one. By reading |
+| `test_weights_far_below_the_rounding_of_the_largest_are_still_told_apart` | It expects no gate in single precision | [Such weights were put out of order](../bugs/gates/single-precision-dropped-a-heavier-state.md) | Right, but it now checks the fallback, and no longer light weights in single precision. By reading |
+
 ## Tests that failed by chance
 
 | Test | Change | Reason | Independent check |
@@ -1157,3 +1168,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | Needed, and as strict: without it seeds that read anything but local values would stop guessing. No draw or assertion changed. They now also guess under samples and long strings, which the product never does |
 | The audit's `Nemesis.drain` | It says `machine serve` first only for a disk that the audit has emptied | An independent check found that it vouched for every disk | Stricter: a wrong refusal of an unchanged disk is now a breach. Every emptied or older disk goes through `wipe`. It still vouches once for an emptied disk that has been told to serve since |
 | The planted bugs "a ladder ends before it has a verdict" and "a ladder drops the points of a rung that it gives up" | Planted in `JobDraft.are_done`, and after `each.park()` | Their old lines are gone | As strict: the same two faults, promises and seeds, and both are caught |
+| `promises/ending.py`, `_has_an_unknown_result` | A deleted job may stay until a prune if any disk has a batch or final point of it that the ledger did not name | [A plain copy cannot tell it from a newer result](../bugs/backups/a-plain-copy-deleted-a-newer-result.md) | **Not as strict.** The old check was right: it fails seed 1000000000000000062, where no store is put back, and [real disks keep such a job too](../../tests/open_bugs/core/sweep_deleted_after_a_power_cut_stays.py). If that is the price of P73, the waiver is still too wide. It goes by names, so a second batch of saved members earns it. It also spares what the deleting term has taken in or named, and working copies. It takes `cancelled_in` from the product, so it cannot notice that this is not set |
+| `test_backups.py`, `test_leftovers.py`, `test_tokens.py`, and the simulator's machines | An expected failure became three cases, lineages have two more, and stand-ins have new members and a `FolderNote` | [Fixes to stores](../saving/what-a-store-cannot-see.md) | Stricter, or as strict. The simulator's note is never lost and never hangs |

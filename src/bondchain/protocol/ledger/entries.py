@@ -290,6 +290,7 @@ class Run(LedgerEntry, frozen=True):
     # Once an attempt's nodes have brought a batch to a later term: its tag, and the member up to which
     # batches are dealt. Nodes are stopped before a store is put back, so no other store has saved those.
     dealt: tuple[str, int] = ("", 0)
+    gates_when_cancelled: int = 0  # Only status goes by it.
 
     @property
     def is_outdated(self) -> bool:
@@ -300,6 +301,11 @@ class Run(LedgerEntry, frozen=True):
     def needs_new_program(self) -> bool:
         """It must not go on before that."""
         return self.compiler_edition < OLDEST_RUNNING_EDITION
+
+    @property
+    def final_gate_count(self) -> int:
+        """Ask only once it is done."""
+        return self.spec.gate_count - self.gates_left_out
 
     @property
     def restart_count(self) -> int:
