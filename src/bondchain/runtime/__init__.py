@@ -11,7 +11,8 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     workshop.py     a coordinator's children, for work on large results
     disk.py         a machine's folder, where a file appears whole or not at all
     etcd_headroom.py the room that its files leave to etcd
-    hang_timer.py   noticing that the disk takes no writes
+    hang_timer.py   noticing that a write or a read hangs
+    impatient_disk.py  a coordinator's disk, whose reads are given up if they hang
     checked_file.py an open file that gives only the bytes that were checked
     watched_file.py an open file whose reads and writes can be followed and stopped
     poured_file.py  a file that is served from memory, while the disk takes no writes

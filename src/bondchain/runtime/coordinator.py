@@ -59,6 +59,7 @@ from bondchain.protocol.restoration import last_restoration
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
+from bondchain.runtime.impatient_disk import ImpatientDisk
 from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust, call
@@ -140,7 +141,7 @@ class CoordinatorProcess:
             self.member = etcd_member.EtcdMember(config, name, self._own_status)
         self.disk_root = machine.data_dir
         self.file_system = file_system_of(config, machine)
-        self.disk = Disk(self.file_system, partial(fetch_file, trust))
+        self.disk = ImpatientDisk(self.file_system, partial(fetch_file, trust))
         self.scratch_folder = "incoming_" + re.sub(r"\W", "_", me.name)  # Emptied at each start.
         self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
@@ -255,8 +256,8 @@ class CoordinatorProcess:
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
         self._has_news = False
         self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
-        hung_write_s = self.file_system.changes.hung_write_s()
-        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=hung_write_s))
+        write_s, read_s = self.file_system.changes.hung_write_s(), self.file_system.reads.hung_read_s()
+        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=write_s, hung_read_s=read_s))
         with self.lock:
             self._peers.close_idle()
             if self._core.term is None:  # Or it would go by what it knew when it last led.

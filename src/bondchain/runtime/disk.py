@@ -35,7 +35,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
-from bondchain.runtime.hang_timer import HangTimer, TimedFile
+from bondchain.runtime.hang_timer import HangTimer, ReadHangs, ReadTimer, TimedFile, TimedReads
 from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import make_folder, sync
@@ -102,6 +102,7 @@ class FileSystem:
         self.root = root
         self.syncs = SyncTimer()
         self.changes = HangTimer()  # But for `sync_all` and `remove_folder`, whose work has no bound.
+        self.reads = ReadTimer(self.changes)
         self._has_seen_root = os.path.exists(root)  # noqa: PTH110 - unlike Path's, it raises no disk's error
 
     def free_bytes(self) -> int:
@@ -115,8 +116,10 @@ class FileSystem:
         return next(path for path in (self.root, *self.root.parents) if path.exists())
 
     def open(self, name: str) -> IO[bytes]:
-        file, self._has_seen_root = (self.root / name).open("rb"), True
-        return file
+        self.reads.check(name)  # Or each try would leave another thread hanging.
+        with self.reads.timing(name):
+            raw, self._has_seen_root = (self.root / name).open("rb", buffering=0), True
+        return io.BufferedReader(TimedReads(raw, name, self.reads))
 
     def make_folder(self, folder: str) -> None:
         self.check_root()
@@ -262,7 +265,7 @@ class Disk:
                 self._system.rename(name, name + DAMAGED)
             raise Corrupt(f"{name} was damaged, and has been set aside") from None
         except OSError as error:
-            if isinstance(error, FileNotFoundError) or error.errno in PROCESS_ERRORS:
+            if isinstance(error, FileNotFoundError | ReadHangs) or error.errno in PROCESS_ERRORS:
                 raise
             with self._unlisting(name):
                 self._system.rename(name, name + UNREADABLE)

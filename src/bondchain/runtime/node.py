@@ -256,6 +256,7 @@ class NodeProcess:
             is_low_on_memory=self._is_low_on_memory,
             slow_sync_s=self._file_system.syncs.slow_sync_s(),
             hung_write_s=self._file_system.changes.hung_write_s(),
+            hung_read_s=self._file_system.reads.hung_read_s(),
             is_receiving=self._fetches.is_receiving(),
             link=self._link_meter.link,
             moving_backlogs=self._moving_backlogs,

@@ -33,7 +33,7 @@ from bondchain.results.policies import Decision
 from bondchain.results.result import Counts, Origin, Result, Timing
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.coordinator import CoordinatorProcess
-from bondchain.runtime.disk import Disk
+from bondchain.runtime.impatient_disk import ImpatientDisk
 from bondchain.runtime.workshop import NO_ROOM, in_child
 from bondchain.schemas.answers import NOT_ENDED, Values
 from bondchain.schemas.refusals import Refused
@@ -359,7 +359,7 @@ class _SavedFiles:
 
     def __init__(self, process: CoordinatorProcess, sources: Sources) -> None:
         self._fetcher, self._all_sources, self._root = process.fetcher(), sources, process.disk_root
-        self._disk = Disk(process.file_system, self._fetcher.fetch)
+        self._disk = ImpatientDisk(process.file_system, self._fetcher.fetch)
 
     def close(self) -> None:
         self._fetcher.close()
@@ -374,11 +374,13 @@ class _SavedFiles:
 
     def path_of(self, spare_folder: Path, name: str) -> Path:
         """Where an intact copy lies. If this machine has none, one is made in the spare folder."""
-        with suppress(OSError):
-            self._disk.open(name).close()
-            return (self._root / name).absolute()
         spare_path = spare_folder / secrets.token_hex(8)
         for transfer in self._sources(name):
+            if transfer.address is None:
+                with suppress(OSError):
+                    self._disk.open(name).close()
+                    return (self._root / name).absolute()
+                continue
             with suppress(FetchError), spare_path.open("w+b") as file:
                 file.writelines(self._disk.read(transfer))
                 if fits_name(file, name):

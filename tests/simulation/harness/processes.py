@@ -23,7 +23,7 @@ from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
 from tests.simulation.harm.poison import DEATHS, KINDS_OF_DEATH, error_of
 from tests.simulation.harness.trace import describe
-from tests.simulation.harness.volume import Hangs, Mount
+from tests.simulation.harness.volume import Hangs, HangsInRead, Mount
 from tests.simulation.harness.world import Killed
 
 FETCH_TIMEOUT_S = 5.0
@@ -57,6 +57,7 @@ class Process:
         self.fuse = None
         self.receiving_until_s = 0.0
         self.hung_since_s = None  # When one of its calls began to hang.
+        self._hung_reads = {}  # When each began, by inode.
         self._backlog = []  # What fell due while it was paused.
         on_removal = partial(cluster.observer.see_removal, machine)
         self.mount = Mount(machine.volume, self._between_disk_steps, on_removal)
@@ -131,6 +132,9 @@ class Process:
             self.after(2.0, self._do_task, task)
         elif self.machine.tasks.pop(task, None):
             result = self._perform(task)
+            if isinstance(result, HangsInRead):
+                self._await_read(task, result.inode)
+                return
             if isinstance(result, Hangs):
                 self.note_hang()
                 self._await_disk(task)
@@ -156,6 +160,20 @@ class Process:
             self.machine.tasks[task] = self
             self._do_task(task)
 
+    def _await_read(self, task, inode):
+        if inode.hangs:
+            self.after(0.5, self._await_read, task, inode)
+        else:
+            self.machine.tasks[task] = self
+            self._do_task(task)
+
+    def _hangs(self):
+        """For a tick."""
+        now_s = self.world.now_s
+        self._hung_reads = {inode: began_s for inode, began_s in self._hung_reads.items() if inode.hangs}
+        read_s = now_s - min(self._hung_reads.values(), default=now_s)
+        return {"hung_write_s": self._hung_write_s(), "hung_read_s": read_s}
+
     def _hung_write_s(self):
         """As HangTimer would say."""
         if not self.machine.volume.hanging_calls:
@@ -178,6 +196,9 @@ class Process:
             return perform(task, self.disk)
         except OSError as error:
             return error
+        except HangsInRead as hang:
+            self._hung_reads.setdefault(hang.inode, self.world.now_s)
+            return hang
 
     def _fetch(self, address, name, permit):
         """Yield a file's bytes from another machine. On a lossy network, they may be cut short."""
@@ -198,6 +219,9 @@ class Process:
         try:
             with server.disk.open(name) as file:
                 data = file.read()
+        except HangsInRead as hang:
+            server._hung_reads.setdefault(hang.inode, self.world.now_s)
+            raise TimeoutError(f"{address} does not answer") from None
         except (OSError, Killed):
             raise FileNotFoundError(f"{address} does not have it") from None
         yield data[:-1] if self.world.chance(network.loss / 4) else data
@@ -251,7 +275,7 @@ class NodeProcess(Process):
         now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self._memory_bytes
         measured = self._task_cpu_s, memory_bytes, self._was_refused_memory, self._slow_sync_s(), self._link
         is_receiving = self.receiving_until_s > self.world.now_s - step_s
-        self.feed(Tick(now_s, 0.0, *measured, hung_write_s=self._hung_write_s(), is_receiving=is_receiving))
+        self.feed(Tick(now_s, 0.0, *measured, is_receiving=is_receiving, **self._hangs()))
 
     @property
     def _memory_bytes(self):
@@ -358,7 +382,7 @@ class CoordinatorProcess(Process):
         self._keep_lease()
         now_s = self.world.now_s
         wall_s = now_s + self.machine.wall_offset_s
-        self.feed(Tick(now_s + self.clock_offset_s, wall_s, hung_write_s=self._hung_write_s()))
+        self.feed(Tick(now_s + self.clock_offset_s, wall_s, **self._hangs()))
 
     def _observe(self, event, effects):
         self.cluster.observer.see_coordinator_step(self, event, effects)

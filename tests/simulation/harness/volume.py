@@ -14,6 +14,7 @@ class Inode:
     synced: bool = False
     damaged: bool = False
     unreadable: bool = False  # Every read of it fails, as at a bad sector.
+    hangs: bool = False  # No read of it returns.
 
 
 CHANGES = "create", "sync", "rename", "sync_folder", "remove"
@@ -21,6 +22,13 @@ CHANGES = "create", "sync", "rename", "sync_folder", "remove"
 
 class Hangs(OSError):
     """A simulated call cannot block. So it raises this, and its task is tried again until it gets through."""
+
+
+class HangsInRead(BaseException):
+    """Likewise. No code may catch it, or it would take the file for unreadable."""
+
+    def __init__(self, inode):
+        self.inode = inode
 
 
 class Volume:
@@ -140,6 +148,8 @@ class _ReadFile(io.BytesIO):
         self._inode = inode
 
     def read(self, size=-1):
+        if self._inode.hangs:
+            raise HangsInRead(self._inode)
         if self._inode.unreadable:
             raise OSError(errno.EIO, "Input/output error")
         data = self._inode.data[self.tell() : None if size < 0 else self.tell() + size]

@@ -103,6 +103,8 @@ class Replicator:
         """
         roster = self._roster
         holders = [copy.machine for copy in roster.machines.places(name) if copy.name == name]
+        if not original:  # A copy that cannot be read is made again, if there is another to make it from.
+            holders = [machine for machine in holders if not roster.do_reads_hang(machine)] or holders
         chosen = roster.machines.apart(machine for machine in holders if roster.machines.counts(machine))
         if len(chosen) >= roster.machines.copy_count:
             if original:
@@ -258,10 +260,11 @@ class Replicator:
         A source that cannot be reached costs a time-out. So a small file comes from the leader's machine
         first, which is the one that every node is known to reach.
         """
+        roster, own = self._roster, self._roster.own_machine
+        sources = [each for each in sources if not roster.keeps_readers_waiting(each.machine)] or sources
         machines = [source.machine for source in sources]
         if machine in machines:
             return sources[machines.index(machine)]
-        roster, own = self._roster, self._roster.own_machine
         prefers_own = size_of(name) <= SMALL_FILE_BYTES or roster.links.are_workers_apart
         starts_here = prefers_own and own in machines and not roster.is_slow(own)
         first = machines.index(own) if starts_here else crc32(machine.encode())

@@ -148,6 +148,8 @@ class Review:
         machines = self._machines
         if not all(machines.is_listed(each) and machines.counts(each) for each in holders):
             return set()
+        if any(map(self._roster.do_reads_hang, holders)):
+            return set()
         if not len(machines.apart(holders)) == len(holders) >= machines.copy_count:
             return set()
         first, *others = (machines[each].files.of_run(self._draft.run.id) for each in holders)
@@ -214,4 +216,5 @@ def _turn(name: str) -> int:
 
 def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
     """May this copy, which the ledger names, be left unrepaired for now?"""
-    return is_believed_to_have(roster, machine, name) and roster.machines.counts(machine)
+    can_serve = roster.machines.counts(machine) and not roster.do_reads_hang(machine)
+    return can_serve and is_believed_to_have(roster, machine, name)

@@ -21,7 +21,9 @@ from bondchain.protocol.cluster.machines import KnownMachine, Machines
 from bondchain.protocol.cluster.slowness import (
     AVOID_SLOW_S,
     COMPARED_NODES,
+    HUNG_READ_S,
     HUNG_WRITE_S,
+    WAITING_READ_S,
     WAITING_WRITE_S,
     is_slow_disk,
     is_starved,
@@ -356,6 +358,21 @@ class Roster:
             detail = f"a write has waited for over {HUNG_WRITE_S:g} s"
             self.backoff.add(machine, Why.HUNG_DISK, SILENT_AFTER_S, detail)
 
+    def note_hung_read(self, machine: str, hung_s: float) -> None:
+        """The machine stays listed, since its other files may be readable, and may have no other copy."""
+        if hung_s >= WAITING_READ_S:
+            self.backoff.add(machine, Why.READ_WAITS, SILENT_AFTER_S)
+        if hung_s >= HUNG_READ_S:
+            detail = f"a read has waited for over {HUNG_READ_S:g} s"
+            self.backoff.add(machine, Why.HUNG_DISK, SILENT_AFTER_S, detail)
+            self.backoff.add(machine, Why.READ_HANGS, SILENT_AFTER_S)
+
+    def keeps_readers_waiting(self, machine: str) -> bool:
+        return self.backoff.holds(machine, Why.READ_WAITS)
+
+    def do_reads_hang(self, machine: str) -> bool:
+        return self.backoff.holds(machine, Why.READ_HANGS)
+
     def is_slow(self, machine: str) -> bool:
         return self.backoff.holds(machine, Why.STARVED, Why.SLOW_DISK)
 
@@ -377,11 +394,12 @@ class Roster:
         The `holders` that the ledger names come last if they have not listed it. They are tried even if they
         are silent, since a node that is too busy to report may still serve files.
         No guest is asked: it could claim any file, and send it so slowly that everybody's results wait.
+        A disk that keeps its readers waiting comes after all the others.
         """
-        sources = [Transfer(name, name, None)]
+        sources = [(self.own_machine, Transfer(name, name, None))]
         for copy in self.machines.places(name):
             if (keeper := self.machines[copy.machine].keeper) and not self.machines.is_guest(copy.machine):
-                sources.append(Transfer(name, copy.name, keeper.files_address))
+                sources.append((copy.machine, Transfer(name, copy.name, keeper.files_address)))
 
         unlisted = {machine for machine in holders if self.machines.has(machine, name) is None}
         unlisted -= {
@@ -391,7 +409,9 @@ class Roster:
         addresses: dict[str, str] = {}  # Of the node on each that has answered last.
         for node in sorted(nodes, key=lambda node: -node.answered_s):
             addresses.setdefault(node.identity.machine, node.identity.files_address)
-        return sources + [Transfer(name, name, address) for address in addresses.values()]
+        sources += [(machine, Transfer(name, name, address)) for machine, address in addresses.items()]
+        sources.sort(key=lambda source: self.keeps_readers_waiting(source[0]))
+        return [transfer for _, transfer in sources]
 
     def _make_room_for_guest(self, identity: Identity) -> bool:
         """False if there is none."""
@@ -428,5 +448,6 @@ class Roster:
             if is_starved(share, (each.core_share for each in others() if each.core_share is not None)):
                 self.backoff.add(machine, Why.STARVED, AVOID_SLOW_S, f"its gates get {share:.0%} of a core")
         self.note_hung_write(machine, report.hung_write_s)
+        self.note_hung_read(machine, report.hung_read_s)
         if is_slow_disk(report.slow_sync_s, (each.report.slow_sync_s for each in others())):
             self.backoff.add(machine, Why.SLOW_DISK, AVOID_SLOW_S, f"a sync takes {report.slow_sync_s:.1f} s")

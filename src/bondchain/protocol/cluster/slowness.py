@@ -13,6 +13,7 @@ STARVED_BELOW = 1 / 4  # Of one core.
 SLOW_SYNC_S = 0.2  # Saving a file takes about five syncs. A spinning disk needs 0.01 to 0.05 s for one.
 HUNG_WRITE_S = 12.0  # Far longer than a busy disk's hiccups, and yet work can resume elsewhere within 30 s.
 WAITING_WRITE_S = 2.0  # From then on files are saved on other disks, which costs little if it was a hiccup.
+HUNG_READ_S, WAITING_READ_S = HUNG_WRITE_S, WAITING_WRITE_S  # From the second on, other copies are read.
 WORSE_BY = 4.0  # Than the median of the other machines' nodes.
 COMPARED_NODES = 32  # That median is taken for each report, so in a larger cluster it is of a sample.
 AVOID_SLOW_S = 30.0  # After the last sign of it. A machine that is avoided gives few signs.

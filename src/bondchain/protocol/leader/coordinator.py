@@ -103,6 +103,7 @@ class Coordinator:
             case Tick():
                 self.clock.advance(event)
                 self.roster.note_hung_write(self.roster.own_machine, event.hung_write_s)
+                self.roster.note_hung_read(self.roster.own_machine, event.hung_read_s)
                 self._effects += self.handover.tick()
                 if term and not self.is_behind:
                     term.tick()

@@ -482,6 +482,7 @@ class Node:
             core_share=self._core_share.recent(now_s),
             slow_sync_s=tick.slow_sync_s,
             hung_write_s=tick.hung_write_s,
+            hung_read_s=tick.hung_read_s,
             link=tick.link,
             stuck_places=tuple(task.place for task in stuck if task.place),
             moving_backlogs=tick.moving_backlogs,
