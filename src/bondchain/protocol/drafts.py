@@ -155,6 +155,10 @@ class Draft(_EntryDraft[Run]):
         """A job's first run keeps the inputs for all."""
         return self.saved.copies.keys() >= set(names)
 
+    def holders_of(self, name: str) -> tuple[str, ...]:
+        """Of one of the run's saved files, or of its job's inputs."""
+        return self.saved.copies.get(name, ())
+
     @property
     def was_done(self) -> bool:
         return self.saved.given_up.done_at is not None
@@ -265,6 +269,9 @@ class _MemberDraft(Draft):
     def __init__(self, run: Run, saved: Saved, job: "JobDraft", member: int) -> None:
         super().__init__(run, saved, job.wall_s)
         self._job, self._member = job, member
+
+    def holders_of(self, name: str) -> tuple[str, ...]:
+        return super().holders_of(name) or self._job.runs[0].saved.copies.get(name, ())
 
     def record(self, event: str, **fields: Any) -> None:
         """Only the job is ever plainly "done", "failed" or "cancelled"."""

@@ -121,6 +121,10 @@ def work_name(run: str, content: str) -> str:
     return f"{job_of(run)}/work/{content}"
 
 
+def working_copy_of(name: str) -> str:
+    return work_name(run_of(name), content_of(name))
+
+
 def begun_folder(run: str, serial: int, tag: str) -> str:
     return tagged(f"{run}/begun-{serial}", tag)
 

@@ -20,6 +20,7 @@ from bondchain.mps.native import kernel, watching
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_site_indices, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
+from bondchain.mps.watch import Watch
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
     DAMAGED,
@@ -29,11 +30,13 @@ from bondchain.protocol.files import (
     begun_folder,
     checkpoint_folder,
     input_name,
+    is_input,
     point_suffix,
     points_folder,
     run_of,
     size_of,
     work_name,
+    working_copy_of,
 )
 from bondchain.protocol.ledger import Inputs
 from bondchain.protocol.loans import Cargo
@@ -259,7 +262,17 @@ class _ShardsOnDisk:
             return file.read()
 
     def _open(self, shard: Shard) -> IO[bytes]:
-        return self._disk.open(input_name(self._run, content_of(shard.file)))
+        return _open_shard(input_name(self._run, content_of(shard.file)), self._disk)
+
+
+def _open_shard(name: str, disk: Disk, watch: Watch | None = None) -> IO[bytes]:
+    """A machine that does not keep an input has a working copy of it."""
+    try:
+        return disk.open(name, watch)
+    except FileNotFoundError:
+        if not is_input(name):
+            raise
+    return disk.open(working_copy_of(name), watch)
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
@@ -339,13 +352,14 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
     reader = Reader(program, request, room)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
-    files = (disk.open(shard.file, task.watch) for shard in task.shards)
+    files = (_open_shard(shard.file, disk, task.watch) for shard in task.shards)
     sites += read_start(files, program.header.start_axes, task.wanted)
     assert sorted(site.index for site in sites) == list(task.wanted), "the shards do not hold each site once"
     assert all(program.is_at(site, task.layer) for site in sites), (
         f"a loaded site is not at layer {task.layer}"
     )
-    bra = read_bra((disk.open(input_name(task.run, each.file), task.watch) for each in task.bra), task.wanted)
+    of_bra = (_open_shard(input_name(task.run, each.file), disk, task.watch) for each in task.bra)
+    bra = read_bra(of_bra, task.wanted)
     assert len(bra) == len(sites) * bool(request.bra_digest), "the shards do not hold the bra's sites"
     return tasks.Loaded(program, reader, sites, bra)
 

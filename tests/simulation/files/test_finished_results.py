@@ -78,7 +78,8 @@ def test_accepting_ends_a_waiting_extension_at_once_and_cancelling_then_takes_no
 @pytest.mark.parametrize("first_lost", ["start", "kept", "both"])
 def test_a_job_that_cannot_compute_its_state_again_keeps_its_result(first_lost, way_back):
     with owner_of(from_a_state()) as owner:
-        kept, start = [shard.file for shard in finish(owner)], owner.job.start_files
+        kept = [shard.file for shard in finish(owner)]
+        start = [shard.file for shard in owner.job.start_shards]
         result = owner.result()
         owner.stop_workers()
         for names in {"start": [start, kept], "kept": [kept, start], "both": [start + kept]}[first_lost]:

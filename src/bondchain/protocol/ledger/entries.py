@@ -19,7 +19,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.past import Past
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
-from bondchain.schemas.shards import Shard
+from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
 
@@ -243,8 +243,9 @@ class LedgerEntry(Struct, frozen=True):
         return self.input_names[:2]
 
     @property
-    def start_files(self) -> list[str]:
-        return [input_name(self.id, shard.file) for shard in self.spec.inputs.start]
+    def start_shards(self) -> tuple[Shard, ...]:
+        start = self.spec.inputs.start
+        return tuple(Shard(input_name(self.id, content_of(shard.file)), shard.sites) for shard in start)
 
     @property
     def bra_shards(self) -> tuple[Shard, ...]:

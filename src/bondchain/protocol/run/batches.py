@@ -37,10 +37,10 @@ from bondchain.protocol.placement.speeds import Worker, total_threads
 from bondchain.protocol.run.begun_batches import BatchCheckpoints, interval_s
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.escalation import LARGER_BY, LayersReached
-from bondchain.protocol.run.participants import Reports, joining, reports_on
+from bondchain.protocol.run.participants import Reports, joining, reports_on, whole_states
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import Loss
-from bondchain.protocol.run.stalls import Stall, name_some, why_nothing_is_saved
+from bondchain.protocol.run.stalls import Stall, name_some, why_not_loadable, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.results.members import MOST_LARGE_MEMBERS, MemberList, ShotApart
@@ -143,6 +143,8 @@ class BatchController(Controller):
 
     def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None:
         run = draft.run
+        if stall := why_not_loadable(self._roster, draft, whole_states(run)):
+            return stall
         draft.update(arithmetic=workers[0].arithmetic)
         if dealt := self._deal(draft, {}, workers):
             self._note_start(workers)
@@ -192,6 +194,7 @@ class BatchController(Controller):
         ]
         lacks_disks = len(working_disks) < roster.machines.copy_count
         stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)
+        stall = self._excuse_loaders(draft, reports, stall)
         if stall and stall.give_up:
             is_mended = stall.loss and self._set_apart(draft, stall.loss)
             self._give_up(draft, replace(stall, loss=None) if is_mended else stall)

@@ -246,8 +246,8 @@ class RunController(Controller):
         start = restart_point(draft.saved)
         shards = starting_shards(run, draft.saved, start.serial)
         assert shards is not None
-        if absent := [shard for shard in shards + run.bra_shards if not roster.machines.places(shard.file)]:
-            return why_not_loadable(roster, draft.saved, absent)
+        if stall := why_not_loadable(roster, draft, shards + run.bra_shards):
+            return stall
         if stall := why_memory_is_awaited(run, roster, sum(size_of(shard.file) for shard in shards)):
             return stall
         if not self._may_lose_more(workers):
@@ -345,6 +345,7 @@ class RunController(Controller):
         must_wait = bool(unwritten) or self._checkpoints.waits_for_last_copies(reports)
         must_wait |= self.state is RunState.SUSPENDING and self._checkpoints.is_being_saved
         stall = self.health.check(plan, reports, progress, excused=lacks_disks or must_save or must_wait)
+        stall = self._excuse_loaders(draft, reports, stall)
         if not (stall and stall.give_up) and not self._supply_files(draft, plan, reports):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
@@ -387,7 +388,8 @@ class RunController(Controller):
         shards = starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ()
         for shard in shards + draft.run.bra_shards:
             for owner in dict.fromkeys(map(self._fallback.owner, shard.sites)):
-                self.replicator.bring(shard.file, roster.machine_of(owner))
+                machine = roster.machine_of(owner)
+                self.replicator.bring(self._name_on(machine, shard), machine)
 
     def _steer(
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool

@@ -11,12 +11,14 @@ the controller holds in memory may be lost at any time: a new one begins from th
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
 
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.files import input_name, work_name
+from bondchain.protocol.files import is_input, work_name, working_copy_of
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
 from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.shares import Claim
@@ -28,9 +30,10 @@ from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, ShardsToLoad, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import FailureTracker, why_set_aside
-from bondchain.protocol.run.stalls import Stall, why_no_node_can_run
+from bondchain.protocol.run.stalls import Stall, why_no_node_can_run, why_not_loadable
 from bondchain.protocol.run.state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state
 from bondchain.protocol.run.timeline import Timeline
+from bondchain.schemas.shards import Shard
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
 
@@ -176,24 +179,41 @@ class Controller(ABC):
 
     def _supply_files(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> bool:
         """Bring files to the participants that are still loading. False if those files no longer exist."""
-        run, nodes = draft.run, self._roster.nodes
-        shards = starting_shards(run, draft.saved, plan.start)
-        to_load = ShardsToLoad(shards or ())
-        of_bra = ShardsToLoad(run.spec.inputs.bra)
-        for name, participant in participants.still_loading(plan, reports).items():
-            if name not in nodes:
-                continue
-            if shards is None and participant.brings_sites:
+        run, loading = draft.run, participants.still_loading(plan, reports)
+        is_start_gone = starting_shards(run, draft.saved, plan.start) is None
+        for name, shards in self._awaited_shards(draft, plan, reports):
+            if is_start_gone and loading[name].brings_sites:
                 return False
+            machine = self._roster.machine_of(name)
             files = [work_name(run.id, run.spec.inputs.program), work_name(run.id, run.spec.inputs.request)]
-            files += [shard.file for shard in to_load.of(participant)]
-            files += [input_name(run.id, shard.file) for shard in of_bra.of(participant)]
-            if (outline := run.spec.outline) and len(outline.large) < outline.member_count:
-                # Each small member needs the whole of both states.
-                files += run.start_files + [shard.file for shard in run.bra_shards]
-            for file in files:
-                self.replicator.supply(file, nodes[name].identity.machine)
+            for file in files + [self._name_on(machine, shard) for shard in shards]:
+                self.replicator.supply(file, machine)
         return True
+
+    def _awaited_shards(
+        self, draft: Draft, plan: AttemptPlan, reports: Reports
+    ) -> Iterator[tuple[str, tuple[Shard, ...]]]:
+        """Those of each known participant that is still loading."""
+        to_load = ShardsToLoad(starting_shards(draft.run, draft.saved, plan.start) or ())
+        of_bra, for_all = ShardsToLoad(draft.run.bra_shards), participants.whole_states(draft.run)
+        for name, participant in participants.still_loading(plan, reports).items():
+            if name in self._roster.nodes:
+                yield name, to_load.of(participant) + of_bra.of(participant) + for_all
+
+    def _name_on(self, machine: str, shard: Shard) -> str:
+        """A machine that does not keep an input gets a working copy, which goes when the job is over."""
+        needs_working_copy = is_input(shard.file) and not self._roster.machines.has(machine, shard.file)
+        return working_copy_of(shard.file) if needs_working_copy else shard.file
+
+    def _excuse_loaders(self, draft: Draft, reports: Reports, stall: Stall | None) -> Stall | None:
+        """An attempt that waits for shards which have gone out of reach ends before its nodes are blamed."""
+        if stall is None or stall.give_up or self.health.check_silence(draft.plan):
+            return stall
+        awaited = (shard for _, own in self._awaited_shards(draft, draft.plan, reports) for shard in own)
+        if (missing := why_not_loadable(self._roster, draft, awaited)) is None:
+            return stall
+        machines = self._roster.machines
+        return replace(missing, give_up=not any(map(machines.is_listing, machines)))
 
     # Ending an attempt.
 

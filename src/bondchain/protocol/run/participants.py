@@ -10,11 +10,10 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import input_name
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Participant, Run, Saved
 from bondchain.protocol.messages import RunReport
-from bondchain.schemas.shards import Shard, content_of
+from bondchain.schemas.shards import Shard
 
 Reports = dict[str, RunReport]  # By the name of the node.
 
@@ -90,9 +89,14 @@ def joining(name: str, version: int, roster: Roster, loads: tuple[int, int] = (0
     return Participant(identity.incarnation, identity.files_address, version, loads, guest=identity.guest)
 
 
+def whole_states(run: Run) -> tuple[Shard, ...]:
+    """The start state and the bra of a list with small members, since each of those needs all of both."""
+    has_small_members = (outline := run.spec.outline) and len(outline.large) < outline.member_count
+    return run.start_shards + run.bra_shards if has_small_members else ()
+
+
 def starting_shards(run: Run, saved: Saved, serial: int) -> tuple[Shard, ...] | None:
     """What an attempt loads if it begins from this manifest, or None if the manifest is no more."""
     if serial == 0:
-        start = run.spec.inputs.start
-        return tuple(Shard(input_name(run.id, content_of(shard.file)), shard.sites) for shard in start)
+        return run.start_shards
     return next((manifest.shards for manifest in saved.manifests if manifest.serial == serial), None)

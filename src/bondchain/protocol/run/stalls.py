@@ -4,7 +4,7 @@ The stalls of an attempt that is under way are found in health.py.
 docs/operating/troubleshooting.md lists all the reasons.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
@@ -13,7 +13,8 @@ from bondchain.protocol.cluster.losses import if_replaced, name_sites, why_lacki
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import cannot_save
 from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
-from bondchain.protocol.ledger import AttemptPlan, Run, Saved
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.ledger import AttemptPlan, Run
 from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
 from bondchain.protocol.placement.speeds import Worker
@@ -141,13 +142,15 @@ def why_nothing_is_saved(roster: Roster) -> str:
     )
 
 
-def why_not_loadable(roster: Roster, saved: Saved, absent: Sequence[Shard]) -> Stall:
-    """For a run whose next attempt needs these shards, which are out of reach."""
-    holders = sorted({machine for shard in absent for machine in saved.copies.get(shard.file, ())})
+def why_not_loadable(roster: Roster, draft: Draft, shards: Iterable[Shard]) -> Stall | None:
+    """For a run whose attempt needs these shards. None if all are in reach."""
+    if not (absent := [shard for shard in dict.fromkeys(shards) if not roster.machines.places(shard.file)]):
+        return None
+    holders = sorted({machine for shard in absent for machine in draft.holders_of(shard.file)})
     nodes = (name for name in roster.nodes if roster.machine_of(name) in holders)
     silent = tuple(name for name in nodes if not roster.responsive(name))
     # A note holds no sites, but none can be loaded without it.
-    sites = name_sites(site for shard in absent for site in shard.sites) or "of the start state or the bra"
+    sites = name_sites({site for shard in absent for site in shard.sites}) or "of the start state or the bra"
     return Stall(why_sites_are_missing(roster, sites, holders, [shard.file for shard in absent]), silent)
 
 
