@@ -99,3 +99,9 @@ def test_a_rack_is_named_by_an_option_an_entry_or_a_pattern(tmp_path: Path) -> N
     assert config.machine("hq-a2", rack="given").rack == "given"
     with pytest.raises(BadInput, match="cannot name a rack"):
         config.machine("hq-a1", rack="two words")
+
+
+@pytest.mark.parametrize(("guest", "copy_count"), [("true", 1), ("false", 2)])
+def test_a_listed_guest_calls_for_no_second_copy(tmp_path: Path, guest: str, copy_count: int) -> None:
+    text = f'{ONE}machines = [{{name = "g", host = "127.0.0.2", guest = {guest}}}]'
+    assert load(tmp_path, text).copy_count == copy_count

@@ -195,12 +195,12 @@ class Config(_Section, frozen=True, kw_only=True):
 
     @property
     def copy_count(self) -> int:
-        """On how many machines everything is saved: two, unless the file knows of only one.
+        """On how many machines everything is saved: two, unless the file knows of only one, guests aside.
 
         Even then it is two, from the moment at which a second machine joins (protocol/cluster/roster.py).
         """
         known = {each.name for each in self.machines} | {each.machine for each in self.coordinators}
-        return min(2, len(known))
+        return 2 if len(known - {each.name for each in self.machines if each.guest}) > 1 else 1
 
     def save(self, path: Path) -> None:
         """Replace the file in one step. Paths inside its folder are written relative, so it can be moved."""
