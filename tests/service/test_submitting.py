@@ -273,6 +273,20 @@ def test_a_full_quota_refuses_new_runs_and_loses_no_old_one(cluster, tmp_path):
     assert client.submit(circuit, submission()) not in runs
 
 
+def test_submissions_that_are_sent_at_once_keep_to_the_quota(cluster, tmp_path):
+    client, circuit = cluster.user().client, bell(tmp_path)
+
+    def submit(key):
+        try:
+            return client.submit(circuit, submission(key=key))
+        except BadInput as refusal:
+            return refusal
+
+    with ThreadPoolExecutor(8) as pool:
+        refusals = [each for each in pool.map(submit, "abcdefgh") if isinstance(each, BadInput)]
+    assert len(refusals) == 5 and all("you keep 3 runs" in str(each) for each in refusals)
+
+
 @pytest.mark.parametrize("forgotten", [0, 9_950])
 @pytest.mark.parametrize("is_crowded", [False, True])
 def test_long_histories_count_against_their_owner_until_they_are_shortened(

@@ -22,6 +22,7 @@ from bondchain.circuit.sandbox.parent import warm_up
 from bondchain.errors import BadInput, CompilerLost
 from bondchain.protocol.drafts import draft_job
 from bondchain.protocol.leader.commands import Submit
+from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Spec
@@ -229,7 +230,8 @@ class Submissions:
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
                 may_be_queued.set()
-                job = await on_thread(self._process.ask, Submit(spec, folder), ticket)
+                command = Submit(spec, folder, None if caller.operator else self._most_kept)
+                job = await on_thread(self._process.ask, command, ticket)
                 await self._wait_until_confirmed(job, spec)
             return job
         finally:
@@ -305,22 +307,17 @@ class Submissions:
         return spec
 
     def _check_quota(self, user: str, key: str) -> None:
-        """Nothing is ever deleted to make room: only its owner knows which result can go."""
         with self._process.leading() as term:
             if term.ledger.find(user, key):
                 return
-            own = term.ledger.jobs_of(user)
-            saved = [term.ledger.saved[run.id] for job in own for run in term.ledger.runs_in(job)]
             size_bytes = stored_bytes(term.ledger, user)
-        if why := why_over_quota(size_bytes, STORED_BYTES_PER_USER, self._process.roster.store_room):
-            raise Refused(why)
-        kept_bytes, limits = sum(each.size_bytes for each in saved), self._limits
-        if len(own) >= limits.kept_runs or kept_bytes >= limits.kept_bytes:
-            raise Refused(
-                f"you keep {len(own):,} runs of {kept_bytes / 2**30:.3g} GiB in all, and the limits are "
-                f"{limits.kept_runs:,} runs and {limits.kept_bytes / 2**30:.3g} GiB.\n"
-                "  To fix: fetch the results that you need, then `bondchain delete` some runs."
-            )
+            if why := why_over_quota(size_bytes, STORED_BYTES_PER_USER, self._process.roster.store_room):
+                raise Refused(why)
+            self._most_kept.check_allows_another(user, term.ledger)
+
+    @property
+    def _most_kept(self) -> KeptLimits:
+        return KeptLimits(self._limits.kept_runs, self._limits.kept_bytes)
 
 
 class _NoiseAlone(msgspec.Struct):

@@ -8,9 +8,12 @@ from bondchain.protocol.leader.status import job_status
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
+from bondchain.service.kept_states import kept_shards
 from tests.simulation.files.test_absent_disks import command
+from tests.simulation.files.test_finished_results import TWO_CAPS, finish, from_a_state, given_caps
 from tests.simulation.files.test_restored_store import JOBS, ledger_of, story, until_done, without_adoption
 from tests.simulation.files.test_taking_back import SERIES, all_saved, submit, suspend
+from tests.simulation.harness.owner import owner_of
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
@@ -94,3 +97,20 @@ def test_a_list_goes_on_without_the_checkpoints_of_its_batches(monkeypatch):
         assert "`bondchain resume r1 --recompute`" in ledger_of(cluster).runs["r1"].reason
         recompute(cluster)
         until_done(cluster, "r1")
+
+
+@pytest.mark.parametrize("part", ["/checkpoint-", "/points/"])
+@pytest.mark.parametrize(("workload", "ladder"), [(from_a_state, None), (given_caps, TWO_CAPS)])
+def test_a_finished_job_computes_its_missing_files_again(workload, ladder, part):
+    with owner_of(workload()) as owner:
+        finish(owner, ladder)
+        cluster, result = owner.cluster, owner.result()
+        cluster.world.run_for(10)
+        owner._watcher.harmed.update(owner.ledger.runs)
+        take_away(cluster, part)
+        cluster.world.run_for(10)
+        recompute(cluster)
+        assert owner.job.phase == "active"
+        owner.wait_until("done")
+        assert all(cluster.files(name) for saved in owner.ledger.saved.values() for name in saved.copies)
+        assert kept_shards(owner.ledger, "r1") and owner.result().state_digest == result.state_digest

@@ -14,6 +14,7 @@
     runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes
     store_quota.py  pausing the runs of one who would fill the store
+    kept_limits.py  how many jobs and bytes a researcher may keep
     binding.py      which arithmetic a job is bound to
     jobs.py         starting and stopping the members of a job, as its policy asks
     reads.py        reading files without holding up a tick

@@ -7,9 +7,10 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from bondchain.protocol import revocations
-from bondchain.protocol.cluster.giving_up import give_up
+from bondchain.protocol.cluster.giving_up import follow_inputs, give_up
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
-from bondchain.protocol.leader.jobs import member_spec, outline_of_points
+from bondchain.protocol.leader.jobs import follow_runs, member_spec, outline_of_points
+from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.ledger import (
     COMPILER_EDITION,
     UNFINISHED,
@@ -38,6 +39,7 @@ REMEMBERED_SUBJECTS = 2**15  # Far more than are named while one circuit compile
 class Submit(Struct, frozen=True):
     spec: Spec
     folder: str  # On the leader's machine; it holds the inputs until the job is confirmed.
+    most_kept: KeptLimits | None = None  # An operator has none.
 
 
 class Cancel(Struct, frozen=True):
@@ -362,6 +364,13 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
         if job.phase == "done":  # This is a repeat.
             return
         command = replace(command, held=bool(command.held))  # A job that stays suspended cannot end.
+    if job.phase == "done" and _give_up_files(draft, command.without):
+        if isinstance(draft, JobDraft):
+            follow_runs(draft)
+        else:
+            follow_inputs(draft)
+        if (job := draft.entry).phase != "active":
+            return
     if job.phase != "active":
         raise Refused(f"run {job.id} {'is not confirmed yet' if job.phase == 'staging' else 'has ended'}")
     if command.new_arithmetic:
@@ -369,9 +378,7 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
             raise Refused(f"run {job.id} cannot go on: {OUTDATED_PROGRAM}")
         if not job.wants_new_arithmetic:
             draft.update(wants_new_arithmetic=True)
-    for run in draft.runs:
-        if lost := set(command.without.intersection(run.saved.copies)):
-            give_up(run, lost)
+    _give_up_files(draft, command.without)
     if command.priority is not None:
         _set_tuning(draft, replace(job.spec.tuning, priority=command.priority))
     if command.held is False:
@@ -379,6 +386,14 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
     if command.held not in (None, job.held):
         for each in (draft, *draft.runs):
             each.update(held=command.held)
+
+
+def _give_up_files(draft: Draft | JobDraft, files: frozenset[str]) -> bool:
+    """Say whether the job had any of them."""
+    losers = [run for run in draft.runs if not files.isdisjoint(run.saved.copies)]
+    for run in losers:
+        give_up(run, set(files.intersection(run.saved.copies)))
+    return bool(losers)
 
 
 def _accept_estimate(draft: Draft | JobDraft) -> None:

@@ -266,6 +266,9 @@ class Term:
                 self.call_order.note(ask.command, ask.ticket, ledger)
                 self._disks.check_allows(ask.command)
                 if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
+                    spec, limits = ask.command.spec, ask.command.most_kept
+                    if limits and not ledger.find(spec.owner, spec.key):
+                        limits.check_allows_another(spec.owner, self.ledger, ledger)
                     # The tag makes the full id new. This keeps the short one from naming a stray too.
                     last_run = max(ledger.cluster.last_run, self._disks.highest_listed_job())
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
