@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.hang_timer import HangTimer, TimedFile
+from bondchain.runtime.hang_timer import HangTimer, ReadTimer, TimedFile, TimedReads
 
 
 @pytest.fixture
@@ -18,7 +18,7 @@ def wait(monkeypatch):
     def wait(timer, for_s, step_s=1):
         for _ in range(for_s // step_s):
             clock.now_s += step_s
-            hung_s = timer.hung_write_s()
+            hung_s = timer.hung_read_s() if isinstance(timer, ReadTimer) else timer.hung_write_s()
         return hung_s
 
     return wait
@@ -81,3 +81,36 @@ def test_a_pause_of_the_process_is_not_held_against_the_disk(wait):
     timer = HangTimer()
     with timer.timing():
         assert wait(timer, 60, step_s=60) == 1
+
+
+def test_a_read_hangs_although_other_reads_and_writes_get_on(tmp_path, wait):
+    disk = Disk(system := FileSystem(tmp_path))
+    with system.reads.timing("an old file"):
+        for _ in range(20):
+            disk.open(disk.write("r1/points", ".point", lambda file: file.write(b"values"))).close()
+            hung_s = wait(system.reads, 1)
+        assert hung_s == 20
+    assert wait(system.reads, 1) == 0
+
+
+def test_a_large_read_on_a_slow_disk_does_not_hang(tmp_path, wait):
+    timer, seen_s = ReadTimer(HangTimer()), []
+
+    class Slow(io.FileIO):
+        def readinto(self, buffer):
+            seen_s.append(wait(timer, 1 + len(buffer) // 10**6))
+            return super().readinto(buffer)
+
+    (tmp_path / "file").write_bytes(data := bytes(20 * 10**6))
+    with io.BufferedReader(TimedReads(Slow(tmp_path / "file"), "file", timer)) as file:
+        assert file.read(len(data)) == data
+    assert max(seen_s) == 2
+
+
+def test_neither_large_writes_nor_a_pause_make_a_read_hang(wait):
+    timer = ReadTimer(changes := HangTimer())
+    with timer.timing("file"):
+        with changes.timing(size_bytes=10**9):
+            assert wait(timer, 100) == 0
+        assert wait(timer, 60, step_s=60) == 1
+        timer.check("file")

@@ -12,7 +12,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     disk.py         a machine's folder, where a file appears whole or not at all
     etcd_headroom.py the room that its files leave to etcd
     hang_timer.py   noticing that a write or a read hangs
-    impatient_disk.py  a coordinator's disk, whose reads are given up if they hang
+    impatient_disk.py a coordinator's disk, whose reads are given up if they hang
     checked_file.py an open file that gives only the bytes that were checked
     watched_file.py an open file whose reads and writes can be followed and stopped
     poured_file.py  a file that is served from memory, while the disk takes no writes

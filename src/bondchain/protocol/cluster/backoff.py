@@ -13,8 +13,8 @@ class Why(IntEnum):  # A plain Enum is hashed by Python code, for each machine a
     STALLED = auto()  # A node that an attempt was given up for. It gets no work.
     DISK_FAILED = auto()  # A machine that has reported an error. It gets no work and no copies.
     CANNOT_SAVE = auto()  # A machine that is late with a file of its own. Likewise.
-    HUNG_DISK = auto()  # A machine on which a write or a read does not return. Likewise, until it does.
-    READ_HANGS = auto()  # Such a machine, if it is a read. Its copies are made again on others.
+    HUNG_DISK = auto()  # A machine on which a write does not return. Likewise, but only until it does.
+    READ_HANGS = auto()  # One on which a read does not. Likewise, and its copies are made again on others.
     READ_WAITS = auto()  # A machine on which a read has been overdue for a moment. It is the last source.
     WRITE_WAITS = auto()  # A machine on which a write has been overdue for a moment. It gets no copies.
     LATE = auto()  # A machine that is late with other machines' files. It gets no copies.

@@ -47,7 +47,8 @@ REMEMBERED_LIVES = 64
 REPAIR_TAKES_S = 30.0  # To notice that a machine is silent, and to copy its few gigabytes of a checkpoint.
 THIRD_COPIES_FOR_S = 6 * 3600.0  # Machines that are taken away in groups may be so only every few hours.
 
-_DISK_TROUBLES = Why.DISK_FAILED, Why.CANNOT_SAVE, Why.HUNG_DISK
+_WRITE_TROUBLES = Why.DISK_FAILED, Why.CANNOT_SAVE, Why.HUNG_DISK
+_DISK_TROUBLES = *_WRITE_TROUBLES, Why.READ_HANGS
 
 
 class Roster:
@@ -347,6 +348,10 @@ class Roster:
         """Is its disk in such trouble that it gets neither work nor copies?"""
         return self.backoff.holds(machine, *_DISK_TROUBLES)
 
+    def fails_to_write(self, machine: str) -> bool:
+        """A disk that is excluded only for its reads still saves, if there is no other."""
+        return self.backoff.holds(machine, *_WRITE_TROUBLES)
+
     def excluded_machines(self) -> set[str]:
         return {machine for why in _DISK_TROUBLES for machine in self.backoff.details(why)}
 
@@ -364,8 +369,7 @@ class Roster:
             self.backoff.add(machine, Why.READ_WAITS, SILENT_AFTER_S)
         if hung_s >= HUNG_READ_S:
             detail = f"a read has waited for over {HUNG_READ_S:g} s"
-            self.backoff.add(machine, Why.HUNG_DISK, SILENT_AFTER_S, detail)
-            self.backoff.add(machine, Why.READ_HANGS, SILENT_AFTER_S)
+            self.backoff.add(machine, Why.READ_HANGS, SILENT_AFTER_S, detail)
 
     def keeps_readers_waiting(self, machine: str) -> bool:
         return self.backoff.holds(machine, Why.READ_WAITS)
@@ -383,7 +387,8 @@ class Roster:
 
     def has_working_disk(self, machine: str) -> bool:
         """One that is late with its copies may only be busy, so that is not held against it here."""
-        return self.machines.is_listed(machine) and not self.takes_no_writes(machine)
+        is_in_trouble = self.takes_no_writes(machine) or self.do_reads_hang(machine)
+        return self.machines.is_listed(machine) and not is_in_trouble
 
     def takes_no_writes(self, machine: str) -> bool:
         return self.backoff.holds(machine, Why.DISK_FAILED, Why.HUNG_DISK)

@@ -19,7 +19,7 @@ def saves_elsewhere(roster: Roster, machine: str) -> bool:
 
 def cannot_save(roster: Roster, machine: str) -> bool:
     """Neither on its own disk nor on others."""
-    return roster.is_excluded(machine) and not saves_elsewhere(roster, machine)
+    return roster.fails_to_write(machine) and not saves_elsewhere(roster, machine)
 
 
 def holder_of(roster: Roster, original: FileCopy) -> Identity | None:

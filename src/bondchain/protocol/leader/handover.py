@@ -50,6 +50,8 @@ PROBE_AFTER_S = 3.0  # Without an error. Writes that fail are tried again sooner
 DOUBT_GUESTS_FOR_S = 3600.0
 REVOCATION_SPREADS_S = 10.0  # Followers read of it within 5 s, and their older posts are then soon stale.
 
+_HANGS = Why.HUNG_DISK, Why.READ_HANGS
+
 
 class Reachability(Struct, frozen=True):
     serial: int  # Changes with every post. Clocks are never compared.
@@ -104,7 +106,7 @@ class Handover:
     def _may_have_healed(self) -> bool:
         """Nothing speaks against the disk but errors that have ceased."""
         roster, machine = self._roster, self._machine
-        answers = roster.machines.is_listed(machine) and not roster.backoff.holds(machine, Why.HUNG_DISK)
+        answers = roster.machines.is_listed(machine) and not roster.backoff.holds(machine, *_HANGS)
         return answers and self._clock.now_s - self._disk_failed_s >= PROBE_AFTER_S
 
     def finish_probe(self, has_passed: bool) -> None:
@@ -119,7 +121,7 @@ class Handover:
         could_lead = machine in roster.machines and not has_failing_disk
         node_count = self._count_nodes(CLAIM_WITHIN_S) if could_lead else 0
         guest_count = self._count_guests(CLAIM_WITHIN_S) if could_lead else 0
-        self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK, Why.HUNG_DISK) else free_bytes
+        self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK, *_HANGS) else free_bytes
         self._post_serial += 1
         return Reachability(self._post_serial, node_count, self._free_bytes, guest_count)
 

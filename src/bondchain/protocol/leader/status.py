@@ -45,6 +45,7 @@ MOST_LONG_TASKS = 32  # In one status.
 _WARNINGS_OF_MACHINES = {
     Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
     Why.HUNG_DISK: "the disk of {machine} does not answer, so nothing is saved there: {detail}",
+    Why.READ_HANGS: "the disk of {machine} does not answer, so work and copies go elsewhere: {detail}",
     Why.SLOW_DISK: "the disk of {machine} is slow, so new work and copies go elsewhere: {detail}",
     Why.FALSE_NAME: "{machine} names files that cannot be its own, so it is not listened to. Revoke it",
     Why.STARVED: "{machine} is starved of CPU time, so new work goes elsewhere: {detail}",
@@ -401,7 +402,8 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 pace_of(node.report.timings),
             )
         )
-    disk_errors = roster.backoff.details(Why.HUNG_DISK) | roster.backoff.details(Why.DISK_FAILED)
+    disk_errors = roster.backoff.details(Why.READ_HANGS)
+    disk_errors |= roster.backoff.details(Why.HUNG_DISK) | roster.backoff.details(Why.DISK_FAILED)
     foreign = (name for name, machine in roster.machines.items() if machine.is_foreign)
     disk_errors |= dict.fromkeys(foreign, "its data folder belongs to another store")
     return [

@@ -190,7 +190,7 @@ class BatchController(Controller):
             return None
         participants = self._save_checkpoints(draft, participants, reports)
         working_disks = [
-            machine for machine in roster.machines.storage_machines() if not roster.is_excluded(machine)
+            machine for machine in roster.machines.storage_machines() if not roster.fails_to_write(machine)
         ]
         lacks_disks = len(working_disks) < roster.machines.copy_count
         stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)

@@ -204,7 +204,7 @@ class Checkpoints:
             draft.save(copies, points=tuple(points))
             return False
         working_disks = [
-            machine for machine in roster.machines.storage_machines() if not roster.is_excluded(machine)
+            machine for machine in roster.machines.storage_machines() if not roster.fails_to_write(machine)
         ]
         return len(working_disks) < roster.machines.copy_count
 

@@ -42,7 +42,12 @@ AVOID_FOR_PATIENCES = 6  # Whoever an attempt was given up for.
 COPY_PATIENCES = 4  # A finished reading is given so many more, to try one machine after another.
 MOST_DOUBLINGS = 8  # Of the patience. It is then 43 minutes by default, and 7 hours for a task that computes.
 
-_AILMENTS = {Why.DISK_FAILED: "failing", Why.HUNG_DISK: "not answering", Why.SLOW_DISK: "slow"}
+_AILMENTS = {
+    Why.DISK_FAILED: "failing",
+    Why.HUNG_DISK: "not answering",
+    Why.READ_HANGS: "not answering",
+    Why.SLOW_DISK: "slow",
+}
 
 
 class _Unanswered(NamedTuple):
