@@ -25,7 +25,7 @@ Not tried: etcd, cut links, a reverse proxy, lists over raw HTTP, qiskit-machine
 
 Seen once, with `tests/open_bugs/stalled_reads.py`:
 
-- A worker whose reads of older files hang is given sites again and again. The run was rolled back twice for it in a minute, and no warning named the disk.
+- A node reads its program's pages on its main thread. If that read hangs, the node falls silent and is replaced, but no warning names the disk.
 - When its reads of new files hung too, a checkpoint stood for 40 s, and the run then lost 90,000 gates, though its sites had left that worker.
 
 From reading the code:

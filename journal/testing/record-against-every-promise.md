@@ -86,8 +86,8 @@ It added P43 (1 frozen worker of a killed node) and P67 (1 revoked machine that 
 | It needs more machines or time, or is about design | B10, B11, B12, B13, B14, P46b, P51a, P72, P113 |
 | A record could, but these had no such fault, call or check | P8a, P9b, P45a, P46a, P47a, P47b, P50, P59, P64d, P67a, P73a, P73b, P73c, P86, P94, P101, P102, P108, P112, P123 |
 
-[list]: ../../tests/open_bugs/faults/list_without_its_start_state_blames_sound_nodes.py
-[reads]: ../../tests/open_bugs/faults/leader_whose_reads_hang_withholds_results.py
+[list]: ../bugs/states/a-list-without-its-state-blamed-sound-nodes.md
+[reads]: ../bugs/disks/a-disk-whose-reads-hung-went-unnoticed.md
 [stray]: ../../tests/open_bugs/core/deleted_sweep_stays_on_the_disks.py
-[copies]: ../../tests/open_bugs/saving/list_leaves_its_start_state_on_every_machine.py
+[copies]: ../bugs/states/a-list-left-its-state-on-every-machine.md
 [status]: ../../tests/open_bugs/core/adopted_result_has_a_false_status.py
