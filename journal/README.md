@@ -89,6 +89,7 @@ Release 0.3 added these:
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](readout/wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
+| [shared-losses.md](readout/shared-losses.md) | Why a bar counts every loss in full, and why no tolerance trusts an estimate alone |
 | [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
 | [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
 | [held-states.md](readout/held-states.md) | How a state of another program gets its charges and its canonical form |
@@ -149,6 +150,7 @@ Release 0.3 added these:
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 | [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |

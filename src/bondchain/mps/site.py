@@ -80,8 +80,10 @@ RUNNING_TOTALS = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is f
 # The running totals that a run takes over from the saved state that it starts from.
 ERRORS = (
     *("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred"),
-    *("path_amplitude", "interference", "surprise"),
+    *("path_amplitude", "interference", "surprise", "crossed_weight"),
 )
+# Before 0.2, nothing traced where a loss went. These totals say that any may have reached the site.
+UNTRACED = {"reweighted": 1.0, "crossed_weight": 1.0}
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 _SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
 # For a time between releases 0.1 and 0.2, shards had one more field before `blurred`. It is ignored.
@@ -130,9 +132,11 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
         return [_read_site(shard, row) for row in rows if wanted is None or row["index"] in wanted]
 
 
-def read_site_indices(file: IO[bytes]) -> tuple[int, ...]:
+def read_layer_and_indices(file: IO[bytes]) -> tuple[int, ...]:
+    """The largest `layer` among a shard's sites, and then the index of each."""
     with zipfile.ZipFile(file) as shard:
-        return tuple(_read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)["index"].tolist())
+        table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
+    return int(table["layer"].max(initial=0)), *table["index"].tolist()
 
 
 def may_hide_warm_gates(file: IO[bytes], even_without_gates: bool) -> bool:
@@ -199,6 +203,8 @@ def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:
     scalars.pop("same_from_cap", None)
     # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
     scalars.setdefault("discarded_amplitude", math.sqrt(max(1, scalars["clock"]) * abs(scalars["discarded"])))
+    if scalars["clock"] and "path_amplitude" not in scalars:
+        scalars |= UNTRACED
     return Site(tensor=tensor, schmidt=schmidt, **scalars)
 
 

@@ -13,6 +13,7 @@ from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.mps.allowances import compiler_error
 from bondchain.mps.charges import symmetry_warnings
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
@@ -72,6 +73,7 @@ def assemble(
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
+        compiler_error=compiler_error(header),
         settings=_settings(truncation, request),
         timing=replace(
             timing,
@@ -238,6 +240,8 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         discarded_amplitudes=pack(point.discarded_amplitudes),
         site_totals=point.site_totals,
         other_order=None if order == last_order else order,
+        readout_mismatch=point.readout_mismatch,
+        compiler_error=compiler_error(header),
     )
 
 

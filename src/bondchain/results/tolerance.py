@@ -11,9 +11,8 @@ Most of the time goes into the last rung, so the cap doubles until the goal look
 of the weight discarded near the observables is extrapolated along the square root of the cap, and the errors
 as a power of that weight. journal/readout/tolerance.md and error-estimates.md have the measurements.
 
-Even a bar now and then misses. And a climb ends at the first bar that is small enough, so it favours those
-that are too small. The second stage therefore ends only at bars that leave a `MARGIN`, and only if the worst
-that the losses can do is below `MOST_TOLERANCES`.
+No estimate can see every loss that both caps share. So the first stage also asks that the worst which the
+losses can do, the bars' *guard*, be below the tolerance. The second ends only at bars that leave a `MARGIN`.
 """
 
 import math
@@ -30,15 +29,14 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import Exposure, with_error_bars
-from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Terms, worst_errors
+from bondchain.results.evidence import FAR_ENOUGH, Comparison, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
-MOST_TOLERANCES = 2  # No value may be off by so many tolerances, even if all losses conspire.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
-WEIGHT_EXPONENT = 0.8  # Bars and estimates shrink about as this power of the discarded weight.
+WEIGHT_EXPONENT = 0.7  # The errors that decide shrink about as this power of the discarded weight.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 HOPELESS = 60.0  # Twice the cap seldom makes up for bars that miss the tolerance by such a factor.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
@@ -124,7 +122,8 @@ class CapSearch:
         worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
         rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
         errors = {trust: deciding_error(result, trust) for trust in get_args(Trust)}
-        return _EndedRung(replace(rung, largest_estimate=errors["estimate"]), weight, cut_nothing, errors)
+        rung = replace(rung, largest_estimate=largest_estimate(result))
+        return _EndedRung(rung, weight, cut_nothing, errors)
 
     def _result(self, cap: int, points: PointsByCap) -> Result:
         return assemble(self._header, replace(self._truncation, max_bond=cap), self._request, points[cap], "")
@@ -171,14 +170,13 @@ def _largest(rows: _Rows, groups_of_tables: Iterable[Iterable[_Rows]]) -> Bar:
 
 def deciding_error(result: Result, trust: Trust) -> Bar:
     """What must be below the tolerance."""
-    if trust == "estimate":
-        return largest_estimate(result)
-    if (bar := largest_bar(result)) is None:
+    if trust == "bars":
+        return None if (bar := largest_bar(result)) is None else MARGIN * bar
+    if (estimate := largest_estimate(result)) is None:
         return None
-    terms = Terms(result.settings.request, result)
-    last = result.probes[-1]  # Losses and light cones only grow.
-    worst = max(float(worst_errors(part, last).max(initial=0)) for part in terms.parts())
-    return max(MARGIN * bar, worst / MOST_TOLERANCES)
+    parts = Comparison(result, result).parts()
+    worst = (part.worst_errors(at).max(initial=0) for part in parts for at in range(len(part.readings)))
+    return max(estimate, *map(float, worst))
 
 
 def meets_tolerance(result: Result, ladder: Ladder) -> bool:
@@ -189,15 +187,15 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     assert ladder.tolerance is not None
     last, cutoff = climb.rungs[-1], result.settings.cutoff
     bar = "some values have not converged"
-    if ladder.trust == "estimate" and last.largest_estimate is not None:
+    if ladder.trust == "estimate" and _width(last.largest_estimate) < ladder.tolerance:
+        bar = "the error estimates are small enough, but at worst what was cut can move a value by more"
+    elif ladder.trust == "estimate" and last.largest_estimate is not None:
         bar = f"an error estimate is {last.largest_estimate:.1e}"
-    elif MARGIN * _width(last.largest_bar) < ladder.tolerance:
-        bar = "the bars are small enough, but at worst what was cut can move a value by twice the tolerance"
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
     terms = Terms(result.settings.request, result)
-    least_bar = ROUNDING * max(float(part.scale.max(initial=0)) for part in terms.parts())
+    least_bar = max(float(floor_at_any_cap(part, result.probes[-1]).max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < MARGIN * least_bar:
         return f"{missed} Rounding alone makes a bar of {least_bar:.1e}, so choose a larger tolerance."
     safe_cutoff = max(_safe_cutoff(terms, result.held_count, last.layer, ladder.tolerance), LEAST_CUTOFF)
@@ -222,7 +220,7 @@ def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance:
     """With this cutoff, the worst that it can do fits into every bar that meets the tolerance.
 
     It takes an amplitude of at most its root from each bond in each layer. The bonds of a light cone add in
-    squares (evidence.py), and a sum's terms by the size of their coefficients.
+    squares (light_cones.py), and a sum's terms by the size of their coefficients.
     """
     widest_per_root = 0.0
     for terms in all_terms.parts():
@@ -241,7 +239,7 @@ def _rungs(ended: Sequence[_EndedRung]) -> tuple[Rung, ...]:
 
 
 def _climbed(ended: Sequence[_EndedRung], tolerance: float) -> Climb:
-    met = (each.rung.max_bond for each in ended if _width(each.rung.largest_estimate) < tolerance)
+    met = (each.rung.max_bond for each in ended if _width(each.errors.get("estimate")) < tolerance)
     return Climb(_rungs(ended), estimate_met_at=next(met, None))
 
 

@@ -10,9 +10,9 @@ from collections.abc import Iterable, Iterator
 
 from xxhash import xxh3_64_hexdigest
 
-from bondchain.protocol.files import CheckpointName, Label, run_of
+from bondchain.protocol.files import CheckpointName, Label, folder_of, run_of
 from bondchain.protocol.ledger import Batch, BegunBatch, GivenUp, Ledger, Run, SavedBatch, SavedPoint
-from bondchain.protocol.names import job_of
+from bondchain.protocol.names import job_of, tag_of
 from bondchain.results.arithmetic import within
 
 
@@ -33,7 +33,15 @@ def lineage_of(run: Run) -> str:
             inputs.truncation.cutoff,
         ),
     )
-    return xxh3_64_hexdigest(repr(facts).encode())[:12]
+    # Only jobs without a tag need these to tell them apart.
+    settings = inputs.truncation.precision, inputs.truncation.rule_name
+    more = () if tag_of(run.id) or settings == ("auto", "plain") else settings
+    return xxh3_64_hexdigest(repr(facts + more).encode())[:12]
+
+
+def has_lineage(file: str) -> bool:
+    named = CheckpointName.parse(folder_of(file)) or Label.parse(file)
+    return bool(named and named.lineage)
 
 
 def work_in(files: Iterable[str], lineage: str) -> GivenUp:
@@ -63,24 +71,6 @@ def is_made_up_for(ledger: Ledger, leftover: str) -> bool:
         return False
     needs_no_state = run.phase == "done" and not ledger.job(job_of(run.id)).spec.keep_state
     return needs_no_state or folder.layer < saved.newest_layer
-
-
-def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
-    """Might it hold work that its run has never saved in this store?"""
-    run, saved = ledger.runs[run_of(leftover)], ledger.saved[run_of(leftover)]
-    if run.phase == "done":
-        return False
-    if folder := CheckpointName.parse(leftover):
-        if folder.layer is None:
-            return folder.serial > run.checkpoint_serial
-        return folder.layer > saved.furthest_layer
-    if (label := Label.parse(leftover)) is None:
-        return True
-    if label.kind == "point":
-        return label.numbers[0] > saved.read_through
-    first, stop = label.numbers[:2]
-    saved_count = sum(overlap(Batch(first, stop), each.batch) for each in saved.batches)
-    return saved_count < stop - first
 
 
 def overlap(one: Batch, other: Batch) -> int:

@@ -149,6 +149,7 @@ class Term:
             with self._containment.tolerate("the tidying of folders"):
                 self.tidier.look_at(name)
         with self._containment.tolerate("the sweep of leftovers"):
+            self.tidier.settle_deletions()
             if ask := self.tidier.sweep():
                 self.asks.append(ask)
 
@@ -273,9 +274,8 @@ class Term:
                     last_run = max(ledger.cluster.last_run, self._disks.highest_listed_job())
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 is_answering, tag = self._roster.machines.is_listed, self._roster.tag
-                is_further = self.tidier.may_be_further_elsewhere
                 own, answer = carry_out(
-                    ask.command, ledger, self._clock.wall_s, is_answering, tag, is_further
+                    ask.command, ledger, self._clock.wall_s, is_answering, tag, self.tidier.tombstone_for
                 )
                 if checked(own):
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
@@ -381,6 +381,8 @@ class Term:
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
             self._adoptions.look_at(draft)
+            if self._adoptions.holds_up(draft.run):
+                return
         # One that has taken back a fork has its earlier arithmetic, until its job moves it again.
         if draft.run.phase == "active" and draft.run.arithmetic == run.arithmetic:
             self._runs.decide(draft, workers)

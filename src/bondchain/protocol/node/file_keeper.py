@@ -92,7 +92,7 @@ class FileKeeper:
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._set_aside: set[str] = set()  # Those of them that could not be read.
         self._drain_id = ""  # From the file DRAINED.
-        self._fresh_mark = FreshMark()
+        self._fresh_mark, self._noted_mark = FreshMark(), ""
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
         self._changed_during_scan: set[str] = set()  # The scan under way may be wrong about these.
@@ -101,7 +101,7 @@ class FileKeeper:
         self._serial = 0  # Of the newest inventory.
         self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
         self._just_read: set[str] = set()  # Those of them that it had asked to have read.
-        self._sites_in: dict[str, tuple[int, ...]] = {}  # Of those of them whose sites it had asked for.
+        self._summaries: dict[str, tuple[int, ...]] = {}  # Of those of them that it had asked about.
         self._long_on_its_way: tuple[int, float] | None = None  # Its serial, and when it was last sent.
         self._jobs_to_list: dict[str, list[str]] = {}  # With their runs. The last is listed first.
         # What may start next.
@@ -125,7 +125,7 @@ class FileKeeper:
                 self._long_on_its_way = None
                 self._node.has_news |= seen < self._serial
         self._just_read &= self._unheard.keys()
-        self._sites_in = {name: sites for name, sites in self._sites_in.items() if name in self._unheard}
+        self._summaries = {name: each for name, each in self._summaries.items() if name in self._unheard}
         self._failed_fetches &= {transfer.name for transfer in file_orders.transfers}
         for task in self._fetch_rates:
             if task.transfer.name in file_orders.called_off:
@@ -151,7 +151,8 @@ class FileKeeper:
             read=tuple(sorted(self._just_read)),
             fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
-            sites_in=dict(self._sites_in),
+            summaries=dict(self._summaries),
+            noted_mark=self._noted_mark,
         )
 
     @property
@@ -257,7 +258,7 @@ class FileKeeper:
                 if transfer.must_read:
                     self._just_read.add(transfer.name)
                 if isinstance(result, tuple):
-                    self._sites_in[transfer.name] = result
+                    self._summaries[transfer.name] = result
             case WriteMark(), str() as name if key == FRESH:
                 self._fresh_mark.note_write(name)
                 self._not_before_s.pop("scan", None)
@@ -398,7 +399,8 @@ class FileKeeper:
     def _scan(self) -> None:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
         self._fresh_mark.note_scan_start()
-        self._start_scan(ScanFiles(known, self._orders.keeper_epoch), SCAN_EVERY_S + len(known) / 1000)
+        task = ScanFiles(known, self._orders.keeper_epoch, self._orders.store_id, self._orders.expected_mark)
+        self._start_scan(task, SCAN_EVERY_S + len(known) / 1000)
 
     def _start_scan(self, task: Task, rest_s: float) -> None:
         """Of a scan, or of a task that takes its place. The disk counts as hung if it is overdue."""
@@ -411,6 +413,7 @@ class FileKeeper:
         gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
+        self._noted_mark = scanned.noted_mark
         self._take_drain_id(scanned.drain_id)
         for name in gone:
             self._remove(name)
