@@ -1157,3 +1157,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | Needed, and as strict: without it seeds that read anything but local values would stop guessing. No draw or assertion changed. They now also guess under samples and long strings, which the product never does |
 | The audit's `Nemesis.drain` | It says `machine serve` first only for a disk that the audit has emptied | An independent check found that it vouched for every disk | Stricter: a wrong refusal of an unchanged disk is now a breach. Every emptied or older disk goes through `wipe`. It still vouches once for an emptied disk that has been told to serve since |
 | The planted bugs "a ladder ends before it has a verdict" and "a ladder drops the points of a rung that it gives up" | Planted in `JobDraft.are_done`, and after `each.park()` | Their old lines are gone | As strict: the same two faults, promises and seeds, and both are caught |
+| `test_a_run_is_followed_through_a_pause_and_a_restart` | It opens the page after the first frame, and expects "sites" for "qubits" | Until there is a frame, each refresh asks for the whole timeline, and the test counts those requests | As strict: no fault, limit or count changed. It no longer meets a page that opens before the first frame. Without the wait it passed 3 times of 3, so that hides no steady failure |
+| `test_a_finished_run_shows_its_observables` | It expects 12 decimals, not 10 | The page formats values as the result does | Stricter |
+| `test_what_cannot_be_had_in_another_order_is_refused_with_the_fix` | A unitary circuit from a reordered state with shots is no longer refused | That refusal was a bug | The old case was wrong. The program's refusal stays, and `test_seams.py` checks the entropies of the other |
