@@ -1,7 +1,7 @@
 """The gates' CPU time in whole jobs: bonds from 64 to 4,096, with no symmetry, with Z2 and with U(1).
 
     .venv/bin/python PATH/TO/gate_cpu.py [--seed 1] [--bonds 64 4096] [--symmetries Z2]
-        [--width 0.1] [--precision mixed]
+        [--width 0.1] [--precision double]
 
 It uses only NumPy and the `bondchain` command beside this Python, so it can time any checkout from 0.2 on.
 The circuits are random free fermions, and every <Z> is checked against its exact value. The nine jobs

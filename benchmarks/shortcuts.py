@@ -35,7 +35,7 @@ from bondchain.reference.loop import run_job
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import policy_for
 
-SHORTCUTS = ("single", "mixed", "blocks", "stretches", "warm")
+SHORTCUTS = ("single", "blocks", "stretches", "warm")
 MOST_ERROR_RATIO = 1.5
 MOST_EXTRA_MISSES = 0.05  # A share of the values.
 ROUNDING = 1e-11  # Errors are not compared below this.
@@ -176,7 +176,7 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
     program, names = compile_case(case, seed), observable_names(case)
     if case.has_symmetry and "blocks" not in shortcuts:
         program = without_blocks(program)
-    precision = "mixed" if "mixed" in shortcuts else "auto" if "single" in shortcuts else "double"
+    precision = "auto" if "single" in shortcuts else "double"
     update = "auto" if "warm" in shortcuts else "full"
     truncation = Truncation(case.cap, case.cutoff, precision, update)
     request = Request(tuple(names), exact_readout="stretches" not in shortcuts)

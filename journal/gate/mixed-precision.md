@@ -1,5 +1,7 @@
 # Only the light rows in single precision
 
+This route and its tests [have been removed](../bugs/gates/mixed-precision-blurred-a-rare-branch.md).
+
 **The problem.** [Two rounds of tuning](two-stages.md) left gates 1.1 to 1.27 times as fast as in 0.2, where the aim was 1.4. No exact saving of flops that we could count was above a tenth.
 So we looked at which routes jobs take. **Every gate of `benchmarks.large_bonds` and of `gate_cpu.py` ran in double precision,** and so did three quarters of the time of the case against TeNPy.
 They discard 1e-12 to 1e-8 in each gate, which is too little for [single precision](single-precision.md). But 50 to 83% of their rows together weigh less than a million times that.

@@ -190,7 +190,7 @@ The times are the medians of three runs in turn. All had the same errors against
 | `--bonds 256 --width 0.4` | None | 96 | 80 | 1.20 | 1.17 |
 | | Z2 | 49 | 39 | 1.25 | 1.22 |
 | | U(1) | 17.4 | 13.2 | 1.32 | 1.25 |
-| The same, with [`--precision mixed`](../../docs/accuracy.md#mixed-precision) | None | 96 | 65 | 1.48 | 1.41 |
+| The same, with [`--precision mixed`](../gate/mixed-precision.md) | None | 96 | 65 | 1.48 | 1.41 |
 | | Z2 | 49 | 34 | 1.46 | 1.41 |
 | | U(1) | 17.4 | 13.4 | 1.30 | 1.28 |
 | `--bonds 1024 --width 0.45` | None | 148 | 124 | 1.20 | 1.07 |

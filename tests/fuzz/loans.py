@@ -43,10 +43,10 @@ def _case(seed):
     rng, generator = Random(seed), np.random.default_rng(seed)
     largest = rng.choices([3, 12, 70, 200], [30, 30, 25, 15])[0]
     least = 1 + largest // 2 * (largest > 12)
-    if seed % 7 == 0:  # These can go in mixed precision.
+    if seed % 7 == 0:  # These have steep weights.
         sizes = [rng.randint(40, 180) for _ in range(rng.randint(1, 3))]
         cap, cutoff = rng.randint(20, 2 * sum(sizes)), rng.choice([1e-12, 1e-10, 1e-8])
-        truncation = Truncation(cap, cutoff, "mixed", rule=rng.choice(RULES))
+        truncation = Truncation(cap, cutoff, rule=rng.choice(RULES))
         return graded_gate(sizes, len(sizes)), truncation, rng.randint(1, 9)
     if seed % 3 == 0:
         gate = _any_blocks(rng, generator, min(largest, 100))
@@ -145,6 +145,6 @@ def _outcome(round_, part, forged, held, gate, truncation):
         return "refused"
     expected = advance(*as_program(gate), truncation)
     assert [site.tensor.table for site in found] == [site.tensor.table for site in expected]
-    is_rounded = expected[1].single_precision_gates or expected[1].mixed_precision_gates
+    is_rounded = expected[1].single_precision_gates
     assert np.linalg.norm(_state(found) - _state(expected)) < (3e-3 if is_rounded else 3e-9)
     return "compared"

@@ -51,7 +51,7 @@ def evolved(kind, qubit_count, gates, truncation):
 
 
 def graded_gate(sizes, modulus=99):
-    """A gate that goes in mixed precision at a cutoff of 1e-10: most rows are light, and none is too long."""
+    """A gate with steep weights: most rows are light, and none is too long."""
     left, right, matrix = charged_gate(sizes, modulus, decay=1 - 18 / max(sizes))
     return left, right, matrix * (2 / max(sizes))
 

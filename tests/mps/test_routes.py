@@ -22,7 +22,7 @@ from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
 from bondchain.reference.fingerprint import noise
 from tests.mps.pairs import dense_site, matmul
-from tests.mps.symmetries import charged_gate, graded_gate
+from tests.mps.symmetries import charged_gate
 
 PINS = Path(__file__).parent / "data/route_digests.json"
 FUSING_BUILDS = [build for build in kernel.builds() if build != "portable"]
@@ -57,10 +57,6 @@ def graded_warm_gate(bond):
     return outcome((left, right, matrix), 2 * bond, 1e-9, precision="auto", update="auto")
 
 
-def mixed(sizes, modulus=1):
-    return outcome(graded_gate(sizes, modulus), 2 * sum(sizes), 1e-10, "mixed")
-
-
 def compensated(sizes, cap, modulus=99, precision="double"):
     return outcome(charged_gate(sizes, modulus), cap, precision=precision, rule="compensated")
 
@@ -72,7 +68,6 @@ def outcome(gate, cap, cutoff=1e-14, precision="double", update="full", rule="pl
     left, right = apply_gate(left, right, matrix, 0, truncation, threads=2)
     assert right.warm_gates == (update == "auto")
     assert right.single_precision_gates == (precision == "auto" and update == "full")
-    assert right.mixed_precision_gates == (precision == "mixed")
     errors = np.array([right.discarded, right.discarded_amplitude])  # The log is the C library's.
     return left.tensor.dense(), right.tensor.dense(), right.schmidt, errors
 
@@ -107,11 +102,6 @@ ROUTES = {
     "single: a wide band": partial(one_gate, 1130, 370, 1503, cap=100, precision="auto"),
     "single: U(1)": lambda: outcome(charged_gate((1, 9, 60, 131, 90, 20, 2)), cap=300, precision="auto"),
     "single: Z2": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357, precision="auto"),
-    "mixed: by strips": partial(mixed, (107,)),
-    "mixed: blocks of reflectors, and strips in the corner": partial(mixed, (201,)),
-    "mixed: blocks of reflectors in the corner too": partial(mixed, (301,)),
-    "mixed: two stages": partial(mixed, (557,)),
-    "mixed: U(1)": partial(mixed, (1, 9, 60, 131, 90, 20, 2), 99),
     "warm: at the cap": partial(warm_gate, 41, cap=41),
     "warm: with spare vectors": partial(warm_gate, 70, cap=100, cutoff=1e-6),
     "warm: on threads": partial(warm_gate, 300, cap=300),

@@ -12,8 +12,8 @@ from bondchain.readout.step_queue import read
 from bondchain.readout.steps import Purpose
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import brickwork, dense, mean, program_of
-from tests.mps.pairs import sites_of, with_spectrum
-from tests.mps.test_routes import graded_gate
+from tests.mps.pairs import bits, sites_of, with_spectrum
+from tests.mps.symmetries import graded_gate
 
 QUBITS, STRONG_LAYERS = 12, 9
 SHORTCUTS = {
@@ -62,7 +62,7 @@ def test_a_state_is_within_what_was_counted_and_is_read_as_it_is(shortcut, power
     point = read(reading.Reader(program, request, bra=bra), program.depth, sites)
     assert complex(point.overlap) == pytest.approx(overlap, abs=1e-11)
     assert complex(point.amplitudes["0" * QUBITS]) == pytest.approx(held.flat[0], abs=1e-12)
-    assert all(abs(held[tuple(map(int, bits))]) > 1e-8 for bits in point.samples)
+    assert all(abs(held[tuple(map(int, shot))]) > 1e-8 for shot in point.samples)
 
 
 @pytest.mark.parametrize("cap", [8, 16], ids=["by the cap", "by the cutoff"])
@@ -74,7 +74,15 @@ def test_a_loss_below_rounding_is_charged(amplitude, cap):
     assert len(right.schmidt) == 8 and amplitude <= right.discarded_amplitude < 1e-7
 
 
-def test_mixed_precision_counts_its_rounding():
-    left, right, matrix = graded_gate((107,), 1)
-    _, new = apply_gate(left, right, matrix, 0, Truncation(214, 1e-10, "mixed"))
-    assert new.mixed_precision_gates == 1 and 0 < new.blurred < 0.01 * new.discarded_amplitude
+@pytest.mark.parametrize("sizes", [(107,), (9, 60, 131, 20)])
+def test_mixed_precision_rounds_no_light_state(sizes):
+    """Any of them may be a rare branch that loses nothing, and so hides no rounding."""
+    gate, cap = graded_gate(sizes, len(sizes)), 2 * sum(sizes)
+    mixed, double = (apply_gate(*gate, 0, Truncation(cap, 1e-10, how)) for how in ("mixed", "double"))
+    assert mixed[1].discarded > 1e-11 and bits(mixed) == bits(double)
+
+
+def test_mixed_precision_computes_as_auto_does():
+    program = program_of(QUBITS, drawn_gates(0.1, seed=1))
+    mixed, auto = (run_reference(program, Truncation(32, precision=how)) for how in ("mixed", "auto"))
+    assert mixed[0].counts.single_precision_gates and bits(mixed[1]) == bits(auto[1])

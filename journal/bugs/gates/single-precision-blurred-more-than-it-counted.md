@@ -9,6 +9,6 @@
 **Fix.** The count is 5e-7 times the fourth root of the cap, which is a fit with a margin. Light rows count that, times the root of their weight.
 Mixed precision still blurs a rare branch, since such a branch is light. Only its removal would mend that.
 
-**Tests.** `test_rounding_moves_the_state_no_further_than_is_counted` and `test_mixed_precision_counts_its_rounding`.
+**Tests.** `test_rounding_moves_the_state_no_further_than_is_counted`.
 
 **Cost.** A lightly truncated bond earns 3.5 times fewer gates in single precision at cap 64, and 5 times fewer at 256.

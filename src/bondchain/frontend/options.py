@@ -46,15 +46,11 @@ ACCURACY = [
         "noise_model", Path, None, "An Aer NoiseModel, or a file with the JSON of its to_dict(True).", "noise"
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
-    # "mixed" gains about 1.2 times in runs that discard too little for single precision. It is off because a
-    # rare branch loses digits: a value conditioned on one was off by 8e-5, and by 4e-9 in double precision.
-    # Its check has also had three gaps. Turn it on from bond 256, or from 1,024 with a conserved charge,
-    # unless you select rare outcomes. Journal: journal/gate/mixed-precision.md.
     JobOption(
         "precision",
         str,
         "auto",
-        "auto: single precision where truncation hides it. double: never. mixed: also for light states.",
+        "auto: single precision where truncation hides it. double: never. mixed: the same as auto.",
     ),
     # Warm gates ("auto") gain on circuits of small Trotter steps, where "full" takes 1.2 to 1.7 times the CPU
     # time. Other circuits gain nothing. They are off because their checks have had gaps again and again: one

@@ -27,7 +27,7 @@ from bondchain.system.claims import granted_bytes
 SitePair = tuple[Site, Site]
 
 # With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
-# With "mixed", other gates that discard anything may also do their light rows in single precision.
+# "mixed" is another name for that, which stored jobs may hold.
 PRECISIONS = ("auto", "double", "mixed")
 # With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
 UPDATES = ("auto", "full")
@@ -167,7 +167,7 @@ def raise_if_failed(failure: int, bond: int) -> None:
 def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     if truncation.max_bond < 1:
         raise ValueError("gates need a positive cap")
-    allows_single = ("double", "auto", "mixed").index(truncation.precision)
+    allows_single = truncation.precision != "double"
     switches = allows_single, truncation.update == "auto", truncation.rule == "compensated"
     costs = *COST_TERMS_S, SINGLE_PRECISION_COST
     return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *switches, *costs)

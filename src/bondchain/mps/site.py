@@ -50,8 +50,8 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     surprise: float = 0.0  # Sum of -log(chance) of the outcomes that were drawn from the state here.
     crossed_weight: float = 0.0  # The most that a bond had lost at a swap from which gates lead here.
     undone: float = 0.0  # Sum of each share on the left bond over its gate's angle: see error_bars.py.
-    mixed_precision_gates: float = 0.0  # How many gates had only their light rows in single precision,
-    mixed_precision_misses: float = 0.0  # and how many tried that in vain.
+    mixed_precision_gates: float = 0.0  # No gate adds to these two. Stored shards have them.
+    mixed_precision_misses: float = 0.0
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
     counts: tuple[int, ...] = ()  # What one step of a sweep of fans hands to the next: see fans.py.
 
@@ -66,7 +66,6 @@ def steering_of(site: Site) -> dict[str, Any]:
     """What a run that starts from this site takes over, to do each gate as an unbroken run would."""
     return {
         "single_precision_misses": site.single_precision_misses,
-        "mixed_precision_misses": site.mixed_precision_misses,
         "warm_caution": site.warm_caution,
         "earlier_gates": site.earlier_gates + site.clock,
         "earlier_warm_gates": site.earlier_warm_gates + site.warm_gates,

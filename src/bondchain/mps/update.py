@@ -23,11 +23,6 @@ Rounding can repeat itself from gate to gate, and an observable feels it in firs
 truncation only in second. So the *amplitudes* that a bond's gates blur are added up, and their sum must stay
 far below the *weight* that the bond has discarded.
 
-Where it discards too little for that, a gate can go in *mixed* precision. Only its *light* rows are rounded
-to single precision, in all three products, and so is the part of the eigenproblem that weighs no more than
-they do. The sites stay in double. `light_rows` chooses those rows from a guess at the loss, and the gate
-stands only if it does lose far more than they blur (journal/gate/mixed-precision.md).
-
 A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
 subspace iteration from the old left ones finds V, and the norms of the new left site's columns serve as
 Schmidt values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly.
@@ -67,7 +62,6 @@ from bondchain.mps.tensor import Array
 
 LIGHT_FROM_LOST = 4e-6  # A bond that has discarded less hides no rounding of a warm gate.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
-LIGHT_PER_GUESS, LIGHT_PER_DISCARDED = 3e5, 1e6  # The light rows' weight in mixed precision, at most.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
 LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
@@ -176,25 +170,6 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-7
     discards_enough = found.discarded >= to_discard_for_single(right, max_bond)
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
-
-
-def counted_weight(light: Array, bond: int) -> float:
-    """Light weights count for more than their sum if a few of them have most of it."""
-    return float(max(light.sum(), (bond * light @ light) ** 0.5 / 3))
-
-
-def light_rows(left: Site, right: Site, matrix: Array, max_bond: int, cutoff: float) -> Array:
-    """The weights of the left bond's light states, if the gate is tried in mixed precision, and else none."""
-    weights, least, count = left.schmidt**2, right.schmidt.min() ** 2, len(right.schmidt)
-    outer = min(len(weights), right.tensor.shape[2])
-    at_cap = max(least * (2 * outer > max_bond <= count), weights.min() / 2 * (outer >= max_bond))
-    guess = max(at_cap * max_bond * min(effective_rank(matrix) - 1, 0.3), cutoff * (least < cutoff / 2))
-    choices = (weights[weights < 2.0**-octave] for octave in range(1, 81))
-    most = min(LIGHT_PER_GUESS * guess, 1e-2)
-    light = next((own for own in choices if counted_weight(own, len(weights)) <= most), weights[:0])
-    has_failed_often = (right.mixed_precision_misses - 1) * 12 > right.earlier_gates + right.clock
-    is_worth_trying = right.tensor.data.size >= 48 * count and len(light) >= len(weights) / 4
-    return np.asarray(light if is_worth_trying and guess >= 1e-14 and not has_failed_often else [])
 
 
 def strength(matrix: Array) -> float:

@@ -590,7 +590,7 @@ def check_truncation(truncation: Truncation) -> None:
     if truncation.precision not in PRECISIONS:
         raise BadInput(
             f"the precision cannot be {_quote(truncation.precision)}.",
-            'choose "auto", which uses single precision only where that is harmless, "double" or "mixed".',
+            'choose "auto", which uses single precision only where that is harmless, or "double".',
         )
     if truncation.update not in UPDATES:
         raise BadInput(

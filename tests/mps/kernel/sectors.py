@@ -1,6 +1,6 @@
 """Gates by blocks against known singular values: in each precision, plain and compensated, whole and lent.
 
-Each component of the pair has one of the awkward spectra of spectra.py or graded.py. Often all have the same,
+Each component has one of the awkward spectra of spectra.py, or a steep one. Often all have the same,
 so that the cap falls between equal weights of different components. To try many:
 
     .venv/bin/python -m tests.mps.kernel.sectors FIRST COUNT
@@ -19,13 +19,34 @@ from bondchain.mps.native import single_threaded
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.mps.update import LEAST_COMPENSATED, MOST_GAIN
-from tests.mps.kernel.graded import CZ, LIMITS, STEEP_WEIGHTS, graded_pair
-from tests.mps.kernel.spectra import WEIGHTS, Trial, unitary
+from tests.mps.kernel.spectra import WEIGHTS, Trial, pair_of, unitary
 from tests.mps.loans.lent import as_program, lent
 from tests.mps.pairs import bits
 
 LARGE_FROM = 10**7  # These seeds have components that threads share, and that loans cut into slices.
 CUTOFF = 1e-14
+CZ = np.diag([1, 1, 1, -1])
+STEEP_WEIGHTS = {name: WEIGHTS[name] for name in ("far levels", "graded", "pairs", "one heavy")} | {
+    "power": lambda rng, n: np.arange(1.0, n + 1) ** -rng.uniform(3, 10),
+    "two plateaus": lambda rng, n: np.where(
+        np.arange(n) <= rng.integers(n // 4), 1, 10 ** rng.uniform(-15, -5)
+    ),
+    "cliff": lambda rng, n: WEIGHTS["graded"](rng, n) * (np.arange(n) <= rng.integers(n)) + 1e-30,
+    "stairs": lambda rng, n: 10 ** -(rng.uniform(0.5, 3) * (np.arange(n) * rng.integers(4, 12) // n)),
+}
+
+
+def graded_pair(rng, a, b, weights):
+    """A weighted pair."""
+    left, right = pair_of(rng, a, b, weights)
+    if rng.random() < 0.5:  # Each state lies mostly on rows of its own weight, as it does in a circuit.
+        scales = np.sqrt(np.interp(np.arange(2 * a), np.arange(len(weights)), weights)) ** rng.uniform(0.7, 1)
+        ratios = np.minimum(scales[:, None] / scales, scales / scales[:, None])
+        vectors = np.linalg.qr(ratios * unitary(rng, 2 * a, "dense")).Q
+        left = vectors[:, : len(weights)] * np.sqrt(weights)
+    if rng.random() < 0.2:  # All entries are alike, and so may their roundings be.
+        right = np.fft.fft(np.eye(2 * b), norm="ortho")[: len(weights)]
+    return left @ right
 
 
 def draw_spectra(rng, count, rank, kinds):
@@ -41,7 +62,7 @@ def draw_sites(rng, a, b, spectra, middle_weight):
     Each sector has `a` states on the left bond, and `b` on the right.
     """
     count = len(spectra)
-    components = [graded_pair(rng, a, b, weights, False)[0].reshape(a, 4, b) for weights in spectra]
+    components = [graded_pair(rng, a, b, weights).reshape(a, 4, b) for weights in spectra]
     components = [(CZ @ each).reshape(a, 2, -1) for each in components]
     turns = [unitary(rng, 2 * b, rng.choice(["dense", "permutation"])) + 0j for _ in spectra]
     lefts, rights, schmidt, is_canonical = [], [], [], rng.random() < 0.7
@@ -89,9 +110,7 @@ def _try_seed(seed):
     rank = 2 * min(a, b)
     spectra = draw_spectra(rng, count, rank, STEEP_WEIGHTS if precision == "mixed" else WEIGHTS)
     weights, cap = np.sort(spectra.ravel())[::-1], int(rng.integers(count * rank // 4, count * rank))
-    guess = max(weights[cap:].sum(), 1e-14) * 10 ** rng.uniform(-1, 1.5)  # At the loss, as in graded.py.
-    middle_weight = min(guess / (0.3 * cap), 1e-7) if precision == "mixed" else 1 / len(weights)
-    gate = *draw_sites(rng, a, b, spectra, middle_weight), CZ
+    gate = *draw_sites(rng, a, b, spectra, 1 / len(weights)), CZ
 
     truncation = Truncation(cap, CUTOFF, precision)
     truncations = truncation, replace(truncation, rule="compensated")
@@ -103,55 +122,34 @@ def _try_seed(seed):
     least, lost, found = weights[kept:].sum(), infidelity(exact, cut), np.sort(new.schmidt)[::-1] ** 2
     has_cap_cut = kept == cap and new.discarded > max(CUTOFF, LEAST_COMPENSATED)
     expected = with_weights_given_back(exact, cut) if has_cap_cut else cut
-    loss, rounding = max(least, 1e-14), 1e-15 * max(len(weights), 100)
-    of_a_report = rounding, 1e-5, rounding + LIMITS["misreported loss"] * loss
-    # Each error has its limits in double, single and mixed precision: those of spectra.py and graded.py.
+    rounding = 1e-15 * max(len(weights), 100)
+    of_a_report = rounding, 1e-5
+    # Each error has its limits in double and single precision: those of spectra.py.
     errors = {
-        "its vectors are not orthonormal": (
-            abs(rows @ rows.conj().T - np.eye(kept)).max(),
-            1e-12,
-            2e-5,
-            2e-5,
-        ),
-        "it lost more than an SVD": (
-            lost - least,
-            2e-14,
-            1e-5 * least + 1e-9,
-            2e-14 + LIMITS["lost beyond an SVD"] * loss,
-        ),
-        "its weights are off": (
-            abs(found * (1 - least) - weights[:kept]).max(),
-            1e-13,
-            1e-5,
-            1e-13 + LIMITS["error of a weight"] * loss,
-        ),
-        "it kept too few": (least if kept < cap else 0, 3e-14, 0, 3e-14),
+        "its vectors are not orthonormal": (abs(rows @ rows.conj().T - np.eye(kept)).max(), 1e-12, 2e-5),
+        "it lost more than an SVD": (lost - least, 2e-14, 1e-5 * least + 1e-9),
+        "its weights are off": (abs(found * (1 - least) - weights[:kept]).max(), 1e-13, 1e-5),
+        "it kept too few": (least if kept < cap else 0, 3e-14, 0),
         "it misreported its loss": (abs(new.discarded - lost), *of_a_report),
         "compensation misreported it": (
             abs(compensated[1].discarded - infidelity(exact, mended)),
             *of_a_report,
         ),
-        "compensation broke its rule": (
-            np.linalg.norm(mended - expected),
-            1e-12,
-            1e-5,
-            1e-12 + 3e-3 * loss**0.5,
-        ),
+        "compensation broke its rule": (np.linalg.norm(mended - expected), 1e-12, 1e-5),
         "compensation changed the right site": (
             compensated[1].tensor.data.tobytes() != new.tensor.data.tobytes(),
             0,
             0,
-            0,
         ),
-        "a loan changed its bits": (on_loan is not None and bits(on_loan) != bits(both[seed % 2]), 0, 0, 0),
+        "a loan changed its bits": (on_loan is not None and bits(on_loan) != bits(both[seed % 2]), 0, 0),
     }
-    column = 1 if new.single_precision_gates else 2 if new.mixed_precision_gates else 0
+    column = 1 if new.single_precision_gates else 0
     faults = [
         f"{fault}: {error:.2g}, for a limit of {limits[column]:.2g}"
         for fault, (error, *limits) in errors.items()
         if not error <= limits[column]
     ]
-    return Trial(seed, ("double", "single", "mixed")[column] + (", lent" if on_loan else ""), faults)
+    return Trial(seed, ("double", "single")[column] + (", lent" if on_loan else ""), faults)
 
 
 if __name__ == "__main__":

@@ -90,10 +90,10 @@ def test_a_vain_try_in_single_precision_is_followed_by_a_lent_one_in_double():
 
 
 @pytest.mark.parametrize(("sizes", "modulus"), [((9, 60, 170, 150, 20), 99), ((290,), 1), ((557,), 1)])
-def test_a_gate_in_mixed_precision_is_lent_with_its_bits(sizes, modulus):
-    gate, truncation = graded_gate(sizes, modulus), Truncation(2 * sum(sizes), 1e-10, "mixed")
+def test_a_gate_with_steep_weights_is_lent_with_its_bits(sizes, modulus):
+    gate, truncation = graded_gate(sizes, modulus), Truncation(2 * sum(sizes), 1e-10)
     sites, step_counts = lent(gate, truncation, 3 if modulus == 1 else 12)
-    assert (len(step_counts) > 2, sites[1].mixed_precision_gates) == (True, 1)
+    assert len(step_counts) > 2
     assert bits(sites) == whole(gate, truncation)
 
 

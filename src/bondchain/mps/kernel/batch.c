@@ -4,7 +4,6 @@
  * to 24 bits adds nothing that matters, and a register holds twice as many numbers. These rules only guess.
  * The gate then checks what it really discards and keeps (choose_kept), and its vectors. See update.py. */
 #include "gate.c"
-#include "light.c"
 #include "reweighting.c"
 
 #define SINGLE_BLUR 5e-7      /* See single_blur. */
@@ -22,7 +21,6 @@
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
 #define LEAST_CARRYING_SHARE 0.08 /* With less, no Pauli keeps a quarter of its weight in a move. */
 #define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
-#define ALSO_MIXED 2          /* A value of `allows_single`. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
@@ -140,21 +138,6 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     return out;
 }
 
-/* Try the light rows in single precision, unless that has too often been in vain on this bond. */
-static Outcome try_mixed(Tensor left, Tensor right, const void *matrix, Settings settings, Record *bond) {
-    bool is_wide_enough = right.entry_count >= MIXED_FROM * right.left;
-    if (!is_wide_enough || (bond->mixed_misses - 1) * CLOCKS_PER_MIXED_MISS > age(bond))
-        return (Outcome){NO_ROUTE_PASSED};
-    double guess = guess_loss(left, right, effective_rank(matrix) - 1, settings.max_bond, settings.cutoff);
-    LightRows light = guess ? find_light_rows(left, guess) : (LightRows){0};
-    if (!light.weight) return (Outcome){NO_ROUTE_PASSED};
-    settings.light = light.below, settings.least_discarded = light.weight / LIGHT_PER_DISCARDED;
-    Outcome out = apply_gate(left, right, matrix, settings);
-    out.blur = light_blur(left, settings.light);
-    bond->mixed_gates += out.route == BY_GRAM, bond->mixed_misses += out.route == NO_ROUTE_PASSED;
-    return out;
-}
-
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond,
                              bool finds_reweighting) {
@@ -171,10 +154,6 @@ static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, cons
         Outcome out = apply_gate_in_single(left, right, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out.blur = blur, out;
         bond->single_misses++;
-    }
-    if (b->allows_single == ALSO_MIXED) {
-        Outcome out = try_mixed(left, right, matrix, settings, bond);
-        if (out.route != NO_ROUTE_PASSED) return out;
     }
     return apply_gate(left, right, matrix, settings);
 }

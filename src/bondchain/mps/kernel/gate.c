@@ -72,7 +72,6 @@ typedef struct {
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
 
-INLINE bool is_mixed(Settings settings) { return !IS_SINGLE && settings.light && !settings.is_warm; }
 INLINE Part *part_of(const Gate *g, const Component *c) { return g->parts + (c - g->plan.components); }
 INLINE Split *split_of(const Gate *g, const Strip *strip) { return &part_of(g, strip->component)->split; }
 
@@ -280,7 +279,6 @@ INLINE void weigh_matrix(Work work, const Gate *g, Part *part) {
     double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
     find_row_norms(work, of_rows, s->matrix);
     for (Size i = s->matrix.rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
-    if (is_mixed(g->settings)) choose_light_rows(work, s, g->settings.light, of_rows);
 }
 
 /* Find the weight of a merged component, and those of its leading states. */
@@ -341,8 +339,6 @@ static bool choose_kept(Gate *g) {
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
-    if (is_mixed(g->settings) && tail < MAX(g->settings.least_discarded, GRAM_RESOLUTION / 10)) return false;
-
     /* A warm split sees only a few new states. So it must be within the cutoff, or have no room for more, and
      * then none of those that it has not seen may be able to outweigh one that it keeps. */
     bool is_within_cutoff = tail <= cutoff * total;
@@ -379,7 +375,7 @@ static bool find_results(const Gate *g, const Component *c, Part *part) {
     work = part->passing,
     take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */
     s->left = take_matrix(&work, c->rows, c->kept);
-    multiply_graded(work, s->left, s->matrix, conjugated(s->vectors), s->row_weights, s->light);
+    multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
     if (IS_SINGLE && !are_weights_resolved(work, s, s->left, g->kept_weight)) return false;
     if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;

@@ -182,8 +182,8 @@ typedef struct {
     Size max_bond;
     double cutoff;
     int threads;
-    double least_discarded; /* A gate in single or mixed precision stands only if it discards this much. */
-    double light, lighter;  /* A warm or mixed gate multiplies rows of less weight in single precision. */
+    double least_discarded; /* A gate in single precision stands only if it discards this much. */
+    double light, lighter;  /* A warm gate multiplies rows of less weight in single precision. */
     bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
     bool compensates;                       /* See compensation.c. */
     bool finds_reweighting;                 /* Beside its merge. See reweighting.c. */
@@ -208,7 +208,7 @@ typedef struct {
 
 typedef struct {
     Size max_bond;
-    double cutoff, light;
+    double cutoff;
     int is_single, route, compensates, slice, slice_count, threads, finds_reweighting, component_count;
     int32_t first_strips[]; /* The components of the part, each named by its first strip. */
 } Terms;                    /* As loans/steps.py packs them. */
@@ -237,7 +237,7 @@ typedef struct Script {
     int is_single, route;
     int32_t *labels; /* The component of each strip, or -1. */
     Size *kept;      /* For each component. */
-    double light, kept_weight;
+    double kept_weight;
     Tensor blank[2]; /* The new sites, with no entries yet. */
 } Script;
 

@@ -185,7 +185,7 @@ Loan *begin_loan(Tensor left, Tensor right, const void *matrix, const Terms *t) 
     Gate *g = &p->gate;
     *g = (Gate){left, right, matrix, {t->max_bond, t->cutoff, t->threads}, .out = {t->route, left, right}};
     g->settings.compensates = t->compensates, g->settings.finds_reweighting = t->finds_reweighting;
-    g->settings.light = t->light, g->out.left.data = g->out.right.data = NULL;
+    g->out.left.data = g->out.right.data = NULL;
     if (!make_plan(&g->plan, left.table, right.table, matrix)) return free(p), NULL;
     if (t->slice_count > 1) p->slice = (Slice){t->slice, t->slice_count};
     p->is_sound = narrow_plan(&g->plan, t) && (!p->slice.count || can_be_sliced(&g->plan, t->route));

@@ -114,46 +114,6 @@ static void send_rows(Work work, Matrix m, const Size *places) {
     by_columns(work, send_rows_in_columns, (Pass){m, .order = places});
 }
 
-/* A matrix of doubles can be *narrowed* in place: each row's floats then lie at its start. Only the functions
- * of single.c may be given that view of it. Rows must be padded to whole registers. */
-INLINE Matrix floats_of(Matrix m) { return m.down *= 2, m; }
-INLINE Matrix narrowed_from(Matrix m, Size skipped) { /* Of a block that begins so many columns into one. */
-    return m.first = from(m.first, -skipped / 2), floats_of(m);
-}
-INLINE void store_floats(Row x, Size j, Pack z) {
-    *(Floats *)((float *)x.re + j) = __builtin_convertvector(z.re, Floats);
-    *(Floats *)((float *)x.im + j) = __builtin_convertvector(z.im, Floats);
-}
-INLINE Pack load_floats(Row x, Size j) {
-    Floats re = *(Floats *)((float *)x.re + j), im = *(Floats *)((float *)x.im + j);
-    return (Pack){__builtin_convertvector(re, Vec), __builtin_convertvector(im, Vec)};
-}
-
-static void narrow_rows(Work work, void *input, Size start, Size stop) {
-    Pass p = *(Pass *)input;
-    Vec factor = splat(*p.factors);
-    for (Size i = start; i < stop; i++)
-        for (Size j = 0; j < p.m.columns; j += WIDTH) {
-            Pack z = load(at(p.m, i, 0), j);
-            store_floats(at(p.m, i, 0), j, (Pack){z.re * factor, z.im * factor});
-        }
-}
-
-static void widen_rows(Work work, void *input, Size start, Size stop) {
-    Pass p = *(Pass *)input;
-    Pack factor = spread((Complex){p.factors[0], p.factors[1]});
-    for (Size i = start; i < stop; i++)
-        for (Size j = (p.m.columns - 1) / WIDTH * WIDTH; j >= 0; j -= WIDTH)
-            store(at(p.m, i, 0), j, plus((Pack){0}, factor, load_floats(at(p.m, i, 0), j)));
-}
-
-INLINE void narrow_matrix(Work work, Matrix m, double factor) {
-    by_rows(work, narrow_rows, (Pass){m, .factors = &factor});
-}
-INLINE void widen_matrix(Work work, Matrix m, Complex factor) {
-    by_rows(work, widen_rows, (Pass){m, .factors = (double[]){factor.re, factor.im}});
-}
-
 /* The sum of a matrix's rows, each times a factor that is found from that row. */
 typedef struct RowSum {
     Matrix m;

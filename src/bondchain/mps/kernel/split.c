@@ -8,7 +8,6 @@
 #define SINGLE_PROBE_TOLERANCE 1e-5
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 60
-#define LEAST_LIGHT_WEIGHT 1e-13 /* Below, what is left of a trace is lost in its rounding, and floats underflow. */
 #define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 #define LEVEL_SPAN 1e-9       /* From the largest weight of a level to its smallest. */
 #define ROUNDING_SHARE 2e-30  /* Of the weight, for each column: what rounding leaves after a subtraction. */
@@ -29,7 +28,6 @@ INLINE Size whole_column(Slice s, Size j) {
 typedef struct {
     Matrix matrix;
     double *row_weights, weight;
-    double light, light_weight; /* Rows below the first go in single precision, and weigh about the second. */
     Size *origins; /* If the columns have been sorted, where each of them was. */
 
     double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
@@ -69,45 +67,10 @@ static Size *sort_columns(Work *work, Matrix m, const double *row_weights, doubl
     return origins;
 }
 
-INLINE Complex overlap_with_row(const void *input, Size i, Row row) {
-    const Matrix *one_row = input;
-    return dot(one_row->columns, one_row->first, row);
-}
-
-/* What all light rows weigh along this one, times its squared norm. */
-static double light_weight_along(Work work, const Split *s, double light, Size row) {
-    Matrix one_row = block(s->matrix, row, 0, 1, s->matrix.columns);
-    RowSum overlaps = {s->matrix, overlap_with_row, &one_row, .factors = take_row(&work, s->matrix.rows)};
-    share_range(work, s->matrix.rows, 1, s->matrix.columns, find_some_factors, &overlaps);
-    double weight = 0;
-    for (Size i = 0; i < s->matrix.rows; i++)
-        if (s->row_weights[i] < light) weight += s->row_weights[i] * squared_size(get(overlaps.factors, i));
-    return weight;
-}
-
-/* In canonical form, a state of the left bond shares its weight between two rows, and no direction has more
- * than twice the weight of one state. light.c relies on both. If the light rows are far from either, the matrix
- * gets no weight, and so the try fails. */
-static void choose_light_rows(Work work, Split *s, double light, const double *squared_norms) {
-    double expected = 0, found = 0, most_of_state = 0, most_of_row = 0;
-    Size heaviest = 0;
-    for (Size i = 0; i < s->matrix.rows; i++) {
-        double of_state = s->row_weights[i], of_row = of_state * squared_norms[i];
-        if (of_state >= light) continue;
-        expected += of_state / 2, found += of_row, most_of_state = MAX(most_of_state, of_state);
-        if (of_row > most_of_row) most_of_row = of_row, heaviest = i;
-    }
-    bool are_parallel = found > 4 * most_of_state &&
-                        light_weight_along(work, s, light, heaviest) > 4 * most_of_state * squared_norms[heaviest];
-    if (found > 3 * expected || are_parallel) s->weight = NAN;
-    if (s->matrix.columns >= MIXED_FROM && expected > LEAST_LIGHT_WEIGHT && s->weight > LEAST_LIGHT_WEIGHT)
-        s->light = light, s->light_weight = expected;
-}
-
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
 static bool weights_by_gram(Work *kept, const Work *work, Split *s, Matrix gram) {
     Size n = gram.rows, known = n <= 16 ? n : MIN(n, s->count);
-    Tridiagonal t = (s->reduction = tridiagonalise(kept, work, gram, s->light_weight)).t;
+    Tridiagonal t = (s->reduction = tridiagonalise(kept, work, gram)).t;
     double bound = 0, total = 0, *values = s->eigenvalues = take_doubles(kept, n);
     for (Size i = 0; i < n; i++)
         bound = MAX(bound, t.diagonal[i] + t.off_diagonal[i] + t.off_diagonal[i + 1]);
@@ -190,8 +153,8 @@ static void begin_gram(Work *kept, Split *s) {
 /* Some rows of the Gram matrix. With PACKED, they have the bits of the whole of a large one. */
 INLINE void fill_gram(Work work, const Split *s, Size top, Size rows, int how) {
     Size m = s->matrix.rows, rest = s->matrix.columns - top;
-    sum_graded(work, block(s->gram, top, top, rows, rest), UPPER | how, adjoint(block(s->matrix, 0, top, m, rows)),
-               block(s->matrix, 0, top, m, rest), s->row_weights, s->light);
+    run(work, block(s->gram, top, top, rows, rest), UPPER | how, adjoint(block(s->matrix, 0, top, m, rows)),
+        block(s->matrix, 0, top, m, rest), s->row_weights);
 }
 
 static bool weights_of_smaller_side(Work *kept, const Work *work, Split *s) {
@@ -321,14 +284,11 @@ static bool passes_probe(Work work, const Split *s) {
     Probe p = {s, probe, weighted, mixture, residual};
     add_rows(work, (RowSum){z, probe_vectors, &p, overlaps});
     add_rows(work, (RowSum){s->matrix, probe_matrix, &p, residual});
-    /* In mixed precision, only the overlaps may be as far off as in single. All else is held to what rounding
-     * does to the amplitude of the light rows. */
-    double strictness = s->light ? MAX(1, MIN(1e6, sqrt(s->weight / s->light_weight))) : 1;
-    double error = strictness * sqrt(squared_norm(n, residual)) / total + sqrt(squared_norm(kept, overlaps));
+    double error = sqrt(squared_norm(n, residual)) / total + sqrt(squared_norm(kept, overlaps));
     for (Size j = kept; j < s->count; j++) total += s->weights[j];
     double imbalance = fabs((total + s->rest) / s->weight - 1);
-    double tolerance = IS_SINGLE || s->light ? SINGLE_PROBE_TOLERANCE : PROBE_TOLERANCE;
-    return error / sqrt(squared_norm(kept, probe)) + strictness * imbalance < tolerance;
+    double tolerance = IS_SINGLE ? SINGLE_PROBE_TOLERANCE : PROBE_TOLERANCE;
+    return error / sqrt(squared_norm(kept, probe)) + imbalance < tolerance;
 }
 
 INLINE bool is_tiny(Size rows, Route route) {
@@ -358,7 +318,7 @@ static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     if (!s->is_by_gram) copy(*work, s->vectors, 1, found); /* The probe reads along its rows. */
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))
         return false;
-    if (IS_SINGLE || s->light) restore_lengths(*work, s->vectors);
+    if (IS_SINGLE) restore_lengths(*work, s->vectors);
     if ((int)route < spoiled_routes) *s->vectors.first.re += 1e-6;
     return s->slice.count || passes_probe(*work, s); /* The gate's owner probes all slices together. */
 }

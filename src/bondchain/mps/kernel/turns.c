@@ -307,7 +307,7 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
     count_and_order(&g);
     if (!IS_SINGLE && settings.is_warm) choose_warm_splits(&g);
-    bool is_shortcut = IS_SINGLE || settings.is_warm || is_mixed(settings);
+    bool is_shortcut = IS_SINGLE || settings.is_warm;
     Route found = NO_ROUTE_PASSED, last = is_shortcut ? BY_GRAM : BY_ROTATIONS;
     for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);

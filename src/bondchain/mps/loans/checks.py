@@ -18,7 +18,6 @@ from bondchain.mps.native import count_terms
 from bondchain.mps.tensor import Array, Block
 
 PROBE_TOLERANCES = 1e-11, 1e-5  # In double and in single precision, as in kernel/split.c.
-LEAST_LIGHT_WEIGHT = 1e-13  # So is this.
 # These three are multiples of the probe's tolerance. The owner does not round as the gate does.
 # Only the owner can probe all slices, and below this the whole gate's probe passes too. A dense gate of bond
 # 4,096 in single precision has 0.40 here and 0.45 there, and both grow with the root of the bond.
@@ -135,29 +134,16 @@ def probe(pair: OldPair, written: WrittenStates, weights: Array, kept_weight: fl
     return found, found.error(right, entries, scale) + left_error
 
 
-def do_slices_pass(
-    attempt: GateTry, shares: Sequence[Probed], rows: Array, weighing: Weighing, row_weights: Array
-) -> bool:
+def do_slices_pass(attempt: GateTry, shares: Sequence[Probed], rows: Array, weighing: Weighing) -> bool:
     """Would the whole gate's probe surely pass these vectors? `rows` are all that their component keeps."""
-    factor = _strictness(row_weights, attempt.light, weighing.weight)
     whole = Probed(*(np.sum(vectors, axis=0) for vectors in zip(*shares, strict=True)))
-    weight = float(weighing.weights[: len(rows)].sum()) / (factor or 1)
-    error = (
-        whole.error(rows, _probe_entries(np.arange(len(rows))), weight) + (factor or 1) * weighing.imbalance
-    )
-    return error < SURE_TO_PASS * PROBE_TOLERANCES[attempt.is_single or bool(factor)]
+    weight = float(weighing.weights[: len(rows)].sum())
+    error = whole.error(rows, _probe_entries(np.arange(len(rows))), weight) + weighing.imbalance
+    return error < SURE_TO_PASS * PROBE_TOLERANCES[attempt.is_single]
 
 
 def _probe_entries(states: Array) -> Array:
     return np.asarray((states**2 % 7 - 2.5) / 4 + 1j * (states**2 % 11 - 4.5) / 4)
-
-
-def _strictness(row_weights: Array, light: float, weight: float) -> float | None:
-    """By how much the probe magnifies all but the overlaps. None but in mixed precision."""
-    light_weight = float(row_weights[row_weights < light].sum()) / 2
-    if min(light_weight, weight) <= LEAST_LIGHT_WEIGHT * (1 + 1e-9):  # In doubt, this is the stricter probe.
-        return None
-    return float(np.clip((weight / light_weight) ** 0.5, 1, 1e6))
 
 
 def _norm(vector: Array) -> float:

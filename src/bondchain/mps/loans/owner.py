@@ -47,7 +47,6 @@ class Replayed(NamedTuple):
     failed_count: int
     is_single: int
     route: int
-    light: float
     kept_weight: float
     blank_left: Any
     blank_right: Any
@@ -101,7 +100,7 @@ class OwnGate:
         is_single, compensates = bool(paused.is_single), self.truncation.rule == "compensated"
         sent_bytes = 8 if is_single or left.is_single else 16, 8 if is_single or right.is_single else 16
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
-        return GateTry(is_single, paused.route, compensates, max_bond, patterns, sent_bytes, paused.light)
+        return GateTry(is_single, paused.route, compensates, max_bond, patterns, sent_bytes)
 
     def finish(self, failed_count: int, weights: Array, written: Sequence[BlockTensor]) -> SitePair:
         replayed = self.replay(failed_count, weights, written)
@@ -126,7 +125,7 @@ class CutGate:
         self.attempt = attempt = gate.try_of(replayed)
         self.components = find_components(attempt, gate.matrix, replayed.labels)
         self.parts = dict(enumerate(cut_into_parts(attempt, self.components, *gate.machines), first_part))
-        self.tolerance = PROBE_TOLERANCES[attempt.is_single or attempt.light > 0]
+        self.tolerance = PROBE_TOLERANCES[attempt.is_single]
         tensors = [tensor_for_kernel(site.tensor) for site in gate.sites]
         left, right = (SentSite(t[0], t[2], own) for t, own in zip(tensors, gate.schmidt_bytes, strict=True))
         self.whole_sites, self.whole_entries = (left, right, gate.matrix.tobytes()), [t[1] for t in tensors]
@@ -136,7 +135,7 @@ class CutGate:
         """To weigh the part from the whole old sites."""
         attempt, first_strips = self.attempt, tuple(own.first_strip for own in part.components)
         fields = (
-            attempt.max_bond, float(self.gate.truncation.cutoff), attempt.light, attempt.is_single,
+            attempt.max_bond, float(self.gate.truncation.cutoff), attempt.is_single,
             attempt.route, attempt.compensates, part.slice_index, part.slice_count, first_strips,
             8 * sum(part.weighing_lengths),
         )  # fmt: skip

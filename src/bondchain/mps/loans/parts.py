@@ -30,7 +30,6 @@ class GateTry(NamedTuple):
     max_bond: int
     patterns: tuple[Pattern, Pattern]
     sent_entry_bytes: tuple[int, int]
-    light: float = 0.0  # In mixed precision, rows of less weight go in single.
 
     @property
     def entry_type(self) -> np.dtype:

@@ -333,8 +333,8 @@ class _WritingRound(Round):
 
     def _do_slices_pass(self, own: PairComponent) -> bool:
         shares = [self._probed[n] for n in sorted(self._probed) if self._cut.parts[n].components == [own]]
-        rows, row_weights = self._sites.vectors_of(own), self._gate.pair.row_weights(own)
-        return do_slices_pass(self._cut.attempt, shares, rows, self._weighings[own.number], row_weights)
+        rows = self._sites.vectors_of(own)
+        return do_slices_pass(self._cut.attempt, shares, rows, self._weighings[own.number])
 
     def _following(self, threads: int) -> SitePair | None:
         cut, gate = self._cut, self._gate

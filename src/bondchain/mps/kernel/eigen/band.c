@@ -16,7 +16,7 @@ typedef struct {
 
 /* The product of the reflectors in the rows of `u` is 1 - v u†, with v = mixing u. Reflector j begins in
  * column j, and what lies before that is cleared. */
-void find_mixing(Work work, Matrix mixing, Matrix u) {
+static void find_mixing(Work work, Matrix mixing, Matrix u) {
     for (Size j = 0; j < u.rows; j++) clear(MIN(j, u.columns), at(u, j, 0));
     Matrix overlaps = take_matrix(&work, u.rows, u.rows);
     multiply(work, overlaps, UPPER, conjugated(u), transposed(u));
@@ -161,46 +161,11 @@ INLINE void take_panel_step(Work work, Matrix rows, Matrix band, Size corner) {
                        block(rows, corner, corner, MIN(b, rest), rest));
 }
 
-/* Returns the band, which lies in the scratch memory. */
-Matrix reduce_corner_to_band(Work work, Matrix rows) {
-    Size n = rows.columns, b = rows.rows - n;
-    Matrix band = take_band(&work, n, b);
-    for (Size corner = 0; corner < n; corner += b) take_panel_step(work, rows, band, corner);
-    return band;
-}
-
-/* Finish the first stage in single precision. Its reflectors stay floats. */
-static void finish_band_in_single(Work work, Matrix rows, Matrix band, double weight) {
-    Size n = rows.columns, b = rows.rows - n;
-    narrow_matrix(work, block(rows, 0, 0, b, n), 1);
-    narrow_matrix(work, block(rows, b, 0, n, n), SINGLE_SCALE / weight);
-    Matrix found = reduce_corner_to_band_in_single(work, floats_of(rows));
-    const float *re = (float *)found.first.re, *im = (float *)found.first.im;
-    for (Size j = 0; j < n; j++, re += found.down, im += found.down)
-        for (Size i = MAX(0, j - b); i < MIN(n, j + b + 1); i++)
-            set(at(band, j, i), 0, scaled((Complex){re[i], im[i]}, weight / SINGLE_SCALE));
-}
-
-static bool is_corner_light(const Reduction *r, Matrix h) {
-    if (!(sum_of_diagonal(h) < r->light_weight)) return false;
-    double squares = 0;
-    for (Size i = 0; i < h.rows; i++) squares += squared_norm(h.rows - i, at(h, i, i)), count_terms(h.rows - i);
-    return is_norm_light(r, squares);
-}
-
 static void reduce_to_band(Work work, Reduction *r, Matrix whole_band) {
     Size b = r->band, n = r->t.n - b;
     reduce_panel(work, r->reflectors, whole_band);
     Matrix rows = block(r->reflectors, 0, b, b + n, n), band = block(whole_band, b, b, n, n);
-    for (Size top = 0, rest; (rest = n - top) > 0; top += b) {
-        bool may_switch = !IS_SINGLE && r->light_weight && top % block_size(r->t.n) == 0 && rest >= LEAST_CORNER;
-        if (may_switch && is_corner_light(r, block(rows, b + top, top, rest, rest))) {
-            r->heavy_count = top;
-            return finish_band_in_single(work, block(rows, top, top, b + rest, rest),
-                                         block(band, top, top, rest, rest), r->light_weight);
-        }
-        take_panel_step(work, rows, band, top);
-    }
+    for (Size top = 0; top < n; top += b) take_panel_step(work, rows, band, top);
 }
 
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with 0 between. */
@@ -318,9 +283,7 @@ static void make_room_for_bulges(Reduction *r) {
         Matrix u = block_of(r, top);
         for (Size j = 0; j < u.rows; j++) {
             Row to = at(u, j, 0), source = at(r->reflectors, top + j, top + b);
-            bool is_light = top >= r->heavy_count;
-            if (is_light) source = from(source, (r->heavy_count - top) / 2);
-            Size bytes = u.columns * (is_light ? sizeof(float) : sizeof(Real));
+            Size bytes = u.columns * sizeof(Real);
             memmove(to.re, source.re, bytes), memmove(to.im, source.im, bytes);
         }
     }

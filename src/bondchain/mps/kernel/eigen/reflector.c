@@ -1,48 +1,21 @@
 /* What both reductions to a tridiagonal matrix are made of: Householder's reflectors. */
 
 #define TWO_STAGES_FROM 1100 /* From here on, a pass over the matrix for each column waits for memory. */
-#define LEAST_CORNER 32 /* Rows. A smaller one gains nothing in single precision. */
 #define NARROW_BAND 32
 #define WIDE_BAND 64
 #define WIDE_BAND_FROM 3000 /* From here on, half as many passes over the matrix outweigh a longer chase. */
-#define MOST_UNEVENNESS 5
 #define SINGLE_SCALE 0x1p40 /* Keeps the squares of small floats from underflowing. */
 #define LEAST_SQUARE (IS_SINGLE ? 1e-20 : 1e-200)
 #define LEAST_SIZE (IS_SINGLE ? 1e-15 : 1e-125)
 
 /* H = Q T Q†. Q is a product of reflectors 1 - u u†, with |u|² = 2, and of a diagonal of phases. */
-typedef struct Reduction {
+typedef struct {
     Tridiagonal t;
     Row phases;
     Matrix reflectors; /* One in each row j, from column j + band on. After two stages, see `block_of`. */
     Size band;         /* Its width after the first of two stages, or else 1. */
     Row bulges;        /* The reflectors of the second stage. */
-
-    /* What is left of H weighs less after each reflector. Once its trace is below `light_weight`, it is the
-     * *light corner*, and is reduced in single precision (light.c). */
-    double light_weight;
-    Size heavy_count;         /* Of the reflectors before that corner, or n if there is none. */
-    struct Reduction *corner; /* In one stage, the corner is a whole reduction of its own, in floats. */
 } Reduction;
-
-/* These are single.c's copies of functions in this folder. Their matrices hold floats. */
-Reduction tridiagonalise_in_single(Work *kept, const Work *work, Matrix h, double light_weight);
-Matrix reduce_corner_to_band_in_single(Work work, Matrix rows);
-void find_mixing_in_single(Work work, Matrix mixing, Matrix u);
-void reflect_block_in_single(Work work, Matrix z, Matrix u, Matrix mixing);
-void transform_back_in_single(Work work, const Reduction *r, Panels z, Matrix columns);
-
-/* A corner's rounding is in proportion to its norm, and falls on each of its eigenvalues. So it is not light
- * while a few of those have most of its trace. This takes the sum of the squares in one half of it. */
-INLINE bool is_norm_light(const Reduction *r, double half_of_squares) {
-    return sqrt(r->t.n * half_of_squares) < MOST_UNEVENNESS * r->light_weight;
-}
-
-INLINE double sum_of_diagonal(Matrix h) {
-    double trace = 0;
-    for (Size i = h.rows - 1; i >= 0; i--) trace += *at(h, i, i).re;
-    return trace;
-}
 
 INLINE Size band_width(Size n) { return n < TWO_STAGES_FROM ? 1 : n < WIDE_BAND_FROM ? NARROW_BAND : WIDE_BAND; }
 
@@ -60,7 +33,6 @@ INLINE Size bulges_before(Size n, Size level) {
 INLINE Matrix block_of(const Reduction *r, Size top) {
     Size n = r->t.n, rest = n - r->band - top;
     Matrix u = block(r->reflectors, top, top + r->band, MIN(block_size(n), rest), rest);
-    if (r->corner) u.rows = MIN(u.rows, r->heavy_count - top);
     if (r->band > 1) u.first = from(r->reflectors.first, packed_offset(n, top) + r->band), u.down -= top;
     return u;
 }

@@ -68,15 +68,7 @@ typedef struct {
     Tile *tiles;
     Size count; /* Of panels. */
     Row v, w, y[MOST_GROUPS];
-    double trace; /* Of the rows that remain. */
 } Sweeps;
-
-INLINE bool is_at_corner(const Sweeps *s, Size j) {
-    if (IS_SINGLE || j % LANES || !(s->trace < s->r->light_weight) || s->r->t.n - j < LEAST_CORNER) return false;
-    Real *first = (Real *)panel_of(s->tiles, s->count, j / LANES); /* These are one update behind. */
-    Size half = ((Real *)panel_of(s->tiles, s->count, s->count) - first) / 2;
-    return is_norm_light(s->r, squared_norm(half, (Row){first, first + half}));
-}
 
 /* Bring column j up to date, and make its reflector. */
 INLINE void begin_column(Sweeps *s, Size j) {
@@ -89,7 +81,7 @@ INLINE void begin_column(Sweeps *s, Size j) {
         store(u, i, minus_bar(minus_bar(h, wj, load(v, i)), vj, load(w, i)));
         store(y, i, (Pack){0});
     }
-    s->trace -= s->r->t.diagonal[j] = u.re[j];
+    s->r->t.diagonal[j] = u.re[j];
     if (j == n - 1) return;
     if (j % 32 == 31) count_terms(32 * 2 * (n - j) * (n - j));
     for (Size i = corner; i <= j; i++) set(u, i, (Complex){0, 0});
@@ -126,8 +118,7 @@ INLINE void end_column(Sweeps *s, Size j, int groups) {
  * first leads. It never waits for one that has not come: whoever is there first takes a group. */
 typedef struct {
     Sweeps *sweeps;
-    Size n, start;
-    _Atomic Size stop; /* The leader lowers this if it comes to the light corner. */
+    Size n, start, stop;
     Counter begun, taken[MOST_GROUPS], swept[MOST_GROUPS]; /* Each counts columns. */
 } Team;
 
@@ -150,11 +141,10 @@ static void team_task(Work work, void *input, Size member) {
     for (Size j = team->start; j < team->stop; j++) {
         int groups = group_count(n - j);
         if (member == 0) {
-            is_at_corner(team->sweeps, j) ? (void)(team->stop = j) : begin_column(team->sweeps, j);
+            begin_column(team->sweeps, j);
             team->begun.value = j + 1;
         }
         await(&team->begun.value, j + 1);
-        if (j == team->stop) return;
         sweep_free_groups(team, j, groups, member);
         if (member > 0) continue;
         for (int g = 0; g < groups; g++) await(&team->swept[g].value, j + 1);
@@ -172,43 +162,17 @@ static Size reduce_together(Work work, Sweeps *s, Size start) {
     return team.stop - start;
 }
 
-/* Bring the light corner up to date, round it, and reduce it. Its floats lie in the rows that its reflectors
- * would have had, but for the first, which the way back still reads. */
-static void reduce_corner(Work kept, Work work, const Sweeps *s, Size start) {
-    Reduction *r = s->r;
-    Size n = r->t.n - start;
-    Matrix h = {at(r->reflectors, start + 1, 0), n, n, row_length(DIVIDE_UP(n, 2)), 1, 1};
-    Vec factor = splat(1 / r->light_weight);
-    for (Size j = start; j < r->t.n; j++) {
-        Size corner = j / LANES * LANES;
-        Tile *panel = panel_of(s->tiles, s->count, j / LANES);
-        Pack vj = spread(get(s->v, j)), wj = spread(get(s->w, j));
-        for (Size i = corner; i < s->count * LANES; i += WIDTH) {
-            Pack z = load(column_of(panel + (i - corner) / LANES, j - corner), i % LANES);
-            z = minus_bar(minus_bar(z, wj, load(s->v, i)), vj, load(s->w, i));
-            store_floats(at(h, j - start, 0), i - start, (Pack){z.re * factor, z.im * factor});
-        }
-    }
-    r->heavy_count = start, r->corner = (Reduction *)take_doubles(&kept, sizeof(Reduction) / sizeof(double));
-    *r->corner = tridiagonalise_in_single(&kept, &work, floats_of(h), 0);
-    for (Size i = 0; i < n; i++) r->t.diagonal[start + i] = r->corner->t.diagonal[i] * r->light_weight;
-    for (Size i = 1; i < n; i++)
-        set(r->phases, start + i, (Complex){r->corner->t.off_diagonal[i] * r->light_weight, 0});
-}
-
 /* LAPACK reads the matrix once to update it and once more to multiply by the next reflector. Here each update
  * waits for the next reflector, which needs only one column of it, and both are done in one pass. */
-static void reduce_in_one_stage(Work work, Reduction *r, Work for_corner) {
-    Work whole = work;
+static void reduce_in_one_stage(Work work, Reduction *r) {
     Size n = r->t.n, padded = ROUND_UP(n, LANES), count = padded / LANES, j = 0;
     Sweeps s = {r, (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real)), count};
     s.v = take_row(&work, padded), s.w = take_row(&work, padded);
     for (int g = 0; g < group_count(n); g++) s.y[g] = take_row(&work, padded);
     fill_tiles(s.tiles, count, r->reflectors);
     clear(padded, s.v), clear(padded, s.w);
-    s.trace = r->light_weight ? sum_of_diagonal(r->reflectors) : INFINITY;
 
-    for (int groups; (groups = group_count(n - j)) > 1 && !is_at_corner(&s, j);) {
+    for (int groups; (groups = group_count(n - j)) > 1;) {
         Size done = reduce_together(work, &s, j);
         j += done;
         if (done) continue;
@@ -216,24 +180,21 @@ static void reduce_in_one_stage(Work work, Reduction *r, Work for_corner) {
         for (int g = 0; g < groups; g++) sweep_group(&s, j, j % 2 ? g : groups - 1 - g, groups);
         end_column(&s, j++, groups);
     }
-    for (; !is_at_corner(&s, j); j++) {
+    for (;; j++) {
         begin_column(&s, j);
         if (j == n - 1) return;
         sweep_group(&s, j, 0, 1), end_column(&s, j, 1);
     }
-    reduce_corner(for_corner, whole, &s, j);
 }
 
 /* Row j of `h` holds column j of H, from the diagonal on. It is from `take_hermitian`, and is overwritten. */
-Reduction tridiagonalise(Work *kept, const Work *work, Matrix h, double light_weight) {
+static Reduction tridiagonalise(Work *kept, const Work *work, Matrix h) {
     Size n = h.rows;
     Tridiagonal t = {n, take_doubles(kept, n), take_doubles(kept, n + 1), .close = CLOSE, .tail = TAIL};
     Reduction r = {t, take_row(kept, n), .reflectors = h, .band = band_width(n)};
-    r.light_weight = light_weight, r.heavy_count = n;
-    Work for_corner = take_work(kept, r.light_weight ? 3 * n + 64 : 0);
     if (IS_SINGLE) scale_upper_half(*work, h, SCALE);
     if (r.band == 1)
-        reduce_in_one_stage(*work, &r, for_corner);
+        reduce_in_one_stage(*work, &r);
     else
         reduce_in_two_stages(*work, &r);
 

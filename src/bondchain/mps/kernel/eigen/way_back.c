@@ -32,9 +32,6 @@ typedef struct {
     Matrix columns, mixings;
 } WayBack;
 
-/* The rows of the vectors that a corner's own reduction does not fill in. */
-INLINE Size own_rows(const Reduction *r) { return !IS_SINGLE && r->corner ? r->heavy_count : r->t.n; }
-
 INLINE Size reach_at(Panels z, Size column) { return z.reach[column / PANEL_WIDTH]; }
 
 typedef double Doubles __attribute__((vector_size(WIDTH * sizeof(double)), aligned(sizeof(double))));
@@ -82,14 +79,12 @@ static void strip_task(Work work, void *input, Size index) {
     Strips s = {(Pack *)take(&work, 2 * WIDTH * n * count), count, n, reach_at(b.z, end - 1)};
     for (Size v = 0, first = left; v < count; v++, first += WIDTH) {
         const double *entries = panel_at(b.z, first / PANEL_WIDTH) + first % PANEL_WIDTH;
-        Size reach = MIN(own_rows(r), reach_at(b.z, first));
+        Size reach = MIN(n, reach_at(b.z, first));
         for (Size i = 0; i < reach; i++) {
             Vec x = __builtin_convertvector(*(Doubles *)(entries + i * PANEL_WIDTH), Vec);
             s.rows[v * n + i] = (Pack){x * r->phases.re[i], x * r->phases.im[i]};
         }
-        memset(s.rows + v * n + reach, 0, (own_rows(r) - reach) * sizeof(Pack));
-        for (Size i = own_rows(r); i < n && n < BLOCKS_FROM; i++)
-            s.rows[v * n + i] = load(at(b.columns, i, 0), first);
+        memset(s.rows + v * n + reach, 0, (n - reach) * sizeof(Pack));
     }
     if (r->band > 1) {
         undo_bulges(r, &s);
@@ -97,9 +92,9 @@ static void strip_task(Work work, void *input, Size index) {
     }
     for (Size v = 0; v < count && n < BLOCKS_FROM; v++) {
         Size reach = reach_at(b.z, left + v * WIDTH);
-        reflect_strip(s.rows + v * n + 1, block(r->reflectors, 0, 1, n - 1, n - 1), n, MIN(reach - 1, own_rows(r)));
+        reflect_strip(s.rows + v * n + 1, block(r->reflectors, 0, 1, n - 1, n - 1), n, MIN(reach - 1, n));
     }
-    for (Size i = 0; i < (n < BLOCKS_FROM ? n : own_rows(r)); i++)
+    for (Size i = 0; i < n; i++)
         for (Size v = 0; v < count; v++)
             store_until(at(b.columns, i, 0), left + v * WIDTH, end, s.rows[v * n + i]);
 }
@@ -114,68 +109,41 @@ static void mixing_task(Work work, void *input, Size index) {
     Size top = index * b.mixings.columns;
     if (!is_reached(&b, top, b.columns.columns - 1)) return;
     Matrix u = block_of(b.reduction, top), mixing = block(b.mixings, top, 0, u.rows, u.rows);
-    if (top < b.reduction->heavy_count)
-        find_mixing(work, mixing, u);
-    else
-        find_mixing_in_single(work, floats_of(mixing), floats_of(u));
+    find_mixing(work, mixing, u);
 }
 
 /* The width of `z` depends on the number of threads, and so the products are PACKED. */
-void reflect_block(Work work, Matrix z, Matrix u, Matrix mixing) {
+static void reflect_block(Work work, Matrix z, Matrix u, Matrix mixing) {
     Matrix overlaps = take_matrix(&work, u.rows, z.columns), mixed = take_matrix(&work, u.rows, z.columns);
     multiply(work, overlaps, PACKED, conjugated(u), z);
     multiply(work, mixed, PACKED, transposed(mixing), overlaps);
     multiply(work, z, PACKED | SUBTRACT, transposed(u), mixed);
 }
 
-/* Apply the reflectors from `start` to `stop` to some columns, last first, a block at a time. */
-static void reflect_columns(Work work, const WayBack *b, Size first, Size end, Size start, Size stop) {
+/* Apply the reflectors to some columns, last first, a block at a time. */
+static void blocks_task(Work work, void *input, Size index) {
+    const WayBack *b = input;
     const Reduction *r = b->reduction;
-    for (Size size = b->mixings.columns, top = ROUND_UP(stop, size) - size; top >= start; top -= size) {
+    Size first = ((b->columns.columns - 1) / b->width - index) * b->width;
+    Size end = MIN(first + b->width, b->columns.columns), size = b->mixings.columns;
+    for (Size top = ROUND_UP(b->mixings.rows, size) - size; top >= 0; top -= size) {
         Size left = first;
         while (left < end && !is_reached(b, top, left)) left += PANEL_WIDTH;
         if (left >= end) continue;
         Matrix u = block_of(r, top), mixing = block(b->mixings, top, 0, u.rows, u.rows);
         Matrix z = block(b->columns, top + r->band, left, u.columns, end - left);
-        if (top < r->heavy_count)
-            reflect_block(work, z, u, mixing);
-        else
-            reflect_block_in_single(work, narrowed_from(z, left - first), floats_of(u), floats_of(mixing));
+        reflect_block(work, z, u, mixing);
     }
 }
 
-static void blocks_task(Work work, void *input, Size index) {
-    const WayBack *b = input;
-    Size first = ((b->columns.columns - 1) / b->width - index) * b->width, count = b->mixings.rows;
-    Size end = MIN(first + b->width, b->columns.columns), heavy_count = b->reduction->heavy_count;
-    if (!IS_SINGLE && heavy_count < count) {
-        Matrix light = block(b->columns, heavy_count + b->reduction->band, first, count - heavy_count, end - first);
-        narrow_matrix(work, light, 1);
-        reflect_columns(work, b, first, end, heavy_count, count);
-        widen_matrix(work, light, (Complex){1, 0});
-    }
-    reflect_columns(work, b, first, end, 0, MIN(heavy_count, count));
-}
-
-/* Take the vectors' rows in the light corner back through its own reduction. */
-static void undo_corner(Work work, const WayBack *b) {
-    Size first = b->reduction->heavy_count, count = DIVIDE_UP(b->columns.columns, PANEL_WIDTH);
-    Panels z = {b->z.entries + first * PANEL_WIDTH, b->z.height, (Size *)take_doubles(&work, count)};
-    for (Size p = 0; p < count; p++) z.reach[p] = MAX(0, b->z.reach[p] - first);
-    Matrix light = block(b->columns, first, 0, b->columns.rows - first, b->columns.columns);
-    transform_back_in_single(work, b->reduction->corner, z, floats_of(light));
-    widen_matrix(work, light, get(b->reduction->phases, first));
-}
-
-void transform_back(Work work, const Reduction *r, Panels z, Matrix columns) {
+static void transform_back(Work work, const Reduction *r, Panels z, Matrix columns) {
     WayBack way = {r, z, z.reach, .columns = columns};
     Size panel_count = DIVIDE_UP(columns.columns, PANEL_WIDTH);
     if (r->band > 1) way.reach = memset(take_doubles(&work, panel_count), 0, panel_count * sizeof(Size));
-    if (!IS_SINGLE && r->corner) undo_corner(work, &way);
     share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &way);
-    if (r->t.n < BLOCKS_FROM || !own_rows(r)) return;
+    if (r->t.n < BLOCKS_FROM) return;
     for (Size p = 1; p < panel_count; p++) way.reach[p] = MAX(way.reach[p], way.reach[p - 1]);
-    way.mixings = take_matrix(&work, MIN(r->t.n - r->band, own_rows(r)), block_size(r->t.n));
+    way.mixings = take_matrix(&work, r->t.n - r->band, block_size(r->t.n));
     share(work, DIVIDE_UP(way.mixings.rows, way.mixings.columns), mixing_task, &way);
     /* The lightest vectors take twice as long as the mean, so each of several cores should get two tasks. */
     Size tasks_each = hand_count(work) > 1 ? 2 : 1;
