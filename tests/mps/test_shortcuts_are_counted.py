@@ -4,13 +4,14 @@ import numpy as np
 import pytest
 from scipy.linalg import expm
 
-from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.readout import reading, stretches
 from bondchain.readout.bra import as_bra
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
 from bondchain.readout.steps import Purpose
 from bondchain.reference.loop import run_reference
+from tests.mps.loans.lent import as_program, lent
 from tests.mps.oracles import brickwork, dense, mean, program_of
 from tests.mps.pairs import bits, sites_of, with_spectrum
 from tests.mps.symmetries import graded_gate
@@ -71,7 +72,26 @@ def test_a_loss_below_rounding_is_charged(amplitude, cap):
     values = np.array([1] * 8 + [amplitude] * 8) / 8**0.5
     sites = sites_of(with_spectrum(8, 8, lambda _: values))
     _, right = apply_gate(*sites, np.eye(4), 0, Truncation(cap))
-    assert len(right.schmidt) == 8 and amplitude <= right.discarded_amplitude < 1e-7
+    assert len(right.schmidt) == 8 and right.discarded_amplitude == pytest.approx(amplitude, 0.01, 0)
+
+
+@pytest.mark.parametrize("bond", [4, 8, 50, 200])
+def test_a_cut_that_drops_only_zeros_is_charged_nothing(bond):
+    values = np.repeat([bond**-0.5, 0], bond)
+    sites = sites_of(with_spectrum(bond, bond, lambda _: values))
+    _, right = apply_gate(*sites, np.eye(4), 0, Truncation(2 * bond))
+    assert len(right.schmidt) == bond and right.discarded_amplitude == 0
+
+
+@pytest.mark.parametrize("manner", range(3))
+def test_such_a_loss_is_the_same_on_threads_and_on_loan(manner, set_knob):
+    values = np.repeat([1, 1e-10], 290) / 290**0.5
+    gate, truncation = (*sites_of(with_spectrum(290, 290, lambda _: values)), np.eye(4) + 0j), Truncation(400)
+    whole = advance(*as_program(gate, 0.0), truncation)
+    assert whole[1].discarded_amplitude == pytest.approx(1e-10, 0.01, 0)
+    set_knob("forced_manner", manner)
+    assert bits(advance(*as_program(gate, 0.0), truncation, 3)) == bits(whole)
+    assert bits(lent(gate, truncation, 3, discarded=0.0)[0]) == bits(whole)
 
 
 @pytest.mark.parametrize("sizes", [(107,), (9, 60, 131, 20)])

@@ -45,7 +45,7 @@ def test_a_field_that_the_compiler_cleared_counts(tmp_path, trust, is_saved):
 
 def test_so_does_the_mismatch_of_the_readout():
     result = probed(quench(2), 16)
-    assert with_error_bars(result, result).errors[0] < 1e-6
+    assert with_error_bars(result, result).errors[0] < 1e-10
     result = replace(result, probes=[replace(each, readout_mismatch=1e-4) for each in result.probes])
     found = with_error_bars(result, result)
     assert 2e-4 <= found.estimated_errors[0] <= found.errors[0] < 3e-4

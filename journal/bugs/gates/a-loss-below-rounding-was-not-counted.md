@@ -6,9 +6,6 @@
 
 **Cause.** The lost weight, 1e-16, is within the rounding of a Gram matrix's eigenvalues. A negative sum was taken for 0.
 
-**Fix.** A component that drops states by such a route is charged at least 4e-16 of its weight, at the cap or below it.
-Measuring the residual instead would take another product, and another round for a lent gate.
+**Fix.** Where such a route drops states and finds a loss below 2e-15, the gate measures its residual. The first fix charged a fixed amount, [which was a bug](an-exact-cut-was-charged.md).
 
 **Test.** `test_a_loss_below_rounding_is_charged`.
-
-**Cost.** A gate that drops only true zeros counts an amplitude of 2e-8 too, so bars of exact runs can be wider.

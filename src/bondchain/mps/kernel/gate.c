@@ -40,6 +40,7 @@
 #define OFF_PER_TOTAL 5e-11       /* and by this share of the whole. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define UNSEEN_SHARE 4e-16        /* Rounding can hide the loss of this share of a component's weight. */
+#define SEEN_PER_UNSEEN 5         /* A loss of so many times that is taken as it is found. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
 #define MIXING_ROWS 4 /* So many of a tile's stay in the first-level cache for all four rows of the gate. */
@@ -68,9 +69,14 @@ typedef struct {
     Size tile_rows, tiles_down, tiles_across;
     double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */
     double *row_factors;               /* Scratch memory for compensation.c. */
+    bool is_loss_unseen;               /* Its weights cannot resolve it, so residual.c measures it. */
     Outcome out;
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
+
+INLINE int thread_count(const Gate *g) {
+    return MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
+}
 
 INLINE Part *part_of(const Gate *g, const Component *c) { return g->parts + (c - g->plan.components); }
 INLINE Split *split_of(const Gate *g, const Strip *strip) { return &part_of(g, strip->component)->split; }
@@ -119,6 +125,34 @@ INLINE bool is_product_used(const Gate *g, int rows, int st) {
     return false;
 }
 
+typedef struct {
+    Size sector, right_sector, top, left, height, width;
+    const double *schmidt; /* Of its rows. */
+} PairTile;
+
+INLINE const double *schmidt_of_sector(const Gate *g, Size sector) {
+    const double *schmidt = g->left.schmidt;
+    for (Size i = 0; i < sector; i++) schmidt += g->plan.left->lists[i];
+    return schmidt;
+}
+
+/* Those of a tile's four products that the `wanted` rows of the gate use. Returns a bit for each that it has. */
+static int multiply_blocks(Work work, const Gate *g, PairTile t, int wanted, Matrix products, double light) {
+    const Plan *plan = &g->plan;
+    int found = 0;
+    for (Block *x = plan->left_blocks[t.sector]; g->matrix && x < plan->left_blocks[t.sector + 1]; x++)
+        for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
+            int st = 2 * x->qubit + y->qubit;
+            if (y->right != t.right_sector || !is_product_used(g, wanted, st)) continue;
+            Matrix to = block(products, st * t.height, 0, t.height, t.width);
+            Matrix a = view(g->left_reals, x->offset + t.top * x->down, t.height, y->rows, x->down);
+            Matrix b = view(g->right_reals, y->offset + t.left, y->rows, t.width, y->down);
+            found >> st & 1 ? multiply(work, to, ADD, a, b) : multiply_graded(work, to, a, b, t.schmidt, sqrt(light));
+            found |= 1 << st;
+        }
+    return found;
+}
+
 /* One tile of the pair between a left and a right sector: multiply the blocks, and then apply the gate. */
 INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector, Size top, Size left) {
     const Plan *plan = &g->plan;
@@ -133,20 +167,8 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     }
     if (!wanted) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
-    bool is_there[4] = {false};
-    const double *schmidt = g->left.schmidt + top;
-    for (Size i = 0; i < sector; i++) schmidt += plan->left->lists[i];
-    for (Block *x = plan->left_blocks[sector]; g->matrix && x < plan->left_blocks[sector + 1]; x++)
-        for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
-            int st = 2 * x->qubit + y->qubit;
-            if (y->right != right_sector || !is_product_used(g, wanted, st)) continue;
-            Matrix to = block(before, st * height, 0, height, width);
-            Matrix a = view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down);
-            Matrix b = view(g->right_reals, y->offset + left, y->rows, width, y->down);
-            is_there[st] ? multiply(work, to, ADD, a, b)
-                         : multiply_graded(work, to, a, b, schmidt, sqrt(g->settings.light));
-            is_there[st] = true;
-        }
+    PairTile tile = {sector, right_sector, top, left, height, width, schmidt_of_sector(g, sector) + top};
+    int found = multiply_blocks(work, g, tile, wanted, before, g->settings.light);
     Mixture mixtures[4], *end = mixtures;
     for (int pq = 0; pq < 4; pq++) {
         const Strip *row = plan->strips + row_strip(sector, pq / 2);
@@ -156,7 +178,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
         Mixture *m = end++;
         m->to = at(after, row->start + top, column->start + left), m->down = after.down, m->count = 0;
         for (int st = 0; st < 4; st++) {
-            Complex factor = is_there[st] ? ((Complex *)g->matrix_reals)[4 * pq + st] : (Complex){0};
+            Complex factor = found >> st & 1 ? ((Complex *)g->matrix_reals)[4 * pq + st] : (Complex){0};
             if (factor.re == 0 && factor.im == 0) continue;
             m->factors[m->count] = factor, m->offsets[m->count++] = st * height * before.down;
         }
@@ -306,12 +328,14 @@ static Component *lightest(const Gate *g, double *weight) {
     return found;
 }
 
-/* The least that a cut is charged. Where its loss is found as a difference, that may round to nothing. */
+INLINE bool drops_states(const Component *c) { return c->kept < MIN(c->rows, c->columns); }
+
+/* Where a cut's loss is found as a difference, so much of it may round to nothing. */
 static double unseen_weight(const Gate *g) {
     double weight = 0;
     for (const Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
         const Split *s = &part_of(g, c)->split;
-        if ((s->is_by_gram || s->left.rows) && c->kept < MIN(c->rows, c->columns)) weight += s->weight;
+        if ((s->is_by_gram || s->left.rows) && drops_states(c)) weight += s->weight;
     }
     return UNSEEN_SHARE * weight;
 }
@@ -333,7 +357,9 @@ static bool choose_kept(Gate *g) {
         if (kept == 1 || (kept <= most && tail + last > cutoff * total)) break;
         tail += last, c->kept--;
     }
-    g->out.discarded = fmax(tail, unseen_weight(g)) / total, g->kept_weight = total - tail;
+    double unseen = unseen_weight(g);
+    g->is_loss_unseen = unseen > 0 && tail < SEEN_PER_UNSEEN * unseen;
+    g->out.discarded = fmax(tail, unseen) / total, g->kept_weight = total - tail;
 
     if (IS_SINGLE)
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
@@ -413,6 +439,7 @@ static void write_right(Work work, const Gate *g, const Component *c, const Spli
 }
 
 #include "compensation.c"
+#include "residual.c"
 #include "turns.c"
 #include "loan.c"
 #include "script.c"

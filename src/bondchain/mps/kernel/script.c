@@ -66,5 +66,6 @@ static Route follow_script(Gate *g, Route route) {
     if (!begin_work(&work, doubles, 0, false)) return OUT_OF_MEMORY;
     g->out.route = route;
     route = fits(work, script_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
-    return end_work(), route;
+    end_work();
+    return route < NO_ROUTE_PASSED && !measure_unseen_loss(g) ? OUT_OF_MEMORY : route;
 }

@@ -236,7 +236,7 @@ static void route_task(Work work, void *input, Size unused) {
 /* ---- Routes ---- */
 
 static Demand demand_of(Gate *g, Route route) {
-    int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
+    int threads = thread_count(g);
     g->may_share = threads > 1;
     Plan *plan = &g->plan;
     Demand d = {plan, route, largest_bond(g), TURN_PER_THREAD * threads, MAX(g->left.left, g->right.right)};
@@ -288,6 +288,7 @@ static Route run_route(Gate *g, Route route) {
     g->out.route = route, g->out.left.data = g->out.right.data = NULL;
     route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
+    if (route < NO_ROUTE_PASSED && !measure_unseen_loss(g)) route = OUT_OF_MEMORY;
     if (route >= NO_ROUTE_PASSED) free_data(g->out.left.data), free_data(g->out.right.data);
     return route;
 }

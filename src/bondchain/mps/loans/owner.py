@@ -89,8 +89,10 @@ class OwnGate:
         labels = np.full(2 * (len(left.left_sizes) + len(right.right_sizes)), -1, np.int32)
         kept = np.zeros(len(labels), np.intp)
         entries = [tensor.data for tensor in written] if written else (None, None)
-        found = kernel.advance_lent(
-            *map(site_for_kernel, self.sites, self.pages), settings_for_kernel(self.truncation, 1),
+        threads = self.threads if written else 1  # The last call may measure what the cut has lost.
+        found = kernel.on_a_core(
+            threads, kernel.advance_lent,
+            *map(site_for_kernel, self.sites, self.pages), settings_for_kernel(self.truncation, threads),
             granted_bytes(), failed_count, weights, *entries, self.reweighting or 0.0, labels, kept,
         )  # fmt: skip
         return Replayed._make((*found, labels.tolist(), kept.tolist()))

@@ -1,0 +1,16 @@
+# An exact cut was charged
+
+**How it showed.** An exact run of 60 CNOT gates on 12 qubits had a bar of 1.3e-7, and missed a tolerance of 1e-9. Its error was 3.5e-15, and 7a6028b3 had given it a bar of 4.6e-10.
+
+**Found by.** A review of [the fix before it](a-loss-below-rounding-was-not-counted.md), by a model.
+
+**Cause.** A Gram matrix cannot tell a lost weight of 1e-16 from none. So that fix charged 4e-16 to every cut that drops states, also if they are exact zeros.
+
+**Fix.** `mps/kernel/residual.c` merges such a pair once more, and subtracts the product of the new sites. That is a difference of amplitudes, so it resolves about 1e-14 of them. Less counts as nothing. The run above has its old bar again.
+
+We did not measure within each component, as a lent gate would have needed a further message. A few random probes would have been cheaper, but they give only an estimate.
+
+**Tests.** `test_a_cut_that_drops_only_zeros_is_charged_nothing` and `test_such_a_loss_is_the_same_on_threads_and_on_loan`. `test_so_does_the_mismatch_of_the_readout` has its limit of 1e-10 back.
+
+**Cost.** Such a gate takes two more products. No site's bits change. A lent gate's owner measures it alone.
+A gate with an old site in single precision keeps the fixed charge, which is far below that site's own rounding.
