@@ -25,6 +25,7 @@ from bondchain.readout.tiers import Tier, amplitude_of, in_tiers, log_of
 from bondchain.system.claims import claim, spend
 
 AMPLITUDES_PER_WALK = 256
+MOST_UNJOINED_BLOCKS, JOINED_ROWS = 2**16, 32  # See `_group_starts`.
 LEAST_SORTED_BOND = 256  # On a narrower bond, sorting vectors by sector costs more than it saves.
 
 
@@ -134,6 +135,15 @@ def is_worth_sorting(sizes: tuple[int, ...]) -> bool:
     return len(sizes) > 1 and sum(sizes) >= LEAST_SORTED_BOND
 
 
+def _group_starts(sorted_sectors: Array, sector_count: int) -> Array:
+    """A product has a block for each group and each sector. If those are too many, tiny groups are joined."""
+    _, starts, counts = np.unique(sorted_sectors, return_index=True, return_counts=True)
+    if len(starts) * sector_count <= MOST_UNJOINED_BLOCKS:
+        return starts
+    is_first_of_stretch = np.diff(starts // JOINED_ROWS, prepend=-1) > 0
+    return np.asarray(starts[is_first_of_stretch | (counts >= JOINED_ROWS)])
+
+
 def in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Array]:
     """Row vectors as a tensor with these sectors, and the place of each vector among its rows.
 
@@ -145,7 +155,8 @@ def in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Arra
     lies_in = np.logical_or.reduceat(vectors != 0, list(accumulate(sizes[:-1], initial=0)), axis=1)
     first_sectors = lies_in.argmax(axis=1)
     order = np.argsort(first_sectors, kind="stable")
-    _, group_starts, group_sizes = np.unique(first_sectors[order], return_index=True, return_counts=True)
+    group_starts = _group_starts(first_sectors[order], len(sizes))
+    group_sizes = np.diff(group_starts, append=len(vectors))
     has_block = np.logical_or.reduceat(lies_in[order], group_starts, axis=0)  # [group, sector]
     has_block[0, 0] |= not has_block.any()  # Even a tensor of zeros needs one block.
     places = tuple((group, 0, sector) for group, sector in np.argwhere(has_block).tolist())

@@ -9,33 +9,43 @@
 #define LEAST_PATCH_ROWS 48   /* in multiples of this, which is whole tiles in every build. */
 #define PATCH_COLUMNS (16 * LANES)
 #define UNCUT_ENTRIES 4096    /* A block up to this size is one patch, whatever its shape. */
+#define FEW_PLACES 256        /* For a product's blocks. */
 #define TRACED_ROWS 16        /* In one task of a trace. Its bits depend on this. */
 
 typedef struct {
     Place place;
     Matrix matrix;
-} View; /* Of one block. A list of them ends with one that has no rows. */
+} View; /* Of one block. */
 
-static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
+/* The blocks in the order of their left sectors. Returns the first of each sector, and then the end of all. */
+static View **view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
     const Real *reals = as_reals(work, t->data, t->is_single, 2 * t->entry_count);
-    Size count = t->table->block_count;
-    View *views = (View *)take_doubles(work, (count + 1) * sizeof(View) / sizeof(double));
+    const Place *p = places(t->table);
+    Size count = t->table->block_count, sector_count = bond_of(t, is_adjoint).count;
+    View *views = (View *)take_doubles(work, count * sizeof(View) / sizeof(double));
+    View **firsts = (View **)take_doubles(work, sector_count + 1);
     Block *blocks = (Block *)take_doubles(work, count * sizeof(Block) / sizeof(double));
     list_blocks(t->table, blocks, (Block **)take_doubles(work, t->table->left_count + 1));
-    for (Size i = 0; i < count; i++) {
-        Place p = places(t->table)[i];
+    /* A counting sort: find where each sector ends, and fill it from there. */
+    for (Size k = 0; k <= sector_count; k++) firsts[k] = views;
+    for (Size i = 0; i < count; i++) firsts[is_adjoint ? p[i].right : p[i].left]++;
+    for (Size k = 0; k < sector_count; k++) firsts[k + 1] += firsts[k] - views;
+    for (Size i = count - 1; i >= 0; i--) {
         Matrix m = view(reals, blocks[i].offset, blocks[i].rows, blocks[i].columns, blocks[i].down);
-        views[i] = is_adjoint ? (View){{p.right, p.qubit, p.left}, adjoint(m)} : (View){p, m};
+        View own = is_adjoint ? (View){{p[i].right, p[i].qubit, p[i].left}, adjoint(m)} : (View){p[i], m};
+        *--firsts[own.place.left] = own;
     }
-    return views[count] = (View){0}, views;
+    return firsts;
 }
+
+#define FOR_EACH_VIEW(z, firsts, sector) for (View *z = (firsts)[sector]; z < (firsts)[(sector) + 1]; z++)
 
 /* A term is a block x of A and a block y of B that meet in a sector, and whose weight for u is not zero. */
 #define WEIGHT(u) c->weights[u][x->place.qubit][y->place.qubit]
-#define FOR_EACH_TERM(u, is_x_wanted)                                                                        \
-    for (View *x = a; x->matrix.rows; x++)                                                                   \
-        for (View *y = b; (is_x_wanted) && y->matrix.rows; y++)                                              \
-            if (x->place.right == y->place.left && (WEIGHT(u)[0] || WEIGHT(u)[1]))
+#define FOR_EACH_TERM(u, left_sector)                                                                        \
+    FOR_EACH_VIEW(x, job->a, left_sector)                                                                    \
+        FOR_EACH_VIEW(y, job->b, x->place.right)                                                             \
+            if (WEIGHT(u)[0] || WEIGHT(u)[1])
 
 typedef struct {
     const Contraction *c;
@@ -45,16 +55,20 @@ typedef struct {
     double *numbers;
     Route route;
     bool is_rehearsal; /* Only the product's table is made. */
-    View *a, *b, *made;
+    Size most_blocks;  /* Of the product. */
+    View **a, **b, **made;
     Size *first_tasks; /* Of each of the product's blocks, or of each sector of a trace; then their count. */
-    Size patch_rows;
+    Size owner_count, patch_rows;
     double (*traces)[8]; /* What each task of a trace has found. */
 } Job;
 
 /* The block or sector that a task belongs to. `index` becomes the task's number within it. */
 INLINE Size owner_of_task(const Job *job, Size *index) {
     Size owner = 0;
-    while (job->first_tasks[owner + 1] <= *index) owner++;
+    for (Size end = job->owner_count; end - owner > 1;) {
+        Size middle = (owner + end) / 2;
+        job->first_tasks[middle] <= *index ? (owner = middle) : (end = middle);
+    }
     return *index -= job->first_tasks[owner], owner;
 }
 
@@ -64,12 +78,11 @@ INLINE Size owner_of_task(const Job *job, Size *index) {
 static void trace_task(Work work, void *input, Size task) {
     const Job *job = input;
     const Contraction *c = job->c;
-    View *a = job->a, *b = job->b;
     Size index = task, sector = owner_of_task(job, &index), top = index * TRACED_ROWS, first_state = top;
     Size count = MIN(TRACED_ROWS, job->rows.sizes[sector] - top);
     for (Size before = 0; c->more && before < sector; before++) first_state += job->rows.sizes[before];
     memset(job->traces[task], 0, sizeof *job->traces);
-    FOR_EACH_TERM(0, x->place.left == sector) {
+    FOR_EACH_TERM(0, sector) {
         if (y->place.right != sector) continue;
         Work own = work;
         Size length = x->matrix.columns;
@@ -90,7 +103,7 @@ static void find_traces(Work work, Job *job) {
     job->first_tasks = (Size *)take_doubles(&work, job->rows.count + 1);
     for (Size sector = 0; sector < job->rows.count; sector++)
         job->first_tasks[sector] = count, count += DIVIDE_UP(job->rows.sizes[sector], TRACED_ROWS);
-    job->first_tasks[job->rows.count] = count;
+    job->first_tasks[job->owner_count = job->rows.count] = count;
     job->traces = (void *)take_doubles(&work, 8 * count);
     if (job->first->entry_count < 2 * PASS_SHARED_FROM) work.may_share = false;
     share(work, count, trace_task, job);
@@ -100,23 +113,40 @@ static void find_traces(Work work, Job *job) {
 
 /* ---- Products ---- */
 
+/* No product has more blocks than it has places, or than it has terms. Few places are not worth the count. */
+static Size most_product_blocks(const Contraction *c, const Table *a, const Table *b, Size place_count) {
+    if (c->how & TRACED) return 0;
+    if (c->how & FILLED || place_count <= FEW_PLACES) return place_count;
+    Size count = 0, *in_sector = calloc(MAX(b->left_count, b->right_count), sizeof(Size));
+    if (!in_sector) return place_count;
+    for (const Place *y = places(b); y < places(b) + b->block_count; y++)
+        in_sector[c->how & ADJOINT_B ? y->right : y->left]++;
+    for (const Place *x = places(a); x < places(a) + a->block_count; x++)
+        count += 2 * in_sector[c->how & ADJOINT_A ? x->left : x->right];
+    return free(in_sector), MAX(1, MIN(count, place_count));
+}
+
 /* The product has the blocks that some term adds to, or else one of zeros. If it is FILLED, it has all. */
-static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, Bond rows, Bond columns,
-                            Tensor *out, bool is_rehearsal) {
-    Size width = columns.count, count = 2 * rows.count * width;
-    bool *is_there = memset(take_doubles(&work, count), c->how & FILLED ? true : false, count);
-    for (int u = 0; u < 2; u++)
-        FOR_EACH_TERM(u, true) is_there[(2 * x->place.left + u) * width + y->place.right] = true;
-    is_there[0] |= !memchr(is_there, true, count);
-    Table *t = out->table = (Table *)take_doubles(&work, 3 * count + 3);
-    *t = (Table){rows.count, width};
-    memcpy(t->lists, rows.sizes, rows.count * sizeof(int32_t));
-    memcpy(t->lists + rows.count, columns.sizes, width * sizeof(int32_t));
-    for (Size i = 0; i < count; i++)
-        if (is_there[i]) places(t)[t->block_count++] = (Place){i / width / 2, i / width % 2, i % width};
+static bool lay_out_product(Work work, Job *job) {
+    const Contraction *c = job->c;
+    Tensor *out = &job->out;
+    Size height = job->rows.count, width = job->columns.count;
+    bool *is_there = (bool *)take_doubles(&work, width), *end = is_there + width;
+    Table *t = out->table = (Table *)take_doubles(&work, 2 * job->most_blocks + height + width + 2);
+    *t = (Table){height, width};
+    memcpy(t->lists, job->rows.sizes, height * sizeof(int32_t));
+    memcpy(t->lists + height, job->columns.sizes, width * sizeof(int32_t));
+    for (Size sector = 0; sector < height; sector++)
+        for (int u = 0; u < 2; u++) {
+            memset(is_there, c->how & FILLED ? true : false, width);
+            FOR_EACH_TERM(u, sector) is_there[y->place.right] = true;
+            for (bool *next = is_there; (next = memchr(next, true, end - next)); next++)
+                places(t)[t->block_count++] = (Place){sector, u, next - is_there};
+        }
+    if (!t->block_count) places(t)[t->block_count++] = (Place){0};
     measure_tensor(out, table_bytes(t));
     Tensor placed = *out;
-    if (is_rehearsal) placed.entry_count = 0;
+    if (job->is_rehearsal) placed.entry_count = 0;
     void *data = allocate_data(tensor_bytes(placed.entry_count, out->left, *t));
     if (!data) return false;
     place_tensor(&placed, data, *t);
@@ -129,8 +159,8 @@ static View *mirror_of(const Job *job, View *z) {
     if (!(job->c->how & HERMITIAN)) return NULL;
     Place p = z->place;
     if (p.left == p.right) return z;
-    for (View *m = job->made; m->matrix.rows; m++)
-        if (m->place.left == p.right && m->place.qubit == p.qubit && m->place.right == p.left) return m;
+    FOR_EACH_VIEW(m, job->made, p.right)
+        if (m->place.qubit == p.qubit && m->place.right == p.left) return m;
     return NULL;
 }
 
@@ -155,7 +185,7 @@ static Size patch_count(const Job *job, View *z) {
 static void patch_task(Work work, void *input, Size index) {
     const Job *job = input;
     const Contraction *c = job->c;
-    View *a = job->a, *b = job->b, *z = job->made + owner_of_task(job, &index), *mirror = mirror_of(job, z);
+    View *z = *job->made + owner_of_task(job, &index), *mirror = mirror_of(job, z);
     Size top = 0, left = 0, rows = z->matrix.rows, columns = z->matrix.columns;
     int u = z->place.qubit, how = mirror == z ? UPPER : SET;
     if (!is_uncut(z->matrix)) {
@@ -174,8 +204,8 @@ static void patch_task(Work work, void *input, Size index) {
     if (c->how & UNIT && z->place.left == z->place.right)
         for (Size i = MAX(top, left); i < MIN(top + rows, left + columns); i++)
             *at(sum, i - top, i - left).re = 1;
-    FOR_EACH_TERM(u, x->place.left == z->place.left && !(c->how & UNIT)) {
-        if (y->place.right != z->place.right) continue;
+    FOR_EACH_TERM(u, z->place.left) {
+        if (y->place.right != z->place.right || c->how & UNIT) continue;
         Size depth = x->matrix.columns;
         multiply(work, term, how, block(x->matrix, top, 0, rows, depth),
                  block(y->matrix, 0, left, depth, columns));
@@ -189,9 +219,9 @@ static void patch_task(Work work, void *input, Size index) {
 }
 
 /* The real part of the trace of a Hermitian product. */
-static double trace_of(View *z) {
+static double trace_of(View *z, View *end) {
     double total = 0;
-    for (; z->matrix.rows; z++) {
+    for (; z < end; z++) {
         double trace = 0;
         for (Size i = 0; z->place.left == z->place.right && i < z->matrix.rows; i++)
             trace += *at(z->matrix, i, i).re;
@@ -224,12 +254,12 @@ static void fill_product(Work work, Job *job) {
             share_range(work, real_count, page_reals, 1, touch_product_range, job->out.data);
     }
     for (Size i = 0; i < block_count; i++)
-        job->first_tasks[i] = count, count += patch_count(job, job->made + i);
-    job->first_tasks[block_count] = count;
+        job->first_tasks[i] = count, count += patch_count(job, *job->made + i);
+    job->first_tasks[job->owner_count = block_count] = count;
     share(work, count, patch_task, job);
     if (!(job->c->how & RESCALED)) return;
-    double trace = trace_of(job->made); /* The limit is LEAST_WEIGHT in environment.py. */
-    job->numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
+    double trace = trace_of(*job->made, job->made[job->rows.count]);
+    job->numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0); /* That is LEAST_WEIGHT in environment.py. */
     share_range(work, real_count, LANES, 1, rescale_product_range, job);
 }
 
@@ -238,18 +268,18 @@ static void fill_product(Work work, Job *job) {
 /* Of two environments that have blocks only on their diagonals. The first number says if one was singular. */
 static void weigh_sectors(Work work, Job *job) {
     const Contraction *c = job->c;
-    View *a = job->a, *b = job->b;
     WeighedSector *sectors = (void *)take_doubles(&work, job->rows.count * sizeof *sectors / sizeof(double));
     double *weights = job->numbers + c->more;
     Size count = 0;
-    FOR_EACH_TERM(0, x->place.left == x->place.right) {
-        if (y->place.left != y->place.right) continue;
-        Size n = x->matrix.rows, place = count++; /* The largest start first. */
-        for (; place > 0 && sectors[place - 1].left.rows < n; place--) sectors[place] = sectors[place - 1];
-        Work own = take_work(&work, own_sector_doubles(n));
-        sectors[place] = (WeighedSector){x->matrix, y->matrix, weights, own};
-        weights += n;
-    }
+    for (Size sector = 0; sector < job->rows.count; sector++)
+        FOR_EACH_TERM(0, sector) {
+            if (y->place.left != sector || y->place.right != sector) continue;
+            Size n = x->matrix.rows, place = count++; /* The largest start first. */
+            for (; place > 0 && sectors[place - 1].left.rows < n; place--) sectors[place] = sectors[place - 1];
+            Work own = take_work(&work, own_sector_doubles(n));
+            sectors[place] = (WeighedSector){x->matrix, y->matrix, weights, own};
+            weights += n;
+        }
     share(work, count, weigh_sector_task, sectors);
     for (Size i = 0; i < count; i++) job->numbers[0] += sectors[i].is_singular;
 }
@@ -281,7 +311,7 @@ static void contract_task(Work work, void *input, Size unused) {
         if (!job->is_rehearsal) (c->how & WEIGHED ? weigh_sectors : find_traces)(work, job);
         return;
     }
-    if (!lay_out_product(work, c, job->a, job->b, job->rows, job->columns, &job->out, job->is_rehearsal))
+    if (!lay_out_product(work, job))
         job->route = OUT_OF_MEMORY;
     else if (!job->is_rehearsal)
         fill_product(work, job);
@@ -310,8 +340,9 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     if (c->how & (TRACED | HERMITIAN) && !are_alike(rows, columns)) return MISFIT;
 
     /* The tables, what the tasks of a trace find, and the factors if they have the other precision. */
-    Size blocks = first.table->block_count + second.table->block_count + 2 * rows.count * columns.count;
-    Size for_tables = 24 * blocks + first.table->left_count + second.table->left_count + rows.count + 256;
+    Size most_blocks = most_product_blocks(c, first.table, second.table, 2 * rows.count * columns.count);
+    Size blocks = first.table->block_count + second.table->block_count + most_blocks;
+    Size for_tables = 24 * blocks + 6 * (rows.count + inner.count + columns.count) + 384;
     Size doubles = for_tables + 9 * (rows.size / TRACED_ROWS + rows.count);
     if (first.is_single != IS_SINGLE) doubles += doubles_of(2 * first.entry_count);
     if (second.is_single != IS_SINGLE) doubles += doubles_of(2 * second.entry_count);
@@ -334,7 +365,7 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     Work work;
     may_share &= (double)first.entry_count * width >= SHARED_FROM;
     if (!begin_work(&work, doubles, task_doubles, may_share)) return OUT_OF_MEMORY;
-    Job job = {c, &first, &second, rows, columns, .numbers = numbers, .is_rehearsal = scratch_bytes};
+    Job job = {c, &first, &second, rows, columns, .numbers = numbers, .is_rehearsal = scratch_bytes, most_blocks};
     Route route = fits(work, contract_task, &job, 0) ? job.route : OUT_OF_MEMORY;
     end_work();
     if (route != SUCCESS) return free_data(job.out.data), route;

@@ -1,0 +1,49 @@
+"""Readings of thousands of tiny sectors or branches take memory by what they hold, and claim all of it."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Block, BlockTensor
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request
+from bondchain.readout.step_queue import read
+from bondchain.system.claims import granting
+from tests.mps.oracles import program_of
+
+PAIRS = 12
+
+
+@cache
+def nested_pairs():
+    """Qubit i and the i-th from the end are a Bell pair. Each state of each bond is a sector of its own."""
+    opening, closing = [], []
+    for index in range(PAIRS):
+        bond = 2**index
+        places = [(a, qubit, 2 * a + qubit) for a in range(bond) for qubit in (0, 1)]
+        forth = [Block(*place, np.full((1, 1), 0.5**0.5, complex)) for place in places]
+        back = [Block(*place[::-1], np.ones((1, 1), complex)) for place in places]
+        opening.append(BlockTensor.from_blocks([1] * bond, [1] * 2 * bond, forth))
+        closing.append(BlockTensor.from_blocks([1] * 2 * bond, [1] * bond, back))
+    tensors = enumerate(opening + closing[::-1])
+    return [Site(index, each, np.full(each.shape[0], each.shape[0] ** -0.5)) for index, each in tensors]
+
+
+def read_pairs(request, limit_bytes):
+    program = program_of(2 * PAIRS, [])
+    with granting(0, lambda least, most: limit_bytes):
+        return read(Reader(program, request), program.depth, nested_pairs())
+
+
+def test_thousands_of_sectors_are_read_in_little_memory():
+    names = f"Z0 Z{2 * PAIRS - 1}", f"Y{PAIRS - 2} Y{PAIRS + 1}", f"Z0 Z{PAIRS}"
+    point = read_pairs(Request(names), 2**25)
+    assert [point.observables[name] for name in names] == pytest.approx([1, -1, 0])
+
+
+def test_so_are_their_samples():
+    bits = np.array([list(map(int, shot)) for shot in read_pairs(Request(shots=500, seed=1), 2**28).samples])
+    assert len(bits) == 500 and np.array_equal(bits, bits[:, ::-1])
+    assert abs(bits.mean(axis=0) - 0.5).max() < 0.1
