@@ -12,12 +12,14 @@ A branch has only the blocks that its operators can reach. So where the label is
 branches together cost as much as one environment.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.errors import OutOfMemory
 from bondchain.mps.contraction import Contractions, Operand
 from bondchain.mps.tensor import Array, Block, BlockTensor
 from bondchain.readout.environment import Environment
@@ -70,11 +72,12 @@ def cross_site(
                 joins[label] = work.join(half, far_half)
             for target, operator, is_hermitian in moves.get(label, ()):
                 closings.append((target, close(half, other, operator, factor, is_hermitian=is_hermitian)))
-        results = work.run(threads)
+        with _holding(branches, beyond):
+            results = work.run(threads)
+            for target, number in closings:
+                made = results.tensor(number)
+                beyond[target] = _sum(beyond[target], made) if target in beyond else made
         densities |= {label: results.numbers[number] for label, number in joins.items()}
-        for target, number in closings:
-            made = results.tensor(number)
-            beyond[target] = _sum(beyond[target], made) if target in beyond else made
     return beyond, densities
 
 
@@ -86,6 +89,17 @@ def labels_of(branches: Branches) -> Array:
 def labelled(labels: Array, environments: Sequence[Environment | None]) -> Branches:
     """The reverse of that. Any further environments are left out."""
     return {label: each for label, each in zip(labels.tolist(), environments, strict=False) if each}
+
+
+@contextmanager
+def _holding(*held: Branches) -> Iterator[None]:
+    """A crossing needs all its branches at once. So a refusal counts those, and not only the last product."""
+    try:
+        yield
+    except OutOfMemory as error:
+        held_bytes = sum(each.nbytes for branches in held for each in branches.values())
+        sizes_bytes = error.needed_bytes + held_bytes, error.room_bytes + held_bytes, error.limit_bytes
+        raise OutOfMemory(*sizes_bytes, error.is_low_on_memory, error.is_squeezed) from None
 
 
 def _sum(first: Environment, second: Environment) -> Environment:

@@ -12,6 +12,7 @@ from contextlib import contextmanager
 
 UNLIMITED_BYTES = 2**62 - 1  # As in mps/kernel/kernel.h.
 NEGLIGIBLE_BYTES = 2**20  # Asking for so little would take about as long as using it.
+MOST_OVERDRAWN_BYTES = 16 * 2**20  # Small pieces are not claimed. Beyond a grant, they may add up to this.
 
 # It gets the least bytes that will do and the most that are of use, and gives a new grant in place of the old
 # one. It raises an error if not even the least can be had.
@@ -21,6 +22,7 @@ Ask = Callable[[int, int], int]
 class _Grant(threading.local):
     size_bytes = UNLIMITED_BYTES
     ask: Ask | None = None
+    overdrawn_bytes = 0
 
 
 _grant = _Grant()
@@ -29,12 +31,12 @@ _grant = _Grant()
 @contextmanager
 def granting(size_bytes: int, ask: Ask) -> Iterator[None]:
     """Answer for what this thread claims meanwhile."""
-    before = _grant.size_bytes, _grant.ask
-    _grant.size_bytes, _grant.ask = size_bytes, ask
+    before = _grant.size_bytes, _grant.ask, _grant.overdrawn_bytes
+    _grant.size_bytes, _grant.ask, _grant.overdrawn_bytes = size_bytes, ask, 0
     try:
         yield
     finally:
-        _grant.size_bytes, _grant.ask = before
+        _grant.size_bytes, _grant.ask, _grant.overdrawn_bytes = before
 
 
 def granted_bytes() -> int:
@@ -57,6 +59,14 @@ def take_back(but_bytes: int) -> None:
 
 
 def spend(size_bytes: int) -> None:
-    """So many bytes of the grant have been allocated and stay in use, so no later claim can have them."""
-    if _grant.ask:
-        _grant.size_bytes = max(0, _grant.size_bytes - size_bytes)
+    """So many bytes of the grant have been allocated and stay in use, so no later claim can have them.
+
+    Pieces that were too small to claim may overdraw the grant. Once they add up, this claims room for more.
+    """
+    if not _grant.ask:
+        return
+    _grant.overdrawn_bytes += max(0, size_bytes - _grant.size_bytes)
+    _grant.size_bytes = max(0, _grant.size_bytes - size_bytes)
+    if _grant.overdrawn_bytes > MOST_OVERDRAWN_BYTES:
+        _grant.overdrawn_bytes = 0
+        claim(NEGLIGIBLE_BYTES, MOST_OVERDRAWN_BYTES)
