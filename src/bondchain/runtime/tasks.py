@@ -20,6 +20,7 @@ from bondchain.mps.native import kernel, watching
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_layer_and_indices, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
+from bondchain.mps.watch import Watch
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
     DAMAGED,
@@ -29,11 +30,13 @@ from bondchain.protocol.files import (
     begun_folder,
     checkpoint_folder,
     input_name,
+    is_input,
     point_suffix,
     points_folder,
     run_of,
     size_of,
     work_name,
+    working_copy_of,
 )
 from bondchain.protocol.ledger import Inputs
 from bondchain.protocol.loans import Cargo
@@ -42,7 +45,13 @@ from bondchain.readout import step_queue
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
-from bondchain.reference.members import BRA_FOLLOWS, MemberRunner, TurnOrder, with_only_ended_shots
+from bondchain.reference.members import (
+    BRA_FOLLOWS,
+    MemberRunner,
+    TurnOrder,
+    shots_left_out,
+    with_only_ended_shots,
+)
 from bondchain.reference.start import read_bra, read_start
 from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, MemberList, Paused
@@ -107,7 +116,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            noted = disk.note.after_scan(task.store_id, task.expected_mark, found) if task.store_id else ""
+            noted = disk.note.after_scan(task.note_id, task.expected_mark, found) if task.note_id else ""
             return tasks.Scanned(
                 new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes(), noted
             )
@@ -178,13 +187,25 @@ def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
 
 
 def _summary_of(name: str, disk: Disk) -> tuple[int, ...]:
-    """As in `Inventory`. It is empty for a file that fits its name, and yet is neither shard nor point."""
+    """As in `Inventory`. It is empty for a file that fits its name, and yet is not what its suffix says."""
     with disk.open(name) as file, suppress(ValueError, KeyError, zipfile.BadZipFile, msgspec.DecodeError):
         if name.endswith(".point"):
             point = msgspec.msgpack.decode(file.read(), type=Point)
             return point.layer, int(point.final)
+        if label := Label.parse(name):
+            return _summary_of_batch(label, file.read())
         return read_layer_and_indices(file)
     return ()
+
+
+def _summary_of_batch(label: Label, data: bytes) -> tuple[int, ...]:
+    if label.kind == "begun":
+        outcomes = msgspec.msgpack.decode(data, type=list[bytes | Paused | None])
+    else:
+        outcomes = [*map(bytes, msgspec.msgpack.decode(data, type=tuple[object, list[msgspec.Raw]])[1])]
+    members = ((at, each) for at, each in enumerate(outcomes, label.numbers[0]) if each)
+    pairs = [(at, shot) for at, each in members for shot in shots_left_out(each)]
+    return len(pairs), *(number for pair in pairs for number in pair)
 
 
 def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:
@@ -263,7 +284,17 @@ class _ShardsOnDisk:
             return file.read()
 
     def _open(self, shard: Shard) -> IO[bytes]:
-        return self._disk.open(input_name(self._run, content_of(shard.file)))
+        return _open_shard(input_name(self._run, content_of(shard.file)), self._disk)
+
+
+def _open_shard(name: str, disk: Disk, watch: Watch | None = None) -> IO[bytes]:
+    """A machine that does not keep an input has a working copy of it."""
+    try:
+        return disk.open(name, watch)
+    except FileNotFoundError:
+        if not is_input(name):
+            raise
+    return disk.open(working_copy_of(name), watch)
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
@@ -343,13 +374,14 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
     reader = Reader(program, request, room)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
-    files = (disk.open(shard.file, task.watch) for shard in task.shards)
+    files = (_open_shard(shard.file, disk, task.watch) for shard in task.shards)
     sites += read_start(files, program.header.start_axes, task.wanted)
     assert sorted(site.index for site in sites) == list(task.wanted), "the shards do not hold each site once"
     assert all(program.is_at(site, task.layer) for site in sites), (
         f"a loaded site is not at layer {task.layer}"
     )
-    bra = read_bra((disk.open(input_name(task.run, each.file), task.watch) for each in task.bra), task.wanted)
+    of_bra = (_open_shard(input_name(task.run, each.file), disk, task.watch) for each in task.bra)
+    bra = read_bra(of_bra, task.wanted)
     assert len(bra) == len(sites) * bool(request.bra_digest), "the shards do not hold the bra's sites"
     return tasks.Loaded(program, reader, sites, bra)
 

@@ -10,10 +10,12 @@
     safekeeping.py  repairing leftovers, strays and what is given up
     tidying.py      what each machine is told to erase, and when
     adoption.py     saving the leftovers that bring a run further on
+    adopted_shots.py  setting apart the shots that such leftovers leave out
     commit_count.py counting the commits, for etcd's guard
     runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes
     store_quota.py  pausing the runs of one who would fill the store
+    kept_limits.py  how many jobs and bytes a researcher may keep
     binding.py      which arithmetic a job is bound to
     jobs.py         starting and stopping the members of a job, as its policy asks
     reads.py        reading files without holding up a tick

@@ -7,10 +7,11 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from bondchain.protocol import revocations
-from bondchain.protocol.cluster.giving_up import give_up
+from bondchain.protocol.cluster.giving_up import follow_inputs, give_up
 from bondchain.protocol.cluster.tombstones import COVERS_ALL
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
-from bondchain.protocol.leader.jobs import member_spec, outline_of_points
+from bondchain.protocol.leader.jobs import follow_runs, member_spec, outline_of_points
+from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.ledger import (
     COMPILER_EDITION,
     UNFINISHED,
@@ -39,6 +40,7 @@ REMEMBERED_SUBJECTS = 2**15  # Far more than are named while one circuit compile
 class Submit(Struct, frozen=True):
     spec: Spec
     folder: str  # On the leader's machine; it holds the inputs until the job is confirmed.
+    most_kept: KeptLimits | None = None  # An operator has none.
 
 
 class Cancel(Struct, frozen=True):
@@ -205,7 +207,8 @@ def carry_out(
             facts = [revocations.revocation_of(machine, wall_s)] if state == "revoked" else []
             if state == "serving":
                 facts = revocations.undoing(machine, revocations.known_facts(ledger))
-            return _declare(ledger, machine, state, is_answering(machine)) | revocations.noting(facts), ""
+            changes = _declare(ledger, machine, state, is_answering(machine), f"{tag}{int(1000 * wall_s)}")
+            return changes | revocations.noting(facts), ""
         case Put(key, value):
             if revocations.is_noted(key, ledger):
                 raise Refused("this token has been revoked, and that is for good; draw a new one")
@@ -239,7 +242,9 @@ def _recall(ledger: Ledger, facts: tuple[str, ...]) -> Changes:
     return revocations.noting(facts) | counted
 
 
-def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bool) -> Changes:
+def _declare(
+    ledger: Ledger, machine: str, state: MachineState, is_answering: bool, word: str = ""
+) -> Changes:
     """A machine that answers or is revoked keeps its state at `gone`, which is then only about its disk."""
     cluster = ledger.cluster
     machines, written_off = dict(cluster.machines), dict.fromkeys(cluster.written_off)
@@ -255,6 +260,7 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
     # Its disk may be new. But a drain must still tell that disk from its mount point.
     renewed = [] if state == "draining" else [machine]
     marks = {name: mark for name, mark in cluster.marks.items() if name not in renewed}
+    words = cluster.new_disk_words | dict.fromkeys(renewed, word)
     served = [machine] if state == "serving" else []
     taken_back = tuple(
         name for name in dict.fromkeys([*cluster.taken_back, *served]) if name not in written_off
@@ -269,7 +275,7 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
         written_off=tuple(written_off),
         taken_back=taken_back,
         marks=marks,
-        may_have_new_disks=tuple(sorted({*cluster.may_have_new_disks, *renewed}.difference(marks))),
+        new_disk_words={name: each for name, each in words.items() if name not in marks},
         ended_drain_ids=ended,
     )
 
@@ -367,6 +373,13 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
         if job.phase == "done":  # This is a repeat.
             return
         command = replace(command, held=bool(command.held))  # A job that stays suspended cannot end.
+    if job.phase == "done" and _give_up_files(draft, command.without):
+        if isinstance(draft, JobDraft):
+            follow_runs(draft)
+        else:
+            follow_inputs(draft)
+        if (job := draft.entry).phase != "active":
+            return
     if job.phase != "active":
         raise Refused(f"run {job.id} {'is not confirmed yet' if job.phase == 'staging' else 'has ended'}")
     if command.new_arithmetic:
@@ -374,9 +387,7 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
             raise Refused(f"run {job.id} cannot go on: {OUTDATED_PROGRAM}")
         if not job.wants_new_arithmetic:
             draft.update(wants_new_arithmetic=True)
-    for run in draft.runs:
-        if lost := set(command.without.intersection(run.saved.copies)):
-            give_up(run, lost)
+    _give_up_files(draft, command.without)
     if command.priority is not None:
         _set_tuning(draft, replace(job.spec.tuning, priority=command.priority))
     if command.held is False:
@@ -384,6 +395,14 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
     if command.held not in (None, job.held):
         for each in (draft, *draft.runs):
             each.update(held=command.held)
+
+
+def _give_up_files(draft: Draft | JobDraft, files: frozenset[str]) -> bool:
+    """Say whether the job had any of them."""
+    losers = [run for run in draft.runs if not files.isdisjoint(run.saved.copies)]
+    for run in losers:
+        give_up(run, set(files.intersection(run.saved.copies)))
+    return bool(losers)
 
 
 def _accept_estimate(draft: Draft | JobDraft) -> None:
