@@ -59,3 +59,4 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 - Qiskit's synthesis of a wide gate is accepted if it is within 1e-10 on one probe state (`circuit/readers/gates/synthesis.py`), and `compiler_error` does not count that. Three kinds of gate with angles of 1e-12 to 1e-9 stayed within their bars.
 - Shortages after leaving a sick disk might set a run aside. From reading.
 - The simulator's `OtherStores.see_removal` may blame an order to erase that arrives after a swap of stores. Seen once, under a planted bug, and not traced to its end.
+- Warm gates round light rows once a bond has lost 4e-6, which may blur a rare branch. They can also charge an exact cut an amplitude of 2e-8.
