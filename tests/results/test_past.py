@@ -123,7 +123,21 @@ def test_an_old_result_that_does_not_tell_its_bits_may_have_set_any(run_text):
 
 def test_a_series_goes_on_after_a_stage_without_layers(run_text):
     first = run_text("x q[0];", 4, "Z1", every_layers=1, keep_state=True)
-    assert run_text("cx q[0], q[1];", after=first).series.values[:, 0] == pytest.approx([1, 1, -1])
+    assert run_text("cx q[0], q[1];", after=first).series.values[:, 0] == pytest.approx([1, -1])
+
+
+@pytest.mark.parametrize("stages", ["sks", "kss", "skks", "skes", "sksks"])
+def test_a_kick_between_stages_adds_no_point(stages, where):
+    circuits = {name: QuantumCircuit(3) for name in "ske"}  # Steps, a kick, and an empty one.
+    circuits["k"].rx(1.0, 0)
+    for _ in range(2):
+        circuits["s"].ry(0.4, range(3)), circuits["s"].cx([0, 1], [1, 2]), circuits["s"].barrier()
+    whole = circuits[stages[0]]
+    result = run(whole, 4, "Z0", every_layers=2, keep_state=True)
+    for number, name in enumerate(stages[1:], 2):
+        whole = whole.compose(circuits[name])
+        result = run(circuits[name], after=result, **where if number == len(stages) else {})
+    assert result.series.values == pytest.approx(run(whole, 4, "Z0", every_layers=2).series.values, abs=1e-6)
 
 
 def test_a_warning_reaches_every_later_stage_once(where):

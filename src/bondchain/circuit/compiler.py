@@ -116,6 +116,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         operations, events = fill_idle_steps(operations, events, is_all_measured)
     is_transpiled = standard_names <= library.HARDWARE_GATES
     wiring = replace(wiring, ends_between_points=True) if marks.ends_between_points else wiring
+    wiring = replace(wiring, is_only_a_kick=True) if marks.is_only_a_kick else wiring
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": marks.every_layers, "every_barriers": marks.every_barriers}
     facts["keeps_barriers"] = options.keep_barriers

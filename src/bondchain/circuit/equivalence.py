@@ -79,7 +79,7 @@ def _has_same_wiring(old: Header, new: Header) -> bool:
     # These change no number.
     notes = {"needs_zero_start": False, "hides_measurements": False, "has_global_phase": False}
     notes |= {"bits_read_first": False, "ends_between_points": False, "named_registers": False}
-    notes |= {"initial_layout": False, "opens_with_barrier": False}
+    notes |= {"initial_layout": False, "opens_with_barrier": False, "is_only_a_kick": False}
     wirings = ((replace(each.wiring, **notes), each.earlier_values) for each in (old, new))
     return not old.is_compiled or len(set(wirings)) == 1
 

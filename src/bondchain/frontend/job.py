@@ -165,7 +165,7 @@ class JobDescription:
 
     def after_earlier(self, own: Result) -> Result:
         """Its result, with what that takes over from the earlier run."""
-        whole = continued(self.earlier_series, own)
+        whole = continued(self.earlier_series, own, bool(self.past and self.past.ends_in_kick))
         return self.past.passed_on(whole) if self.past else whole
 
     @property

@@ -43,6 +43,7 @@ class Wiring(Struct, frozen=True):
     initial_layout: tuple[int, ...] | UnsetType = UNSET  # Where a transpiler expects each original qubit.
     # As it was written, only phases precede its first barrier. So that ends no step: see results/joining.py.
     opens_with_barrier: bool | UnsetType = UNSET
+    is_only_a_kick: bool | UnsetType = UNSET  # It has gates, but no layer that `every_layers` counts.
 
     @classmethod
     def of(

@@ -69,6 +69,7 @@ def assemble(
         has_final_measurements=header.wiring.has_final_measurements,
         registers=header.wiring.named_registers or (),
         ends_between_points=bool(header.wiring.ends_between_points),
+        ends_in_kick=bool(header.wiring.is_only_a_kick and header.depth and not request.at_barriers),
         start_layer=start_layer_of(header),
         final_layout=header.wiring.final_layout,
         plain_series=_series(with_values, request) if request.wants_series else None,

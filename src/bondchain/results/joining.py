@@ -5,6 +5,7 @@ following.py has seen to it that they fit. So joining only appends, and an error
 
 from bisect import bisect_right
 from collections.abc import Callable, Mapping, Sequence
+from itertools import islice
 from typing import Any, NamedTuple, get_args, get_origin
 
 from msgspec import Raw, msgpack
@@ -63,10 +64,11 @@ def read_series(packed: bytes, shrink: Callable[[Any], Any]) -> Series:
     return Series(**{field.name: read(stored[field.encode_name], field.type) for field in own})
 
 
-def continued(earlier: Series | None, result: Result) -> Result:
+def continued(earlier: Series | None, result: Result, ends_in_kick: bool = False) -> Result:
     """The result of a run that began where the earlier series ends, with that series before its own.
 
     A smaller cap of a ladder has only its own points, since the earlier ones are not what it would have read.
+    If the earlier `ends_in_kick`, that kick opens the next layers, and its point is none of `every_layers`.
     """
     if not earlier or (own := result.plain_series) is None:
         return result
@@ -77,7 +79,8 @@ def continued(earlier: Series | None, result: Result) -> Result:
         warnings = [*warnings, DOES_NOT_FIT]
     else:
         repeated_count = bisect_right(own.plain_layers, result.start_layer)
-        series = _one_after_the_other(earlier, series, repeated_count)
+        drops_last = bool(ends_in_kick and result.depth and result.settings.request.every_layers)
+        series = _one_after_the_other(earlier, series, max(1, len(earlier) - drops_last), repeated_count)
     whole = _with_series(replace(result, warnings=warnings), series, first_layer)
     smaller = (
         _with_series(rung, _counting_on(rung.plain_series or own, first_layer, first_gate), first_layer)
@@ -99,8 +102,8 @@ def _counting_on(later: Series, first_layer: int, first_gate: int) -> Series:
     )
 
 
-def _one_after_the_other(earlier: Series, later: Series, repeated_count: int) -> Series:
-    """So many points of the later come before its first step, and only repeat the earlier's last."""
+def _one_after_the_other(earlier: Series, later: Series, kept_count: int, repeated_count: int) -> Series:
+    """The earlier's first points are kept. The later's first only repeat the earlier's last."""
     firsts, seconds = columns_of(earlier), columns_of(later)
     last_compared = max((at for at, is_so in enumerate(earlier.is_compared) if is_so), default=None)
     patterns = {each: entries[-1] for each, entries in (seconds | firsts).items()}
@@ -121,7 +124,7 @@ def _one_after_the_other(earlier: Series, later: Series, repeated_count: int) ->
         if not (first and second):
             blank = _filled(pattern, MAY_BE_MISSING[each.field]) if each.field in MAY_BE_MISSING else None
             first, second = first or [blank] * len(earlier), second or [blank] * len(later)
-        entries = [*first, *second[repeated_count:]]
+        entries = [*islice(first, kept_count), *second[repeated_count:]]
         if each.key is None:
             joined[each.field] = entries
         else:

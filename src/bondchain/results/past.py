@@ -38,6 +38,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     # Those that a stage may have left at 1: each by its number, and by the key of its name.
     set_bits: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()
     broken_spacing: int | None = None  # The last stage's `every_layers`, if it ended between two such points.
+    ends_in_kick: bool = False  # As in `Result`.
     has_final_measurements: bool = False  # As in `End`, which not every state has.
     is_state_in_doubt: bool = False  # Only its readings say that the start state is the last stage's.
     final_layout: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()  # The last stage's.
@@ -60,6 +61,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             tuple(sorted(seeds.union(result.earlier_seeds))),
             tuple(sorted(ones.union(result.earlier_set_bits))),
             asked.every_layers if result.ends_between_points else None,
+            result.ends_in_kick,
             End.of(result).has_final_measurements,
             final_layout=result.final_layout,
         )
@@ -115,6 +117,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             warnings=[*earlier, *result.warnings],
             earlier_seeds=self.seeds,
             earlier_set_bits=self.set_bits,
+            ends_in_kick=result.ends_in_kick if result.depth else self.ends_in_kick,
         )
 
 

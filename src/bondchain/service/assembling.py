@@ -132,10 +132,11 @@ class Assembly:
         The result of each circuit of a list then goes through `shelve`.
         """
         whole, scope = self._combined(open_file, shrink, shelve), self._job.policy.scope
+        past = self._job.spec.past
         for name in self._series_names:
             with open_file(name) as file:
-                whole = continued(read_series(file.read(), shrink), whole)
-        if past := self._job.spec.past:
+                whole = continued(read_series(file.read(), shrink), whole, bool(past and past.ends_in_kick))
+        if past:
             whole = past.passed_on(whole)
         if self._series_names != self._job.series_files:
             whole = replace(whole, warnings=[*whole.warnings, EARLIER_SERIES_LOST])

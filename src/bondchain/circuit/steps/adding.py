@@ -33,6 +33,7 @@ def add_steps(
         marks = marks._replace(points=points, every_layers=every_layers, every_barriers=every_barriers)
         if options.every_layers and len(gates.rows):
             marks = marks._replace(ends_between_points=bool(steps.layer_count % options.every_layers))
+            marks = marks._replace(is_only_a_kick=not steps.layer_count)
     return marks._replace(step_ends=marks.points if step_ends is None else step_ends)
 
 

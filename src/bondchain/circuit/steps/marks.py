@@ -22,6 +22,7 @@ class Marks(NamedTuple):
     every_layers: int | None = None
     every_barriers: int = 1
     ends_between_points: bool = False
+    is_only_a_kick: bool = False
 
 
 def take_marks(operations: Operations, repeats: Sequence[Repeat]) -> tuple[Operations, Marks]:
