@@ -121,6 +121,17 @@ def test_an_old_result_that_does_not_tell_its_bits_may_have_set_any(run_text):
         run_text(FLIP, after=old, start_state=first.state)
 
 
+def test_so_may_the_stages_before_an_old_result(run_text):
+    first = run_text(f"x q[0]; {HIGH} x q[0];", 4, "Z1", keep_state=True)
+    middle = run_text("cz q[0], q[1];", after=first)
+    old = replace(middle, earlier_set_bits=(), origin=Origin(versions={"bondchain": "0.2.0"}))
+    old = old.with_state(middle.state)
+    for earlier in old, run_text("cz q[0], q[1];", after=old):
+        with pytest.raises(BadInput, match="classical bit 1"):
+            run_text(FLIP, after=earlier)
+        assert run_text(HIGH + FLIP, after=earlier).values == pytest.approx([1])
+
+
 def test_a_series_goes_on_after_a_stage_without_layers(run_text):
     first = run_text("x q[0];", 4, "Z1", every_layers=1, keep_state=True)
     assert run_text("cx q[0], q[1];", after=first).series.values[:, 0] == pytest.approx([1, -1])

@@ -24,6 +24,7 @@ OF_EARLIER = "In an earlier run: "
 # A cluster keeps a job's past in its store. There are fewer kinds of warning, and each is shorter.
 MOST_WARNINGS, LONGEST_WARNING, MOST_BITS = 24, 800, 2**17
 SEED_RANGE = 2**62  # Seeds are compared modulo this, which every encoding can hold.
+ANY_BIT = SEED_RANGE - 1  # A key that each bit has when it is read.
 
 _Warning = Annotated[str, Meta(max_length=LONGEST_WARNING, pattern=r"^[^\x00-\x09\x0b-\x1f\x7f-\x9f]*$")]
 _Number = Annotated[int, Meta(ge=0, lt=SEED_RANGE)]
@@ -56,6 +57,8 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         if is_from_before_ends(result) and result.trajectory_count and not result.plain_classical_bits:
             ones = set(range(len(result.measured_qubits)))  # It did not note which.
         ones = {key for bit in ones.union(result.set_bits) for key in _keys_of(bit, result.registers)}
+        if is_from_before_ends(result) and (result.start_digest or result.origin.start_state):
+            ones.add(ANY_BIT)  # It did not note what the stages before it have left.
         return cls(
             tuple(by_kind.values())[:MOST_WARNINGS],
             tuple(sorted(seeds.union(result.earlier_seeds))),
@@ -100,7 +103,8 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                 "give each stage a seed of its own, or none.",
             )
         ones, registers = set(self.set_bits), header.wiring.named_registers or ()
-        if bits := [bit for bit in header.wiring.bits_read_first or () if ones & _keys_of(bit, registers)]:
+        read_first = header.wiring.bits_read_first or ()
+        if bits := [bit for bit in read_first if ones & {ANY_BIT, *_keys_of(bit, registers)}]:
             raise BadInput(
                 f"the circuit reads the classical bit {min(bits)} before it writes it. An earlier circuit "
                 "may have left that at 1, but bits begin at 0 in each.",
