@@ -33,6 +33,11 @@ def wall(count):
         "a=1e-3 Z0, b=Z1",
         "a=0.5j Z0, b=Z1",
         "a=Z0+1,b=Z1",
+        "a = (1-2j) Z0, b = Z1",
+        "a = Z0 + (1e-3+2j) X1 b = Z1",
+        "Z0, a = Z1",
+        "(1-2j) Z0 ; a = Z1",
+        "1e-3 Z0 + 1, a = Z1",
     ],
 )
 def test_observables_that_were_run_together_are_refused(text):
@@ -47,6 +52,8 @@ def test_observables_that_were_run_together_are_refused(text):
         "h=0.5 spin1 z = 2 n0",
         "J=1, chain2 end = 2 n0",
         "n0, late = 2 n0",
+        "Z0(1), late = 2 n0",
+        "X1, 2 = 2 n0",
         "O=Z0 = n0\n + n1",
         "n0 +\n n1",
     ],

@@ -16,7 +16,8 @@ _SUM = rf"(?:[-+*\s\d.]*+{_FACTOR})++"
 _NUMBER = r"[\d.]++(?:[eE][+-]?+\d++)?+j?+"
 _ANY_SUM = rf"(?:(?:[-+*\s]|{_NUMBER})*+{_FACTOR})++(?:\s*+[+-]\s*+{_NUMBER})*+"
 _SECOND_NAME = re.compile(rf"={_SUM}[\s,;]++\S|={_ANY_SUM} *+[,;\t]\s*+\S")
-_NAME_BEHIND_SUM = re.compile(rf"{_SUM}[,;\t](?![\d,]++\s*+$)\S")  # But "X1,2" has only indices there.
+_NAME_BEHIND_SUM = re.compile(rf"{_ANY_SUM} *+[,;\t](?![\d,\s]*+$)")  # But "X1,2" has only indices there.
+_WEIGHT_IN_BRACKETS = re.compile(rf"(?<!\w)\((?:[-+\s]|{_NUMBER})++\)")  # Unlike that of "Z0(1)".
 _RANGE = re.compile(rf"\s*+(?x: {OPERATOR_NAME})\d++-\d++\s*+")  # As other options name many qubits.
 _BRACKETS = re.compile(r"[(\[{<][^()\[\]{}<>]*+[)\]}>]")
 
@@ -32,7 +33,7 @@ def check_each_is_one(observables: Iterable[str]) -> None:
 
 def seems_several(text: str) -> bool:
     name, _, observable = text.rpartition("=")
-    name = _BRACKETS.sub("()", name)
+    name = _BRACKETS.sub("()", _WEIGHT_IN_BRACKETS.sub("1", name))
     # "n0,up = 2 n0" is one, as its name only repeats the observable's factors.
     hides_a_sum = _NAME_BEHIND_SUM.match(name) and _factors(name) != _factors(observable)
     return bool(
