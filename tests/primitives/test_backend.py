@@ -293,3 +293,11 @@ def test_transpiling_takes_no_qubit_of_a_start_for_a_clean_ancilla(is_a_state, l
             lower()
         lower = partial(lower, qubits_initially_zero=False)
     assert backend.run(lower()).result().get_counts() == {"1": 5}
+
+
+@pytest.mark.parametrize("zeros", ["00", [0, 0]])
+def test_a_start_of_zeros_is_transpiled_at_every_level(zeros):
+    circuit, backend = QuantumCircuit(2), Backend(2, start_bits=zeros)
+    circuit.x(0)
+    lowered = transpile(measured(circuit), backend, optimization_level=3)
+    assert backend.run(lowered, shots=3).result().get_counts() == {"01": 3}

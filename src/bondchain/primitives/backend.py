@@ -112,8 +112,9 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     def get_translation_stage_plugin(self) -> str:
         """Tells the transpiler that qubits do not begin in |0>, if the backend has a start."""
-        has_start = self.options.start_state is not None or str(self.options.start_bits) not in ("", "None")
-        return PLUGIN_NAME if has_start else "default"
+        if self.options.start_state is not None:
+            return PLUGIN_NAME
+        return PLUGIN_NAME if self._launcher(self.options).template.request.start_bits.strip("0") else "default"
 
     @property
     def num_qubits(self) -> int:
