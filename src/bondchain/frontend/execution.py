@@ -10,6 +10,7 @@ import secrets
 import tempfile
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, partial
@@ -409,10 +410,23 @@ class Execution:
             raise
         finally:
             if self._run and not keep:
-                with suppress(Unreachable):
-                    with suppress(BadInput):  # It has ended already.
-                        client.cancel(self._run)
-                    client.delete(self._run)
+                self._withdraw(client)
+
+    def _withdraw(self, client: Client) -> None:
+        """Raises Unreachable if the run may go on. One that has ended is only warned of, if it stays."""
+        has_ended = bool(self._last_status and self._last_status.ended_at is not None)
+        try:
+            with suppress(BadInput):  # It has ended already.
+                client.cancel(self._run)
+            has_ended = True
+            client.delete(self._run)
+        except Unreachable as error:
+            if not has_ended:
+                raise Unreachable(
+                    f"run {self._run} could not be cancelled, and may go on: {error}\n"
+                    f"  To fix: `bondchain cancel {self._run}`, once the cluster is back."
+                ) from error
+            warnings.warn(f"Run {self._run} has ended, but could not be deleted: {error}", stacklevel=1)
 
     @contextmanager
     def _compiling(self, identity: str | None = None) -> Iterator[None]:

@@ -184,6 +184,7 @@ class Launcher:
 class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
     """Unlike Qiskit's own, it can be cancelled while it runs. Interrupting `result` cancels it too.
 
+    If its cluster cannot be told of that, it ends with an error that names the run.
     JobV1 answers `done`, `running` and the like from `status`.
     """
 
