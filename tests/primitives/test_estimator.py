@@ -1,5 +1,7 @@
 """The Estimator's defaults suit optimisers, and each point of a sweep gets what it would get alone."""
 
+import threading
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
@@ -7,9 +9,10 @@ from qiskit.circuit import Gate, Parameter, ParameterVector
 from qiskit.circuit.library import PauliEvolutionGate
 from qiskit.primitives import StatevectorEstimator
 from qiskit.quantum_info import SparsePauliOp
-from qiskit_aer.noise import NoiseModel, depolarizing_error
+from qiskit_aer.noise import NoiseModel, depolarizing_error, pauli_error
 from scipy.optimize import approx_fprime
 
+from bondchain.frontend.job import is_dynamic
 from bondchain.primitives import Estimator
 
 
@@ -55,3 +58,25 @@ def test_a_sweep_has_its_noise_though_one_point_has_none(times):
     model.add_all_qubit_quantum_error(depolarizing_error(0.1, 2), "cx")
     data = Estimator(4, noise_model=model, seed=1).run([(circuit, "IZ", times[:, None])]).result()[0].data
     assert all(abs(data.evs - 0.9 ** (10 * times)) <= 5 * data.stds + 1e-9) and max(data.stds) < 0.02
+
+
+def test_run_returns_before_it_compiles_and_keeps_the_noise_that_it_found(monkeypatch):
+    may_compile, caller = threading.Event(), threading.current_thread()
+
+    def when_allowed(job):
+        assert threading.current_thread() is not caller
+        may_compile.wait()
+        return is_dynamic(job)
+
+    monkeypatch.setattr("bondchain.primitives.estimator.is_dynamic", when_allowed)
+    circuit, model, flip = QuantumCircuit(2), NoiseModel(), pauli_error([("X", 1)])
+    circuit.x(0), circuit.y(1)
+    model.add_all_qubit_quantum_error(flip, "x")
+    estimator = Estimator(4, noise_model=model, default_precision=0.5)
+    try:
+        jobs = [estimator.run([(circuit, "ZZ")])]
+        model.add_all_qubit_quantum_error(flip, "y")
+        jobs.append(estimator.run([(circuit, "ZZ")]))
+    finally:
+        may_compile.set()
+    assert [job.result()[0].data.evs.item() for job in jobs] == pytest.approx([-1, 1])

@@ -203,6 +203,11 @@ def _meet_needs(client: Client, host: HostOptions, status: Status) -> None:
         )
 
 
+def check_cancelled(cancelled: threading.Event) -> None:
+    if cancelled.is_set():
+        raise RunFailed("the run was cancelled")
+
+
 class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
 
@@ -691,8 +696,7 @@ class Execution:
             self.state_error = error
 
     def _check_cancelled(self) -> None:
-        if self._cancelled.is_set():
-            raise RunFailed("the run was cancelled")
+        check_cancelled(self._cancelled)
 
     def _finished(self, result: Result) -> Result:
         self._feed.tell(result)

@@ -1,5 +1,6 @@
 """Qiskit's V2 estimator."""
 
+import copy
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -107,9 +108,10 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         precision = self.default_precision if precision is None else precision
         rng, coerced = np.random.default_rng(self.seed), (coerced_pub(pub, precision) for pub in pubs)
         self._launcher.read_noise_again()
-        return self._launcher.start([self._work_for(pub, rng) for pub in coerced])
+        launcher = copy.copy(self._launcher)  # The next call may find other noise.
+        return launcher.start([self._work_for(pub, launcher, rng) for pub in coerced])
 
-    def _work_for(self, pub: EstimatorPub, rng: np.random.Generator) -> PubWork:
+    def _work_for(self, pub: EstimatorPub, launcher: Launcher, rng: np.random.Generator) -> PubWork:
         pub = EstimatorPub(snapshot(pub.circuit), pub.observables, pub.parameter_values, pub.precision, False)
         points = points_of(pub)
         operators = hermitian_operators(pub.observables)
@@ -136,26 +138,33 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             metadata = pub_metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
             return PubResult(data, metadata | ({"shots": shots} if shots else {}))
 
-        def job(point: PubPoint, own: Iterable[str]) -> JobDescription:
-            if shots:
-                seed = int(rng.integers(2**63))
-                return self._launcher.job(point, observables=tuple(own), shots=shots, seed=seed)
-            return self._launcher.job(point, pub.precision, self._trust, observables=tuple(own))
+        def as_the_compiler_finds() -> Iterator[JobDescription]:
+            nonlocal shots
+            if not any(is_dynamic(launcher.job(point, observables=("I",))) for point in doubtful):
+                yield from unitary_jobs
+                return
+            precision = max(pub.precision or PRECISION_OF_MEANS, 1e-9)  # So many shots are refused anyway.
+            shots = max(2, math.ceil(precision**-2))
+            for point, own, seed in zip(points, wanted, seeds, strict=True):
+                yield launcher.job(point, observables=tuple(own), shots=shots, seed=seed)
 
-        is_mixed = points and self._is_any_dynamic(points)
-        precision = max(pub.precision or PRECISION_OF_MEANS, 1e-9)  # So many shots are refused in any case.
-        shots = max(2, math.ceil(precision**-2)) if is_mixed else 0
-        return PubWork(list(map(job, points, wanted)), finish)
+        doubtful, shots = self._may_be_dynamic(points), 0
+        seeds = [int(rng.integers(2**63)) for _ in points if doubtful]  # Now, as `rng` may be the caller's.
+        unitary_jobs = (
+            launcher.job(point, pub.precision, self._trust, observables=tuple(own))
+            for point, own in zip(points, wanted, strict=True)
+        )
+        return PubWork(as_the_compiler_finds() if doubtful else list(unitary_jobs), finish)
 
-    def _is_any_dynamic(self, points: Sequence[PubPoint]) -> bool:
-        """Most circuits have only gates, and need not be compiled twice to find that out."""
-        has_noise, parts = bool(self._launcher.template.noise), _coded_parts(points[0][0], {})
+    def _may_be_dynamic(self, points: Sequence[PubPoint]) -> Sequence[PubPoint]:
+        """The points to ask the compiler about. Most circuits have only gates, and need no such question."""
+        has_noise = bool(self._launcher.template.noise)
+        parts = _coded_parts(points[0][0], {}) if points else ()
         doubtful = [part for part in parts if has_noise or type(part) not in _SURELY_UNITARY]
         if not (has_noise or doubtful):
-            return False
+            return ()
         # Such a part may choose its gates by its parameters, so then one point says nothing of the others.
-        asked = points if any(map(_has_parameters, doubtful)) else points[:1]
-        return any(is_dynamic(self._launcher.job(point, observables=("I",))) for point in asked)
+        return points if any(map(_has_parameters, doubtful)) else points[:1]
 
 
 def _coded_parts(circuit: QuantumCircuit, seen: dict[int, object]) -> Iterator[Any]:

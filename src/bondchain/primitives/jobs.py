@@ -26,7 +26,7 @@ from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.client import Client
 from bondchain.errors import RunFailed
 from bondchain.frontend.display import Display
-from bondchain.frontend.execution import Execution
+from bondchain.frontend.execution import Execution, check_cancelled
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.options import ACCURACY, SPEED, START, check_names, make_job, noise_text
 from bondchain.frontend.run import choose_runner, describe_host
@@ -43,7 +43,7 @@ QUALITY = "truncation_error", "fidelity_estimate", "fidelity_pessimistic"  # In 
 class PubWork(NamedTuple):
     """A *pub* is Qiskit's unit of work: a circuit, sets of parameter values, and what to read."""
 
-    jobs: list[JobDescription]  # One for each set of values.
+    jobs: Iterable[JobDescription]  # One for each set of values. The job's thread goes through them, once.
     finish: Callable[[list[Result]], Any]  # From their results to Qiskit's result for the pub.
 
 
@@ -149,7 +149,8 @@ class Launcher:
             wide = state.add_qubits(count - state.qubit_count)
             start = renumbered(wide, places)
             start = start.in_order() if job.request.keep_order else start
-            self._starts = {places: start}
+            self._starts.clear()  # In place, as copies of this launcher share it.
+            self._starts[places] = start
         return replace(job, start_state=start)
 
     def start(
@@ -160,12 +161,18 @@ class Launcher:
     ) -> "QiskitJob":
         """`combine` makes the job's result from those of its pubs, and its id."""
         display, job_id = Display(quiet=not self._progress), str(uuid.uuid4())
-        jobs, cancelled = [job for pub in pubs for job in pub.jobs], threading.Event()
+        cancelled = threading.Event()
+
+        def described(pub: PubWork) -> list[JobDescription]:
+            check_cancelled(cancelled)
+            return list(pub.jobs)
 
         def run(job: JobDescription) -> Result:
             return self._runner(Execution(job, display, cancelled=cancelled))
 
         def work() -> Any:
+            by_pub = list(map(described, pubs))
+            jobs = [job for own in by_pub for job in own]
             results: Sequence[Result] = ()
             with display:
                 if len(jobs) > 1 and all(job.start_state is jobs[0].start_state for job in jobs):
@@ -176,7 +183,8 @@ class Launcher:
                 worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)
             in_order = iter(results)
-            return combine([pub.finish(list(islice(in_order, len(pub.jobs)))) for pub in pubs], job_id)
+            shares = (list(islice(in_order, len(own))) for own in by_pub)
+            return combine([pub.finish(share) for pub, share in zip(pubs, shares, strict=True)], job_id)
 
         return QiskitJob(backend, job_id, work, cancelled)
 
