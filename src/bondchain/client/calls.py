@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote
@@ -39,6 +40,17 @@ LONGEST_WAIT_S = 20.0
 LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
 
 
+@dataclass(frozen=True)
+class Address:
+    """What a pickle keeps of a client. Calling it makes a new one."""
+
+    server: str
+    token: str | None = field(default=None, repr=False)  # Never one from the environment or from a file.
+
+    def __call__(self) -> "Client":
+        return Client.from_environment(server=self.server, token=self.token)
+
+
 class Client:
     """The calls of a cluster's HTTP API (docs/api.md). It finds the leader, and waits out a change of leader.
 
@@ -51,6 +63,7 @@ class Client:
     ) -> None:
         """`servers` are the coordinators' URLs, and `ca` is the certificate that has signed theirs."""
         self._connection = LeaderConnection(servers, token, patience_s, ca)
+        self.address = Address(",".join(servers))
         self._wanted_ladders: dict[str, Ladder] = {}  # By run: what we have submitted, or are waiting for.
 
     @classmethod
@@ -58,8 +71,10 @@ class Client:
         cls, patience_s: float = 30.0, server: str | None = None, token: str | None = None
     ) -> Self:
         """A client as the commands make it, from BONDCHAIN_SERVER and BONDCHAIN_TOKEN unless given here."""
-        servers, token, ca = from_environment(server, token)
-        return cls(servers, token, patience_s, ca)
+        servers, own_token, ca = from_environment(server, token)
+        client = cls(servers, own_token, patience_s, ca)
+        client.address = Address(client.address.server, token)
+        return client
 
     @classmethod
     def as_operator(cls, config: Config, patience_s: float = 30.0, follow: Path | None = None) -> Self:

@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache, partial
 from inspect import Parameter, signature
+from operator import methodcaller
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -228,9 +229,23 @@ def choose_runner(
             "memory, nodes, threads and dir are for this host, but a server is named.", "drop either."
         )
     if host == HostOptions() and (server or os.environ.get("BONDCHAIN_SERVER")):
-        client = Client.from_environment(server=server, token=token)
-        return lambda execution: execution.on_server(client, keep)
-    return lambda execution: execution.on_this_host(host)
+        return _OnServer(Client.from_environment(server=server, token=token), keep)
+    return methodcaller("on_this_host", host)
+
+
+class _OnServer:
+    """Runs jobs on a shared cluster. Its pickle connects anew when it is used."""
+
+    def __init__(self, client: Client, keep: bool) -> None:
+        self._client: Client | None = client
+        self._address, self._keep = client.address, keep
+
+    def __call__(self, execution: Execution) -> Result:
+        self._client = self._client or self._address()
+        return execution.on_server(self._client, self._keep)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_client": None}
 
 
 def _several_bit_strings(given: Any) -> list[Any]:

@@ -17,6 +17,7 @@ import numpy as np
 
 from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.client import Client
+from bondchain.client.calls import Address
 from bondchain.errors import BadInput
 from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import Site, zero_site
@@ -50,6 +51,10 @@ class State:
         spare = [zero_site(1)] if len(sites) == 1 else []
         self.sites = tuple(map(saved.with_fresh_clocks, [*sites, *spare]))
         self.label = label._replace(is_one_qubit=True) if spare else label
+
+    def _without_token(self) -> "State":
+        """For the pickle of a result, which people pass on."""
+        return self
 
     # Coming in.
 
@@ -290,6 +295,16 @@ class KeptState(State):
     def __init__(self, run: str, connect: Connect, result: Result | None = None) -> None:
         self.run, self._connect, self._result = run.removeprefix(RUN_PREFIX), connect, result
         self.name = RUN_PREFIX + self.run
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A pickle says where the state is, and connects when it is used."""
+        where = self._connect if isinstance(self._connect, Address) else self.client.address
+        return {name: each for name, each in vars(self).items() if name != "client"} | {"_connect": where}
+
+    def _without_token(self) -> State:
+        fields, other = self.__getstate__(), object.__new__(type(self))
+        vars(other).update(fields, _connect=Address(fields["_connect"].server))
+        return other
 
     @cached_property
     def client(self) -> Client:

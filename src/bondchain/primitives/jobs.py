@@ -5,7 +5,7 @@ import threading
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -203,6 +203,22 @@ class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
         self._cancelled, executor = cancelled, ThreadPoolExecutor(1)
         self._future = executor.submit(work)
         executor.shutdown(wait=False)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """As with Qiskit's own, a pickle waits for the job, and holds how it has ended."""
+        error = self._future.exception()
+        outcome = None if error else self._future.result(), error
+        return vars(self) | {"_future": outcome, "_cancelled": self._cancelled.is_set()}
+
+    def __setstate__(self, fields: dict[str, Any]) -> None:
+        vars(self).update(fields, _future=Future(), _cancelled=threading.Event())
+        result, error = fields["_future"]
+        if error:
+            self._future.set_exception(error)
+        else:
+            self._future.set_result(result)
+        if fields["_cancelled"]:
+            self._cancelled.set()
 
     def submit(self) -> None:
         """There is nothing to do, as a job starts when it is made."""

@@ -68,7 +68,7 @@ class Result(ResultFields, frozen=True, kw_only=True):
         return "_state" in vars(self)
 
     def with_state(self, state: object) -> "Result":
-        """The state is no field, so it is in no copy of the result, nor in its JSON."""
+        """The state is no field, so it is in a pickle of the result, but not in its JSON or a shallow copy."""
         other = replace(self)
         vars(other)["_state"] = state
         return other
@@ -82,6 +82,11 @@ class Result(ResultFields, frozen=True, kw_only=True):
     def to_json(self) -> bytes:
         """The JSON that `save` writes, as bytes."""
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
+
+    def __reduce__(self) -> str | tuple[Any, ...]:
+        if not self.has_state:
+            return super().__reduce__()
+        return Result.with_state, (replace(self), self.state._without_token())
 
     def __getitem__(self, number: int) -> "Result":
         if not self.members:
