@@ -36,6 +36,7 @@ from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import LargeLadder
 from bondchain.results.result import Result
+from bondchain.system.forks import in_background
 
 QUALITY = "truncation_error", "fidelity_estimate", "fidelity_pessimistic"  # In every result's metadata.
 
@@ -201,7 +202,7 @@ class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
     ) -> None:
         super().__init__(backend, job_id)
         self._cancelled, executor = cancelled, ThreadPoolExecutor(1)
-        self._future = executor.submit(work)
+        self._future = executor.submit(in_background()(work))
         executor.shutdown(wait=False)
 
     def __getstate__(self) -> dict[str, Any]:

@@ -7,6 +7,7 @@
     threads.py     a pool that makes do with its threads if there is no memory for another
     files.py       private files, whole writes, locks, and logs of bounded size
     children.py    starting another Python process early, and making sure that it ends
+    forks.py       letting a program fork beside a thread of ours
     supervisor.py  starting a host's processes again when they die
     rate.py        how fast something has lately been going
     traffic.py     whether an HTTP client's bytes are still on their way
