@@ -117,6 +117,25 @@ def test_a_folder_keeps_the_seed_that_its_run_drew(tmp_path):
     assert not np.array_equal(first.samples, other.samples)
 
 
+@pytest.mark.parametrize("kind", ["samples", "trajectories", "list"])
+def test_it_does_so_with_new_keys_too(kind, tmp_path):
+    circuit, folder = QuantumCircuit(2, 2), tmp_path / "run"
+    for _ in range(1 + (kind == "trajectories")):
+        circuit.h(0), circuit.cx(0, 1), circuit.measure([0, 1], [0, 1])
+
+    def bits(**options):
+        given = [circuit] * 2 if kind == "list" else circuit
+        result = bondchain.run(given, 4, shots=50, dir=folder, progress=False, **options)
+        return [each.classical_bits.tolist() for each in result.members or [result]]
+
+    first = bits()
+    (folder / "keys").rename(tmp_path / "old-keys")
+    command.bondchain("keys", "--config", folder / "cluster.toml", check=True)
+    assert bits() == first
+    with pytest.raises(bondchain.BadInput, match="other settings"):
+        bits(seed=1)
+
+
 def test_the_commands_count_outcomes_and_a_key_keeps_its_seed(tmp_path):
     path, out = tmp_path / "circuit.qasm", tmp_path / "result.json"
     path.write_text(qasm2.dumps(crossed()))

@@ -46,10 +46,13 @@ class Verdict(NamedTuple):
     reads_same_states: bool = False
 
 
-def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, has_drawn_seeds: bool) -> Spec:
+def as_job_with_its_key(
+    process: CoordinatorProcess, spec: Spec, upload: Path, has_drawn_seeds: bool, has_senders_seeds: bool
+) -> Spec:
     """The spec with the inputs of the job that has its key, if they mean the same. Otherwise as it is.
 
     `upload` is the folder with the spec's own files. It blocks, and raises Refused and NotLeader.
+    A sender draws its seeds from the folder's keys, which may be new. So the job's own seeds count.
     """
     with process.leading() as term:
         if not (name := term.ledger.find(spec.owner, spec.key)):
@@ -80,7 +83,7 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
             [paths[each] for each in job.input_names[:stop_of_old]],
             [upload / each for each in new.contents()[:stop_of_new]],
         )
-        takes_any_seed = has_drawn_seeds and "seed" in job.spec.former_defaults
+        takes_any_seed = has_senders_seeds or (has_drawn_seeds and "seed" in job.spec.former_defaults)
         verdict = in_child(
             compare_inputs, old_files, new_files, old.is_in_batches, takes_any_seed, has_drawn_seeds
         )

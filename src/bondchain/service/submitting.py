@@ -296,7 +296,9 @@ class Submissions:
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )
-        spec = as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
+        spec = as_job_with_its_key(
+            self._process, spec, upload.folder, bool(has_drawn_seeds), bool(submission.has_drawn_seeds)
+        )
         is_lone_circuit = not (
             submission.freshly_compiled or {"members", "state", "bra", "series"} & upload.parts.keys()
         )
