@@ -114,7 +114,9 @@ class Backend(BackendV2):  # type: ignore[misc]
         """Tells the transpiler that qubits do not begin in |0>, if the backend has a start."""
         if self.options.start_state is not None:
             return PLUGIN_NAME
-        return PLUGIN_NAME if self._launcher(self.options).template.request.start_bits.strip("0") else "default"
+        return (
+            PLUGIN_NAME if self._launcher(self.options).template.request.start_bits.strip("0") else "default"
+        )
 
     @property
     def num_qubits(self) -> int:

@@ -68,7 +68,7 @@ class Result(ResultFields, frozen=True, kw_only=True):
         return "_state" in vars(self)
 
     def with_state(self, state: object) -> "Result":
-        """The state is no field, so it is in a pickle of the result, but not in its JSON or a shallow copy."""
+        """The state is no field. A pickle of the result has it, but its JSON and a shallow copy do not."""
         other = replace(self)
         vars(other)["_state"] = state
         return other
