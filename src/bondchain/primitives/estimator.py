@@ -114,6 +114,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def _work_for(self, pub: EstimatorPub, launcher: Launcher, rng: np.random.Generator) -> PubWork:
         pub = EstimatorPub(snapshot(pub.circuit), pub.observables, pub.parameter_values, pub.precision, False)
         points = points_of(pub)
+        doubtful, shots = self._may_be_dynamic(points), 0
         operators = hermitian_operators(pub.observables)
         texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)
         # Circuits and operators are broadcast against each other. Each run reads only the operators it meets.
@@ -148,7 +149,6 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             for point, own, seed in zip(points, wanted, seeds, strict=True):
                 yield launcher.job(point, observables=tuple(own), shots=shots, seed=seed)
 
-        doubtful, shots = self._may_be_dynamic(points), 0
         seeds = [int(rng.integers(2**63)) for _ in points if doubtful]  # Now, as `rng` may be the caller's.
         unitary_jobs = (
             launcher.job(point, pub.precision, self._trust, observables=tuple(own))

@@ -212,7 +212,7 @@ class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
         return vars(self) | {"_future": outcome, "_cancelled": self._cancelled.is_set()}
 
     def __setstate__(self, fields: dict[str, Any]) -> None:
-        vars(self).update(fields, _future=Future(), _cancelled=threading.Event())
+        self.__dict__.update(fields, _future=Future(), _cancelled=threading.Event())
         result, error = fields["_future"]
         if error:
             self._future.set_exception(error)
