@@ -59,6 +59,7 @@ from bondchain.protocol.restoration import last_restoration
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
+from bondchain.runtime.impatient_disk import ImpatientDisk
 from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust, call
@@ -68,6 +69,7 @@ from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
 from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.restored import last_job_to_skip
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
@@ -140,7 +142,7 @@ class CoordinatorProcess:
             self.member = etcd_member.EtcdMember(config, name, self._own_status)
         self.disk_root = machine.data_dir
         self.file_system = file_system_of(config, machine)
-        self.disk = Disk(self.file_system, partial(fetch_file, trust))
+        self.disk = ImpatientDisk(self.file_system, partial(fetch_file, trust))
         self.scratch_folder = "incoming_" + re.sub(r"\W", "_", me.name)  # Emptied at each start.
         self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
@@ -255,8 +257,8 @@ class CoordinatorProcess:
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
         self._has_news = False
         self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
-        hung_write_s = self.file_system.changes.hung_write_s()
-        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=hung_write_s))
+        write_s, read_s = self.file_system.changes.hung_write_s(), self.file_system.reads.hung_read_s()
+        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=write_s, hung_read_s=read_s))
         with self.lock:
             self._peers.close_idle()
             if self._core.term is None:  # Or it would go by what it knew when it last led.
@@ -480,7 +482,8 @@ class CoordinatorProcess:
             self._founded.note(ledger.cluster.last_run)
             founded_by = str(self._founded.path) if self._founded.is_set() else ""
             fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
-            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket()))
+            skipped = last_job_to_skip(ledger, self._founded.last_job())
+            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped))
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:
