@@ -5,7 +5,7 @@ import threading
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -26,7 +26,7 @@ from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.client import Client
 from bondchain.errors import RunFailed
 from bondchain.frontend.display import Display
-from bondchain.frontend.execution import Execution
+from bondchain.frontend.execution import Execution, check_cancelled
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.options import ACCURACY, SPEED, START, check_names, make_job, noise_text
 from bondchain.frontend.run import choose_runner, describe_host
@@ -36,6 +36,7 @@ from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import LargeLadder
 from bondchain.results.result import Result
+from bondchain.system.forks import in_background
 
 QUALITY = "truncation_error", "fidelity_estimate", "fidelity_pessimistic"  # In every result's metadata.
 
@@ -43,7 +44,7 @@ QUALITY = "truncation_error", "fidelity_estimate", "fidelity_pessimistic"  # In 
 class PubWork(NamedTuple):
     """A *pub* is Qiskit's unit of work: a circuit, sets of parameter values, and what to read."""
 
-    jobs: list[JobDescription]  # One for each set of values.
+    jobs: Iterable[JobDescription]  # One for each set of values. The job's thread goes through them, once.
     finish: Callable[[list[Result]], Any]  # From their results to Qiskit's result for the pub.
 
 
@@ -149,7 +150,8 @@ class Launcher:
             wide = state.add_qubits(count - state.qubit_count)
             start = renumbered(wide, places)
             start = start.in_order() if job.request.keep_order else start
-            self._starts = {places: start}
+            self._starts.clear()  # In place, as copies of this launcher share it.
+            self._starts[places] = start
         return replace(job, start_state=start)
 
     def start(
@@ -160,12 +162,18 @@ class Launcher:
     ) -> "QiskitJob":
         """`combine` makes the job's result from those of its pubs, and its id."""
         display, job_id = Display(quiet=not self._progress), str(uuid.uuid4())
-        jobs, cancelled = [job for pub in pubs for job in pub.jobs], threading.Event()
+        cancelled = threading.Event()
+
+        def described(pub: PubWork) -> list[JobDescription]:
+            check_cancelled(cancelled)
+            return list(pub.jobs)
 
         def run(job: JobDescription) -> Result:
             return self._runner(Execution(job, display, cancelled=cancelled))
 
         def work() -> Any:
+            by_pub = list(map(described, pubs))
+            jobs = [job for own in by_pub for job in own]
             results: Sequence[Result] = ()
             with display:
                 if len(jobs) > 1 and all(job.start_state is jobs[0].start_state for job in jobs):
@@ -176,7 +184,8 @@ class Launcher:
                 worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)
             in_order = iter(results)
-            return combine([pub.finish(list(islice(in_order, len(pub.jobs)))) for pub in pubs], job_id)
+            shares = (list(islice(in_order, len(own))) for own in by_pub)
+            return combine([pub.finish(share) for pub, share in zip(pubs, shares, strict=True)], job_id)
 
         return QiskitJob(backend, job_id, work, cancelled)
 
@@ -184,6 +193,7 @@ class Launcher:
 class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
     """Unlike Qiskit's own, it can be cancelled while it runs. Interrupting `result` cancels it too.
 
+    If its cluster cannot be told of that, it ends with an error that names the run.
     JobV1 answers `done`, `running` and the like from `status`.
     """
 
@@ -192,8 +202,24 @@ class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
     ) -> None:
         super().__init__(backend, job_id)
         self._cancelled, executor = cancelled, ThreadPoolExecutor(1)
-        self._future = executor.submit(work)
+        self._future = executor.submit(in_background()(work))
         executor.shutdown(wait=False)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """As with Qiskit's own, a pickle waits for the job, and holds how it has ended."""
+        error = self._future.exception()
+        outcome = None if error else self._future.result(), error
+        return vars(self) | {"_future": outcome, "_cancelled": self._cancelled.is_set()}
+
+    def __setstate__(self, fields: dict[str, Any]) -> None:
+        self.__dict__.update(fields, _future=Future(), _cancelled=threading.Event())
+        result, error = fields["_future"]
+        if error:
+            self._future.set_exception(error)
+        else:
+            self._future.set_result(result)
+        if fields["_cancelled"]:
+            self._cancelled.set()
 
     def submit(self) -> None:
         """There is nothing to do, as a job starts when it is made."""
