@@ -1175,3 +1175,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_run_is_not_failed_if_the_sound_machines_prove_too_small` | It demands one attempt and no shortage, with the disk still full | The same | Stricter in its outcome. It no longer reaches the shortage in its name, as the rule that led there is gone |
 | `test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses_nothing` | It takes away the first checkpoint's files | [Other draws](../bugs/notice/a-notice-waited-for-a-far-checkpoint.md) let a power cut bring them back | As strict. The old test had its premise by chance. Without the new lines both jobs end unaided, and lose nothing |
 | The simulator's `let_leave`, `give_notice`, `NarrowLink` and `Process` | They pass on the notice left, count and call off fetches, and serve held files | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit or assertion changed. `NarrowLink` is one link for all sources and carries no sites, so it shows neither an idle second source nor a hand-over that crowds out copies |
+| `tests/cli/test_store.py` | The first jobs after the two restores are 100,003 and 200,004, each one higher | [The note now has the first job after a start](../bugs/backups/a-restore-missed-the-note-of-the-unit.md) | As strict: both numbers are still exact, and no more is given again |
+| The simulator's `prune` | With `spares_work` it chooses as the real command does | [Pruning spares what a job may adopt](../bugs/backups/pruning-erased-what-a-run-was-adopting.md) | As strict about loss: seeds still erase all leftovers. But the end of each seed prunes in that way too, so it no longer shows that the real command frees the disks |
+| The simulator's `Volume` and `Process`, and `test_finished_results.py` | A read can hang, and `start_files` became `start_shards` | Timed reads, and working copies | As strict: no limit, seed or assertion changed. No seed draws a hung read |
