@@ -1178,3 +1178,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_run_is_followed_through_a_pause_and_a_restart` | It opens the page after the first frame, and expects "sites" for "qubits" | Until there is a frame, each refresh asks for the whole timeline, and the test counts those requests | As strict: no fault, limit or count changed. It no longer meets a page that opens before the first frame. Without the wait it passed 3 times of 3, so that hides no steady failure |
 | `test_a_finished_run_shows_its_observables` | It expects 12 decimals, not 10 | The page formats values as the result does | Stricter |
 | `test_what_cannot_be_had_in_another_order_is_refused_with_the_fix` | A unitary circuit from a reordered state with shots is no longer refused | That refusal was a bug | The old case was wrong. The program's refusal stays, and `test_seams.py` checks the entropies of the other |
+| `tests/cli/test_store.py` | The first jobs after the two restores are 100,003 and 200,004, each one higher | [The note now has the first job after a start](../bugs/backups/a-restore-missed-the-note-of-the-unit.md) | As strict: both numbers are still exact, and no more is given again |
+| The simulator's `prune` | With `spares_work` it chooses as the real command does | [Pruning spares what a job may adopt](../bugs/backups/pruning-erased-what-a-run-was-adopting.md) | As strict about loss: seeds still erase all leftovers. But the end of each seed prunes in that way too, so it no longer shows that the real command frees the disks |
+| The simulator's `Volume` and `Process`, and `test_finished_results.py` | A read can hang, and `start_files` became `start_shards` | Timed reads, and working copies | As strict: no limit, seed or assertion changed. No seed draws a hung read |
