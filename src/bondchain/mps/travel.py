@@ -2,6 +2,8 @@
 
 A swap carries whatever is on a qubit one site further. A small Trotter step carries it only a fraction of a
 site, so a thousand such layers may have a far narrower light cone than their number suggests.
+
+How far an error has `travelled` is an estimate, which a cascade of gates can outrun. Its `reach` is a bound.
 """
 
 import math
@@ -49,9 +51,24 @@ def gate_speeds(matrices: Array) -> Array:
 
 
 def travelled(speeds: Sequence[float], depth: int, layer: int) -> int:
-    """How many sites an error can have passed, from the start to this layer. Unknown speeds count as 1."""
+    """How many sites an error has probably passed at most, from the start to this layer."""
+    return math.ceil(_distance(speeds, depth, layer))
+
+
+def reach(speeds: Sequence[float], depth: int, layer: int) -> float:
+    """Beyond so many sites, an error is at least e times weaker with each further one, whatever the gates.
+
+    This is a Lieb-Robinson bound. A gate of speed v hands on at most the share 2v of an operator. Weigh each
+    further site e times more: a layer then multiplies the norm by at most that of [[1, 0], [2ev, 1]], which
+    is below exp(ev). And no layer hands anything on by more than one site.
+    """
+    return _distance([min(1.0, math.e * speed) for speed in speeds], depth, layer)
+
+
+def _distance(speeds: Sequence[float], depth: int, layer: int) -> float:
+    """Unknown speeds count as 1."""
     if not speeds or not depth:
         return layer
     bands = layer * len(speeds) / depth
     shares = (min(1.0, max(0.0, bands - band)) for band in range(len(speeds)))
-    return math.ceil(math.fsum(map(math.prod, zip(speeds, shares, strict=True))) * depth / len(speeds))
+    return math.fsum(map(math.prod, zip(speeds, shares, strict=True))) * depth / len(speeds)

@@ -124,7 +124,7 @@ class Probes(Struct, frozen=True):
     gate_index: int
     has_values: bool  # Some points are read only to learn when the discarded weight grew.
     wiped_out: bool
-    travelled: int  # How many sites an error can have passed since the first layer: see mps/travel.py.
+    travelled: int  # How many sites an error has probably passed since the first layer: see mps/travel.py.
     probed: bytes  # For each probed bond, the values of PAIR_LETTERS and then its reweighting.
     discarded_weights: bytes  # For every bond, the sum of its gates' discarded shares,
     discarded_amplitudes: bytes  # and the sum of their square roots.
@@ -132,6 +132,7 @@ class Probes(Struct, frozen=True):
     other_order: tuple[int, ...] | None = None  # Of the qubits, unless it is the result's `qubit_order`.
     readout_mismatch: float = 0.0
     compiler_error: float = 0.0  # See mps/allowances.py.
+    reach: float | None = None  # A bound on `travelled`. With none, that is the layer.
 
     def __post_init__(self) -> None:
         """A point from before 0.2 has no totals, so it gets the most that they can have been.

@@ -18,7 +18,7 @@ from bondchain.mps.charges import symmetry_warnings
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
-from bondchain.mps.travel import travelled
+from bondchain.mps.travel import reach, travelled
 from bondchain.mps.wiring import bit_strings, classical_bits, count_outcomes, sources_at, wiring_warnings
 from bondchain.readout.point import Point, Probes, pack
 from bondchain.readout.request import Request
@@ -245,6 +245,7 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         has_values=bool(point.observables),
         wiped_out=point.wiped_out,
         travelled=travelled(header.speeds, header.depth, point.layer),
+        reach=reach(header.speeds, header.depth, point.layer),
         probed=point.probed,
         discarded_weights=pack(point.discarded_weights),
         discarded_amplitudes=pack(point.discarded_amplitudes),

@@ -19,7 +19,7 @@ from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, Table, parse_observables, parse_table
 from bondchain.results.fields import ResultFields
-from bondchain.results.light_cones import LightCones
+from bondchain.results.light_cones import LightCones, WidestCones
 from bondchain.results.losses import (
     Carried,
     Losses,
@@ -123,12 +123,12 @@ class Comparison:
         """What the larger cap tells by itself: the most that each value can be off at this point."""
         larger = self.readings[at]
         terms = self.terms.at(larger.probes)
-        cones = self._light_cones(terms, larger)
+        cones = self._widest_cones(terms, larger)
         guard = np.inf if larger.probes.wiped_out else _guard(terms, cones, larger.losses)
         return np.asarray(np.minimum(guard + floor_of(terms, cones), terms.furthest_from(larger.values)))
 
-    def _light_cones(self, terms: "Terms", run: _RunAtPoint) -> LightCones:
-        return LightCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
+    def _widest_cones(self, terms: "Terms", run: _RunAtPoint) -> WidestCones:
+        return WidestCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
 
     def _evidence(self, at: int) -> Evidence | None:
         larger, terms = self.readings[at], self.terms
@@ -146,8 +146,9 @@ class Comparison:
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
-        cones = self._light_cones(terms, larger)
-        shared = SharedLosses(cones, smaller.probes, self._cutoff, is_unmoved)
+        cones = self._widest_cones(terms, larger)
+        likely_cones = LightCones(*ends, terms.letter_counts, larger.probes, larger.probes.travelled)
+        shared = SharedLosses(likely_cones, smaller.probes, self._cutoff, is_unmoved)
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
@@ -284,7 +285,7 @@ class Terms:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
 
 
-def _guard(terms: Terms, cones: LightCones, losses: Losses) -> Array:
+def _guard(terms: Terms, cones: WidestCones, losses: Losses) -> Array:
     """A cut is a projection, so it can move a value by twice its weight even if no gate leads there."""
     return np.asarray(2 * terms.scale * np.maximum(terms.mean(cones.worst()), terms.mean_near(losses.weight)))
 

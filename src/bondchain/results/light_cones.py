@@ -8,6 +8,8 @@ from harmless cuts (journal/readout/shared-losses.md). So each loss counts in fu
     layer      x x x x x x x x x        x  cuts that count
       |        . . x x x x x . .        .  cuts that came too late to travel so far
       v        . . . . * . . . .        *  the string
+
+The guard's cone is one that no gates can outrun. An estimate takes a narrower one: see mps/travel.py.
 """
 
 import math
@@ -26,20 +28,19 @@ EDGE_REACH = 1.0  # A light cone has no sharp edge. A loss so many bonds outside
 
 
 class LightCones:
-    """The losses of one cap that can have reached each string, up to the last point of a history."""
+    """The losses of one cap that can have reached each string, if an error travels so many sites."""
 
-    def __init__(self, first: Array, last: Array, letter_counts: Array, history: Sequence[Probes]) -> None:
-        self.first, self.last, self._history = first, last, history
-        self.probes = probes = history[-1]
+    def __init__(self, first: Array, last: Array, letter_counts: Array, probes: Probes, reach: int) -> None:
+        self.first, self.last, self.probes = first, last, probes
         self.weights, self.amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
-        self._starts = np.maximum(first - probes.travelled, 0)
-        self._stops = np.minimum(last + probes.travelled, len(self.weights))
+        self._starts = np.maximum(first - reach, 0)
+        self._stops = np.minimum(last + reach, len(self.weights))
         # The largest amplitude along one chain of gates that ends in the string.
-        within_reach = Nearby(self.amplitudes).within(probes.travelled, first, last)
+        within_reach = Nearby(self.amplitudes).within(reach, first, last)
         is_traced = self.on_string("crossed_weight") < UNTRACED["crossed_weight"]
         self.path: Array = np.where(is_traced, self.on_string("path_amplitude"), np.inf).clip(0, within_reach)
         # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
-        self._most = self.path * np.sqrt(letter_counts * (2 * probes.travelled + 1))
+        self._most = self.path * np.sqrt(letter_counts * (2 * reach + 1))
 
         # A saved state may be that of a trajectory, whose outcomes have magnified what it lost.
         factor = magnification_of(site_total(probes, "surprise").sum()) ** 0.5
@@ -73,8 +74,16 @@ class LightCones:
         """
         return np.asarray(np.minimum(np.sqrt(np.minimum(self.path, total) * total), self._most))
 
+
+class WidestCones(LightCones):
+    """The cones that hold whatever the gates are, at the last point of a history."""
+
+    def __init__(self, first: Array, last: Array, letter_counts: Array, history: Sequence[Probes]) -> None:
+        self._history, self._reach = history, math.ceil(_reach_of(history[-1]))
+        super().__init__(first, last, letter_counts, history[-1], self._reach)
+
     def worst(self) -> Array:
-        """The same of all losses, with those of a saved start state."""
+        """How far all losses in the cone move the state, with those of a saved start state."""
         return np.asarray(self.worst_of(self._total_in_time()) + self.inherited)
 
     def _total_in_time(self) -> Array:
@@ -84,8 +93,12 @@ class LightCones:
         """
         count, total = len(self._history), np.zeros(len(self.first))
         ends = [self._history[-(2**power)] for power in range(count.bit_length())]
-        marks = [(each.travelled, unpack(each.discarded_amplitudes)) for each in ends]
-        for (_, after), (travelled, before) in pairwise([*marks, (0, np.zeros(1))]):
+        marks = [(_reach_of(each), unpack(each.discarded_amplitudes)) for each in ends]
+        for (_, after), (reach, before) in pairwise([*marks, (0.0, np.zeros(1))]):
             lost = Nearby(np.maximum(after - before, 0), EDGE_REACH)
-            total += lost.within(self.probes.travelled - travelled, self.first, self.last)
+            total += lost.within(math.ceil(_reach_of(self.probes) - reach), self.first, self.last)
         return total
+
+
+def _reach_of(probes: Probes) -> float:
+    return probes.layer if probes.reach is None else probes.reach

@@ -1,0 +1,26 @@
+"""The guard counts losses that are far from the value."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Statevector
+
+from tests.results.test_shared_errors import assert_not_confident, run
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+@pytest.mark.parametrize("trust", ["bars", "estimate"])
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["to the right", "to the left"])
+def test_a_cascade_of_gates_close_to_cx_does_not_outrun_the_guard(is_mirrored, trust):
+    head, tail, angle = QuantumCircuit(12), 100, 2.85
+    for _ in range(20):
+        head.rx(0.3, range(12))
+        for left in (*range(0, 11, 2), *range(1, 11, 2)):
+            head.rzz(0.3, left, left + 1)
+    circuit = QuantumCircuit(12 + tail).compose(head, range(12))
+    circuit.cry(angle, range(11, 11 + tail), range(12, 12 + tail))
+    exact = 1 - 2 * Statevector(head).probabilities([11])[1] * np.sin(angle / 2) ** (2 * tail)
+    circuit, name = (circuit.reverse_bits(), "Z0") if is_mirrored else (circuit, f"Z{11 + tail}")
+    result = run(circuit, 256, name, tolerance=1e-5, cutoff=1e-6, trust=trust)
+    assert_not_confident(result, exact, least_error=1e-5)
