@@ -24,3 +24,22 @@ def test_a_cascade_of_gates_close_to_cx_does_not_outrun_the_guard(is_mirrored, t
     circuit, name = (circuit.reverse_bits(), "Z0") if is_mirrored else (circuit, f"Z{11 + tail}")
     result = run(circuit, 256, name, tolerance=1e-5, cutoff=1e-6, trust=trust)
     assert_not_confident(result, exact, least_error=1e-5)
+
+
+@pytest.mark.parametrize("made", ["from one end", "from the middle", "by an earlier run"])
+def test_far_cuts_in_a_cat_state_count_though_no_gate_leads_from_them(tmp_path, made):
+    circuit, settings, source = QuantumCircuit(40), {}, 18 if made == "from the middle" else 0
+    circuit.h(source)
+    circuit.cx(range(source, 36), range(source + 1, 37))
+    for qubit in range(source, 0, -1):
+        circuit.cx(qubit, qubit - 1)
+    if made == "by an earlier run":
+        run(circuit, 32, "Z0", save_state=tmp_path / "cat")
+        circuit, settings["start_state"] = QuantumCircuit(40), tmp_path / "cat"
+    for layer in range(40):
+        for left in range(32 + layer % 2, 39, 2):
+            circuit.rx(0.006, [left, left + 1])
+            circuit.rz(0.004, [left, left + 1])
+            circuit.rzz(0.008, left, left + 1)
+    result = run(circuit, 32, "Z0", tolerance=6e-9, trust="estimate", cutoff=1e-6, **settings)
+    assert_not_confident(result, 0, least_error=6e-9)

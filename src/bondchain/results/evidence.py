@@ -103,6 +103,7 @@ class Comparison:
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._cutoff = larger.settings.cutoff
         self._history = larger.probes
+        self._has_start_state = bool(larger.settings.request.start_digest)
 
     def parts(self) -> Iterator["Comparison"]:
         """One for each part of the terms."""
@@ -124,11 +125,15 @@ class Comparison:
         larger = self.readings[at]
         terms = self.terms.at(larger.probes)
         cones = self._widest_cones(terms, larger)
-        guard = np.inf if larger.probes.wiped_out else _guard(terms, cones, larger.losses)
+        guard = np.inf if larger.probes.wiped_out else self._guard(terms, cones)
         return np.asarray(np.minimum(guard + floor_of(terms, cones), terms.furthest_from(larger.values)))
 
     def _widest_cones(self, terms: "Terms", run: _RunAtPoint) -> WidestCones:
         return WidestCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
+
+    def _guard(self, terms: "Terms", cones: WidestCones) -> Array:
+        worst = cones.worst() + cones.correlated_weight(self._has_start_state)
+        return np.asarray(2 * terms.scale * terms.mean(worst))
 
     def _evidence(self, at: int) -> Evidence | None:
         larger, terms = self.readings[at], self.terms
@@ -165,7 +170,7 @@ class Comparison:
             full_bond_amplitude=terms.mean(shared.of_one_full_bond()),
             undone=terms.mean(shared.undone()),
             inside_amplitude=terms.mean(shared.inside_long_strings()),
-            guard=_guard(terms, cones, losses),
+            guard=self._guard(terms, cones),
             floor=floor_of(terms, cones),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
@@ -283,11 +288,6 @@ class Terms:
 
     def _total(self, by_term: Array) -> Array:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
-
-
-def _guard(terms: Terms, cones: WidestCones, losses: Losses) -> Array:
-    """A cut is a projection, so it can move a value by twice its weight even if no gate leads there."""
-    return np.asarray(2 * terms.scale * np.maximum(terms.mean(cones.worst()), terms.mean_near(losses.weight)))
 
 
 def floor_of(terms: Terms, cones: LightCones) -> Array:

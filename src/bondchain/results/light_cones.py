@@ -25,6 +25,7 @@ from bondchain.readout.point import Probes, unpack
 from bondchain.results.losses import Nearby, largest_between, site_total
 
 EDGE_REACH = 1.0  # A light cone has no sharp edge. A loss so many bonds outside it counts e times less.
+CORRELATED_PER_TRAVELLED = 2.5  # Two cascades that part, each at up to 1.23 times its gates' speed.
 
 
 class LightCones:
@@ -85,6 +86,16 @@ class WidestCones(LightCones):
     def worst(self) -> Array:
         """How far all losses in the cone move the state, with those of a saved start state."""
         return np.asarray(self.worst_of(self._total_in_time()) + self.inherited)
+
+    def correlated_weight(self, has_start_state: bool) -> Array:
+        """A cut is a projection, so it can move a string by twice its weight even if no gate leads there.
+
+        The two need only be correlated: by a start state, which may span the chain, or by something that has
+        travelled to both from half way between them.
+        """
+        by_gates = min(2 * self._reach, math.ceil(CORRELATED_PER_TRAVELLED * self.probes.travelled))
+        distance = len(self.weights) if has_start_state else max(self._reach, by_gates)
+        return Nearby(self.weights, EDGE_REACH).within(distance, self.first, self.last)
 
     def _total_in_time(self) -> Array:
         """The sum of the amplitudes that were lost early enough to arrive.
