@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from qiskit import QuantumCircuit
-from qiskit.quantum_info import Statevector
+from qiskit import QuantumCircuit, transpile
+from qiskit.circuit.library import PauliEvolutionGate
+from qiskit.quantum_info import Pauli, Statevector
 
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
@@ -61,3 +62,25 @@ def test_a_point_that_was_stored_without_its_blur_keeps_its_other_totals():
     totals = np.arange(18).reshape(6, 3)
     probes = Probes(1, 1, True, False, 1, b"", pack([0, 0]), pack([0, 0]), pack(totals))
     assert [site_total(probes, name).tolist() for name in SITE_TOTALS[:7]] == [*totals.tolist(), [0, 0, 0]]
+
+
+def hops_past_a_qubit(detuning: float) -> QuantumCircuit:
+    """As Pauli strings in a device's gates. The two strings of a hop differ in their angle by so much."""
+    circuit = QuantumCircuit(6)
+    circuit.x([0, 3])
+    for first in 6 * [0, 3, 1, 2]:
+        for letters, angle in ("XZX", 0.3), ("YZY", 0.3 + detuning):
+            circuit.append(PauliEvolutionGate(Pauli(letters), angle), range(first, first + 3))
+    return transpile(circuit, basis_gates=["cx", "rz", "sx", "x"], optimization_level=0)
+
+
+def test_exact_pauli_strings_meet_a_tight_tolerance():
+    result = run(hops_past_a_qubit(0), 64, "Z0", tolerance=1e-10, cutoff=1e-28)
+    assert result.symmetry.has_strings and result.tolerance_met
+
+
+def test_what_the_rewriting_of_pauli_strings_has_changed_counts():
+    circuit = hops_past_a_qubit(2e-12)
+    result = run(circuit, [32, 64], "X0 Z1 Y2", cutoff=0)
+    assert 2e-11 < result.symmetry.rewritten <= result.compiler_error < 1e-9
+    assert abs(result.values[0] - mean(Statevector(circuit), "XZY", [0, 1, 2])) < result.errors[0]

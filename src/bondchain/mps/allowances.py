@@ -4,6 +4,8 @@ Several passes of the compiler take tiny entries for rounding. Each keeps within
 error of every value counts them (results/evidence.py). All are norms, which move a value by twice as much.
 """
 
+from msgspec import UNSET
+
 from bondchain.mps.basis import MOST_DISTANCE
 from bondchain.mps.program import Header
 
@@ -24,6 +26,8 @@ def compiler_error(header: Header) -> float:
     if on_one_qubit <= DROPPED_IN_ALL:  # A program that owns up to more has not kept to the allowance.
         cleared = min(cleared, DROPPED_IN_ALL)
     by_routing = min(MOST_IGNORED * header.gate_count, IGNORED_IN_ALL) if header.swap_count else 0.0
-    rewritten = DROPPED_IN_ALL * header.symmetry.has_strings + DEVIATION_IN_ALL * header.has_fans
+    if (by_strings := header.symmetry.rewritten) is UNSET:
+        by_strings = DROPPED_IN_ALL * header.symmetry.has_strings
+    rewritten = by_strings + DEVIATION_IN_ALL * header.has_fans
     own = OWN_ROUNDING * header.gate_count + cleared + by_routing + rewritten
     return min(header.start_compiler_error + own, MOST_DISTANCE)

@@ -5,9 +5,10 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
+from bondchain.mps.basis import Distance
 from bondchain.mps.cost import gate_cost_s
 
 LEAST_BOND = 16  # Below this, blocks save no time, so nothing is lost without them.
@@ -30,6 +31,7 @@ class Symmetry(Struct, frozen=True):
     charges: tuple[Charge, ...] = ()
     cleared: float = 0.0  # The norm of the noise that was cleared from one qubit's gates, at most, in sum.
     has_strings: bool = False  # Much of the circuit was written as Pauli strings that conserve no count.
+    rewritten: Distance | UnsetType = UNSET  # How far the gates that replace those are from them, in sum.
 
     def fits(self, qubit_count: int) -> bool:
         """It changes no gate, but goes into results and messages, so a program may not say just anything."""

@@ -19,6 +19,7 @@ from contextlib import suppress
 from functools import partial
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from bondchain.circuit.operations import RoutedGates
@@ -57,6 +58,7 @@ class _Choice(RebasedCircuit, frozen=True):
     patterns: Array  # For each matrix: see charges.py.
     noise: Array  # For each matrix: the norm of its tiny entries, beyond OWN_ROUNDING.
     has_strings: bool = False  # As the circuit was written: see strings.py.
+    rewritten: float = 0.0  # The norm of what rewriting them has changed.
 
     def is_count(self) -> Array:
         """For each gate: it conserves a count."""
@@ -183,11 +185,12 @@ def _with_hops(tracer: AxisTracer, is_transpiled: bool) -> _Choice:
         tolerance = min(max(tolerance, DROPPED_IN_ALL / len(choice.gates.numbers)), LARGEST_NOISE)
     if not strings.has_strings(choice.gates, choice.is_count()):
         return choice
+    change = 0.0
     for _ in range(2):  # The second round finds the windows that shared a gate with one of the first.
         if (rewritten := strings.rewrite_hops(choice, choice.is_count(), tolerance)) is None:
             break
-        choice = _as_choice(rewritten)
-    return replace(choice, has_strings=True)
+        choice, change = _as_choice(rewritten[0]), change + rewritten[1]
+    return replace(choice, has_strings=True, rewritten=change)
 
 
 def _as_choice(rebased: RebasedCircuit) -> _Choice:
@@ -242,6 +245,7 @@ def _without_noise(choice: _Choice, site_count: int) -> tuple[RoutedGates, Symme
         charges=charges,
         cleared=float(np.max(by_bond + np.roll(by_bond, 1))),
         has_strings=choice.has_strings,
+        rewritten=choice.rewritten if choice.has_strings else UNSET,
     )
 
 

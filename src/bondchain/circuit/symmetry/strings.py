@@ -38,29 +38,34 @@ def has_strings(gates: RoutedGates, is_count: Array) -> bool:
     return bool(np.sum(abs(purities - 1 / 2) < SMALLEST_ENTRY) > len(trial.bonds) / 20)
 
 
-def rewrite_hops(rebased: RebasedCircuit, is_count: Array, tolerance: float) -> RebasedCircuit | None:
-    """The circuit with three gates for each window that is a hop, or None if there is none.
+def rewrite_hops(
+    rebased: RebasedCircuit, is_count: Array, tolerance: float
+) -> tuple[RebasedCircuit, float] | None:
+    """The circuit with three gates for each window that is a hop, and that change's norm. None with no hop.
 
     Of two windows that share a gate, only the first is rewritten. A second call finds the other.
     """
     gates = rebased.gates
     numbers, matrices = gates.numbers.copy(), [gates.matrices]
     is_kept, is_taken = np.ones(len(numbers), bool), ~rebased.is_alive
+    change = 0.0
     for length in LENGTHS:
         windows = _windows(gates, is_count | is_taken, length)
         windows = windows[~is_taken[windows].any(axis=1)]
         is_mirrored = gates.bonds[windows[:, 0]] < gates.bonds[windows[:, 1]]
         kept, which = distinct(np.column_stack([is_mirrored, gates.numbers[windows]]))
         factors, is_hop = np.empty((len(kept), 3, 4, 4), complex), np.empty(len(kept), bool)
+        distances = np.empty(len(kept))
         for first in range(0, len(kept), BATCH):
             batch = slice(first, first + BATCH)
             mirrored = is_mirrored[kept[batch]]
             given = _mirror(gates.matrices[gates.numbers[windows[kept[batch]]]], mirrored)
-            found, is_hop[batch] = _factor(given, tolerance)
+            found, is_hop[batch], distances[batch] = _factor(given, tolerance)
             factors[batch] = _mirror(found, mirrored)
         windows, which = windows[is_hop[which]], which[is_hop[which]]
         is_alone = np.all(np.bincount(windows.ravel(), minlength=len(numbers))[windows] == 1, axis=1)
         windows, which = windows[is_alone], which[is_alone]
+        change += float(distances[which].sum())
 
         # The new gates take the places of the first and the last two, so that all wires end in their bases.
         places = windows[:, [0, -2, -1]]
@@ -71,7 +76,7 @@ def rewrite_hops(rebased: RebasedCircuit, is_count: Array, tolerance: float) -> 
         return None
     gates = RoutedGates(gates.bonds, numbers, np.concatenate(matrices), gates.barriers).only(is_kept)
     bases = SiteBases(rebased.bases.start_axes, rebased.bases.axes, rebased.bases.after_gates[is_kept])
-    return RebasedCircuit(gates, bases, rebased.is_alive[is_kept], rebased.has_axes[is_kept])
+    return RebasedCircuit(gates, bases, rebased.is_alive[is_kept], rebased.has_axes[is_kept]), change
 
 
 def _windows(gates: RoutedGates, is_count: Array, length: int) -> Array:
@@ -103,8 +108,8 @@ def _mirror(matrices: Array, is_chosen: Array) -> Array:
     return np.where(is_chosen[:, None, None, None], matrices[:, :, _MIRROR][:, :, :, _MIRROR], matrices)
 
 
-def _factor(windows: Array, tolerance: float) -> tuple[Array, Array]:
-    """W, G and V for windows whose far qubit is on the left, and whether each window is such a hop.
+def _factor(windows: Array, tolerance: float) -> tuple[Array, Array, Array]:
+    """For windows whose far qubit is on the left: W, G and V, whether each is such a hop, and how nearly.
 
     Split by the far qubit's values, the window is four blocks V (g ⊗ 1) W, with g a block of G. A block in
     which the particle hops is non-zero on two states only, and W takes those to where the middle qubit is 0.
@@ -126,13 +131,14 @@ def _factor(windows: Array, tolerance: float) -> tuple[Array, Array]:
         block = multiply(multiply(adjoint(last), whole[:, row, column]), adjoint(first))
         middle[:, 2 * row : 2 * row + 2, 2 * column : 2 * column + 2] = block[:, ::2, ::2]
     factors = np.stack([first, middle, last], axis=1)
-    errors = _weights(_product(factors) - _product(windows)).max(axis=(1, 2, 3, 4))
+    differences = _weights(_product(factors) - _product(windows)).reshape(len(windows), -1)
+    errors = differences.max(axis=1)
     for matrices in first, last:
         off_unitary = _weights(multiply(matrices, adjoint(matrices)) - np.eye(4)).max(axis=(1, 2))
         errors = np.maximum(errors, off_unitary)
     # V may hold the beginning of the next window, and conserves the count once that is rewritten too.
     conserve = conserves_count(patterns_of(_weights(factors) > SMALLEST_ENTRY**2)).reshape(-1, 3)
-    return factors, (errors <= tolerance**2) & conserve[:, :2].all(axis=1)
+    return factors, (errors <= tolerance**2) & conserve[:, :2].all(axis=1), np.sqrt(differences.sum(axis=1))
 
 
 def _product(windows: Array) -> Array:
