@@ -10,8 +10,9 @@ import pytest
 from bondchain.launch.inspection import status_in
 from bondchain.launch.one_host import processes
 from bondchain.schemas.submission import Tuning
-from bondchain.service import endings
-from bondchain.service.endings import Endings, PointTotals
+from bondchain.service import slow_reads
+from bondchain.service.endings import PointTotals
+from bondchain.service.slow_reads import SlowReads
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.service.clusters import files_in, one_host, submission
@@ -46,8 +47,8 @@ def test_a_slow_read_goes_on_for_the_next_call_and_one_that_fails_is_tried_again
             raise outcome
         return outcome
 
-    monkeypatch.setattr(endings, "PATIENCE_S", 0)
-    found = Endings(read)
+    monkeypatch.setattr(slow_reads, "PATIENCE_S", 0)
+    found = SlowReads(read)
     while_it_hangs = [found.get("point") for _ in range(3)]
     may_answer.set()
     assert while_it_hangs == [None] * 3

@@ -4,6 +4,7 @@ import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import IO, cast
 
 from msgspec.structs import replace
 
@@ -22,11 +23,14 @@ from bondchain.protocol.leader.status import (
 )
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.protocol.names import job_of, short_id
+from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
 from bondchain.schemas.status import Status
+from bondchain.service.assembling import Assembly
 from bondchain.service.endings import FinalPoint, PointTotals, read_totals
+from bondchain.service.verdicts import has_foreign_verdict, verdict_of, with_verdict
 
 
 def connect_to_folder(folder: Path, patience_s: float) -> Client:
@@ -83,10 +87,23 @@ def _stored_status(folder: Path, run: str) -> Status:
     found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
     if one_host.load_config(folder).one_file_system:
         found = on_one_file_system(found)
+    if has_foreign_verdict(found):
+        verdict = None
+        with suppress(BadInput, OSError):
+            verdict = verdict_of(Assembly(ledger, run), partial(open_saved_file, folder))
+        found = with_verdict(found, verdict)
     frames = read_frames(read, ledger.main_run(run).id)
     if final_point := FinalPoint.of(ledger, run):
         return with_last_frame(found, final_point.complete(frames, partial(_totals_of_point, folder)))
     return with_last_frame(found, frames)
+
+
+def open_saved_file(folder: Path, name: str) -> IO[bytes]:
+    """The first copy whose bytes are sound."""
+    for machine in sorted((folder / "machines").glob("*")):
+        with suppress(OSError):
+            return cast(IO[bytes], CheckedFile((machine / name).open("rb"), name, on_damage=lambda: None))
+    raise BadInput(f"{folder} has no sound copy of {name}.", "put back the folders of its machines.")
 
 
 def _totals_of_point(folder: Path, name: str) -> PointTotals | None:

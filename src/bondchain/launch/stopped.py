@@ -1,16 +1,13 @@
 """Reading a run's result or checkpoint from a folder whose cluster is not running. That changes nothing."""
 
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import IO, cast
 
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
-from bondchain.launch.inspection import named_or_newest
+from bondchain.launch.inspection import named_or_newest, open_saved_file
 from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
 from bondchain.results.result import Origin, Result
-from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.store.store import read_frames, read_ledger
 from bondchain.schemas.refusals import Refused
 from bondchain.service.assembling import Assembly, check_has_result
@@ -22,7 +19,7 @@ class StoppedFolder:
 
     def __init__(self, folder: Path) -> None:
         self._folder, self._read = folder, partial(one_host.read_store, folder)
-        self._ledger = read_ledger(self._read)
+        self._ledger, self._open = read_ledger(self._read), partial(open_saved_file, folder)
 
     def result(self, run: str, partial: bool = False) -> Result:
         """With the run's name and timeline."""
@@ -44,12 +41,3 @@ class StoppedFolder:
             raise BadInput(str(refusal)) from None
         save_checkpoint(folder, checkpoint, self._open)
         return checkpoint
-
-    def _open(self, name: str) -> IO[bytes]:
-        """The first copy whose bytes are sound."""
-        for machine in sorted((self._folder / "machines").glob("*")):
-            with suppress(OSError):
-                return cast(IO[bytes], CheckedFile((machine / name).open("rb"), name, on_damage=lambda: None))
-        raise BadInput(
-            f"{self._folder} has no sound copy of {name}.", "put back the folders of its machines."
-        )

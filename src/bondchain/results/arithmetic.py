@@ -33,6 +33,11 @@ def within(scope: Scope, fingerprint: str) -> str:
     return from_parts(fingerprint.split(".")[:scope])
 
 
+def part_for(scope: Scope, fingerprint: str) -> str:
+    """What this scope adds to the one before. It is empty if the fingerprint ends earlier."""
+    return from_parts(fingerprint.split(".")[scope - 1 : scope])
+
+
 def joined(names: Iterable[str]) -> str:
     """Each fingerprint once. One that is only the beginning of another adds nothing."""
     found = dict.fromkeys(each for name in names for each in name.split("+") if each)

@@ -30,7 +30,7 @@ from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
-from bondchain.results.tolerance import CapSearch, largest_bar, largest_estimate, meets_tolerance, why_not_met
+from bondchain.results.tolerance import CapSearch, meets_tolerance, why_not_met, with_errors_of
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 
@@ -188,10 +188,7 @@ class Tolerance(_LadderPolicy):
         """The stored verdict was reached by the bars of its day, and those of this result are today's."""
         if not climb.tolerance_met or meets_tolerance(result, self._ladder):
             return climb
-        last = replace(
-            climb.rungs[-1], largest_bar=largest_bar(result), largest_estimate=largest_estimate(result)
-        )
-        return Climb((*climb.rungs[:-1], last), tolerance_met=False)
+        return Climb((*climb.rungs[:-1], with_errors_of(result, climb.rungs[-1])), tolerance_met=False)
 
 
 def _decision_for(climb: Climb) -> Decision:

@@ -118,11 +118,8 @@ class CapSearch:
         if partner is None:
             return _EndedRung(Rung(cap, last.layer), weight)
         result = with_error_bars(self._result(partner, points), self._result(cap, points))
-        name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
-        worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
-        rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
+        rung = with_errors_of(result, Rung(cap, last.layer, compared_with=partner))
         errors = {trust: deciding_error(result, trust) for trust in get_args(Trust)}
-        rung = replace(rung, largest_estimate=largest_estimate(result))
         return _EndedRung(rung, weight, cut_nothing, errors)
 
     def _result(self, cap: int, points: PointsByCap) -> Result:
@@ -146,6 +143,13 @@ def _cut_nothing(
     error, most_by_cutoff = points[-1].truncation_error, points[-1].gate_index * cutoff
     is_as_at_smaller_cap = smaller_error is not None and abs(error - smaller_error) <= most_by_cutoff
     return error <= most_by_cutoff or is_as_at_smaller_cap
+
+
+def with_errors_of(result: Result, rung: Rung) -> Rung:
+    name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
+    worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
+    bar, estimate = largest_bar(result), largest_estimate(result)
+    return replace(rung, largest_bar=bar, largest_estimate=estimate, worst=worst)
 
 
 def largest_bar(result: Result) -> Bar:

@@ -291,16 +291,16 @@ def _asked_part(result: Result, value_limit: int | None) -> Result | Values:
     return result if value_limit is None else Values.of(result, value_limit)
 
 
+def open_checked(paths: Mapping[str, Path], name: str) -> IO[bytes]:
+    return cast(IO[bytes], CheckedFile(paths[name].open("rb"), name, on_damage=lambda: None))
+
+
 def write_answer(assembly: Assembly, paths: Mapping[str, Path], value_limit: int | None, out: Path) -> None:
     """What the child does."""
-
-    def open_file(name: str) -> IO[bytes]:
-        return cast(IO[bytes], CheckedFile(paths[name].open("rb"), name, on_damage=lambda: None))
-
     with tempfile.TemporaryFile(dir=out.parent) as spare, out.open("wb") as file:
         shelf = Shelf(spare)
         shelve = shelf.put if value_limit is None else FirstValues().put
-        result = shelf.for_writing(assembly.result(open_file, compacted, shelve))
+        result = shelf.for_writing(assembly.result(partial(open_checked, paths), compacted, shelve))
         file.writelines(json_pieces(_asked_part(result, value_limit)))
 
 

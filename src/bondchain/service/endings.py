@@ -4,9 +4,7 @@ A leader makes frames from the nodes' reports. There are none if the run finds i
 """
 
 import mmap
-import threading
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -16,11 +14,6 @@ from msgspec import Struct, msgpack
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import profile
 from bondchain.results.result import Frame
-from bondchain.schemas.refusals import NotLeader
-
-PATIENCE_S = 2.0  # Then status answers without it. Our client asks elsewhere after 3 s.
-KEPT_ENDINGS = 1000  # Of up to 10 KB each.
-PARALLEL_READS = 4
 
 
 class PointTotals(Struct):
@@ -70,23 +63,3 @@ class FinalPoint(NamedTuple):
         )
         before = (each for each in frames if each.gates_done < gates and each.time < self.ended_at)
         return [*before, Frame(self.ended_at, gates, error, totals.bond_dimensions, (), log_fidelity)]
-
-
-class Endings:
-    def __init__(self, read: Callable[[str], PointTotals]) -> None:
-        self._read, self._lock = read, threading.Lock()
-        self._readers = ThreadPoolExecutor(PARALLEL_READS, "ending")
-        self._reads: dict[str, Future[PointTotals]] = {}  # By the point's file, oldest first.
-
-    def get(self, name: str) -> PointTotals | None:
-        """None if that point cannot be read just now. A slow read goes on, for whoever asks next."""
-        with self._lock:
-            read = self._reads.get(name)
-            if read is None or (read.done() and read.exception()):
-                read = self._reads[name] = self._readers.submit(self._read, name)
-            if len(self._reads) > KEPT_ENDINGS:
-                del self._reads[next(iter(self._reads))]
-        try:
-            return read.result(PATIENCE_S)
-        except (OSError, NotLeader):
-            return None

@@ -32,6 +32,7 @@ from bondchain.protocol.restoration import last_restoration
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.reference.checkpoint import Checkpoint
+from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
@@ -48,9 +49,11 @@ from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
 from bondchain.service.assembling import Assembly, Results, check_has_result, sources_of
 from bondchain.service.checkpoints import newest_checkpoint
-from bondchain.service.endings import Endings, FinalPoint, PointTotals, read_totals
+from bondchain.service.endings import FinalPoint, PointTotals, read_totals
 from bondchain.service.kept_states import kept_shards
+from bondchain.service.slow_reads import SlowReads
 from bondchain.service.snapshots import Snapshots
+from bondchain.service.verdicts import fetch_verdict, with_verdict
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -93,7 +96,8 @@ class Queries:
         self._process, self._results = process, Results(process, partial(sources_of, process))
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
         self._snapshots = Snapshots(self._status_and_main_run)
-        self._endings = Endings(self._totals_of_point)
+        self._endings = SlowReads(self._totals_of_point)
+        self._verdicts = SlowReads(self._verdict_of)
         process.around_tick = self._snapshots.around_tick
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
@@ -124,6 +128,17 @@ class Queries:
 
     def _totals_of_point(self, name: str) -> PointTotals:
         return self._results.work_on([name], lambda paths, _: read_totals(paths[name]))
+
+    def with_todays_verdict(self, status: Status) -> Status:
+        return with_verdict(status, self._verdicts.get((status.id, status.ladder, status.climb)))
+
+    def _verdict_of(self, judged: tuple[str, Ladder | None, Climb | None]) -> Climb:
+        job, *_ = judged  # The others only tell this verdict from that of an extension.
+        with self._process.leading() as term:
+            if job not in term.ledger.runs:
+                raise NotFound(f"there is no run {job}")
+            assembly = Assembly(term.ledger.excerpt([job]), job)
+        return fetch_verdict(assembly, self._results, self._process.workshop)
 
     def _leaders_word(self, caller: Caller, job: str) -> tuple[Reported, Run]:
         def afresh() -> tuple[Reported, Run]:
