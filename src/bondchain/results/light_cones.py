@@ -32,10 +32,8 @@ class LightCones:
     """The losses of one cap that can have reached each string, if an error travels so many sites."""
 
     def __init__(self, first: Array, last: Array, letter_counts: Array, probes: Probes, reach: int) -> None:
-        self.first, self.last, self.probes = first, last, probes
+        self.first, self.last, self.probes, self._reach = first, last, probes, reach
         self.weights, self.amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
-        self._starts = np.maximum(first - reach, 0)
-        self._stops = np.minimum(last + reach, len(self.weights))
         # The largest amplitude along one chain of gates that ends in the string.
         within_reach = Nearby(self.amplitudes).within(reach, first, last)
         is_traced = self.on_string("crossed_weight") < UNTRACED["crossed_weight"]
@@ -55,16 +53,23 @@ class LightCones:
         """The largest of one of the sites' totals."""
         return largest_between(site_total(self.probes, name), self.first, self.last + 1)
 
+    def _bonds_within(self, distance: int) -> tuple[Array, Array]:
+        return np.maximum(self.first - distance, 0), np.minimum(self.last + distance, len(self.weights))
+
     def largest(self, by_bond: Array) -> Array:
-        return largest_between(by_bond, self._starts, self._stops)
+        return largest_between(by_bond, *self._bonds_within(self._reach))
 
     def of_one_bond(self, amplitudes: Array) -> Array:
         """The largest of these, as far as gates lead from it to the string."""
         return np.asarray(np.minimum(self.largest(amplitudes), self.path))
 
     def total(self, by_bond: Array) -> Array:
+        return self._total_within(self._reach, by_bond)
+
+    def _total_within(self, distance: int, by_bond: Array) -> Array:
+        starts, stops = self._bonds_within(distance)
         running = np.append(0.0, np.cumsum(by_bond))
-        return np.asarray(running[self._stops] - running[self._starts])
+        return np.asarray(running[stops] - running[starts])
 
     def worst_of(self, total: Array) -> Array:
         """How far cuts whose amplitudes have this sum move the state, if each adds to all that led to it.
@@ -80,8 +85,8 @@ class WidestCones(LightCones):
     """The cones that hold whatever the gates are, at the last point of a history."""
 
     def __init__(self, first: Array, last: Array, letter_counts: Array, history: Sequence[Probes]) -> None:
-        self._history, self._reach = history, math.ceil(_reach_of(history[-1]))
-        super().__init__(first, last, letter_counts, history[-1], self._reach)
+        super().__init__(first, last, letter_counts, history[-1], math.ceil(_reach_of(history[-1])))
+        self._history = history
 
     def worst(self) -> Array:
         """How far all losses in the cone move the state, with those of a saved start state."""
@@ -101,13 +106,15 @@ class WidestCones(LightCones):
         """The sum of the amplitudes that were lost early enough to arrive.
 
         Going back, each span of time has twice as many points. Its losses count as gone at its start.
+        None arrives from more sites away than there have been layers since.
         """
         count, total = len(self._history), np.zeros(len(self.first))
         ends = [self._history[-(2**power)] for power in range(count.bit_length())]
-        marks = [(_reach_of(each), unpack(each.discarded_amplitudes)) for each in ends]
-        for (_, after), (reach, before) in pairwise([*marks, (0.0, np.zeros(1))]):
-            lost = Nearby(np.maximum(after - before, 0), EDGE_REACH)
-            total += lost.within(math.ceil(_reach_of(self.probes) - reach), self.first, self.last)
+        marks = [(each.layer, _reach_of(each), unpack(each.discarded_amplitudes)) for each in ends]
+        for (*_, after), (layer, reach, before) in pairwise([*marks, (0, 0.0, np.zeros(1))]):
+            lost, distance = np.maximum(after - before, 0), math.ceil(_reach_of(self.probes) - reach)
+            within_reach = Nearby(lost, EDGE_REACH).within(distance, self.first, self.last)
+            total += np.minimum(within_reach, self._total_within(self.probes.layer - layer, lost))
         return total
 
 
