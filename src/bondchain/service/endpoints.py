@@ -50,7 +50,6 @@ from bondchain.service.run_ids import full_id
 from bondchain.service.store_calls import add_store
 from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
-from bondchain.service.verdicts import has_foreign_verdict
 from bondchain.system.memory import is_shortage
 
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
@@ -153,7 +152,7 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
             found, resting_run, final_point = await run_in_threadpool(queries.status, caller, run, stale)
         else:
             found, resting_run, final_point = await statuses.get((caller, run))
-        if has_foreign_verdict(found):
+        if found.climb and found.climb.tolerance_met:
             found = await run_in_threadpool(queries.with_todays_verdict, found)
         frames = await last_frames.get(resting_run) if resting_run else []
         if final_point and not final_point.is_last_of(frames):

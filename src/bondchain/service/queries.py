@@ -53,7 +53,7 @@ from bondchain.service.endings import FinalPoint, PointTotals, read_totals
 from bondchain.service.kept_states import kept_shards
 from bondchain.service.slow_reads import SlowReads
 from bondchain.service.snapshots import Snapshots
-from bondchain.service.verdicts import fetch_verdict, with_verdict
+from bondchain.service.verdicts import fetch_verdict, has_foreign_verdict, with_verdict
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -130,6 +130,8 @@ class Queries:
         return self._results.work_on([name], lambda paths, _: read_totals(paths[name]))
 
     def with_todays_verdict(self, status: Status) -> Status:
+        if not has_foreign_verdict(status):
+            return status
         return with_verdict(status, self._verdicts.get((status.id, status.ladder, status.climb)))
 
     def _verdict_of(self, judged: tuple[str, Ladder | None, Climb | None]) -> Climb:
