@@ -10,7 +10,7 @@ from tests.command import bondchain, result_of, workload
 from tests.faults.cluster import Cluster
 from tests.faults.scene import IMPATIENT_S, JOB, Scene
 
-SETTINGS = "--max-bond", 200, "--tolerance", 6e-4, "--every-layers", 10
+SETTINGS = "--max-bond", 200, "--every-layers", 10
 SAME = "rungs", "tolerance_met", "observables", "error_bars", "series", "state_digest"
 
 
@@ -19,18 +19,22 @@ def environment_for(cluster: Cluster) -> dict[str, str]:
     return os.environ | where | ({"BONDCHAIN_CA": str(cluster.ca)} if cluster.ca else {})
 
 
+@pytest.mark.parametrize(("tolerance", "is_met"), [(6e-4, True), (1e-4, False)], ids=["met", "missed"])
 @pytest.mark.parametrize("moment", ["before commit", "after commit"])
-def test_the_leader_dies_between_two_rungs_and_nobody_is_watching(tmp_path: Path, moment: str) -> None:
+def test_the_leader_dies_between_two_rungs_and_nobody_is_watching(
+    tmp_path: Path, moment: str, tolerance: float, is_met: bool
+) -> None:
     circuit, s = workload("ising", tmp_path, 16, 30), Scene(tmp_path, IMPATIENT_S, 3, JOB)
-    expected = result_of("reference", circuit, tmp_path, *SETTINGS)
-    assert expected["tolerance_met"] and len(expected["rungs"]) > 2
+    settings = *SETTINGS, "--tolerance", tolerance
+    expected = result_of("reference", circuit, tmp_path, *settings)
+    assert expected["tolerance_met"] is is_met and len(expected["rungs"]) > 2
     cluster = s.cluster
     environment = environment_for(cluster)
     try:
         s.traps.put("hold", layer=0)
         cluster.start(*cluster.hosts)
         s.wait_for_machines()
-        s.run = bondchain("submit", circuit, *SETTINGS, env=environment, check=True).stdout.strip()
+        s.run = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.strip()
 
         # Traps are files, so nothing calls the cluster from here until the run is done.
         s.traps.arm(moment, "kill", where='"event":"member_started","member":32')
