@@ -86,3 +86,14 @@ The hard families were scored on the same points under both rules. Those were re
 | xy in a transverse field | 88% → 66% | 503 → 1,790 | 0.13 → 0.05 |
 | kicked ladder | 100% → 79% | 342 → 1,764 | 0.08 → 0.08 |
 | all | 53% → 44% | 302 → 819 | 0.65 → 0.64 |
+
+## A cone that is a bound
+All figures above are for a cone of estimated speed, which [a cascade outran](../bugs/error-bars/a-cascade-outran-the-light-cone.md). The guard now has a proved cone, and counts [correlated cuts](../bugs/error-bars/far-cuts-in-a-cat-state.md). On the same points:
+
+| The cone widens by | Median bar ÷ error: hard, everyday | Given a bar | Worst error, in bars |
+|---|---|---|---|
+| The estimated speed | 819, 1,600 | 44%, 53% | 0.64, 0.21 |
+| One site in each layer | 1,399, 2,278 | 35%, 49% | |
+| **e times the estimate, and at most one site** | 1,363, 2,296 | 36%, 49% | 0.61, 0.09 |
+
+So these families hardly tell the bound from the causal cone. It gains where weak gates lie between a heavy loss and a far qubit. The cat states and the impurities pay most: their shares of bars fall by a fifth to two thirds.
