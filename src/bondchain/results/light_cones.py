@@ -8,6 +8,8 @@ from harmless cuts (journal/readout/shared-losses.md). So each loss counts in fu
     layer      x x x x x x x x x        x  cuts that count
       |        . . x x x x x . .        .  cuts that came too late to travel so far
       v        . . . . * . . . .        *  the string
+
+The guard's cone is one that no gates can outrun. An estimate takes a narrower one: see mps/travel.py.
 """
 
 import math
@@ -23,23 +25,21 @@ from bondchain.readout.point import Probes, unpack
 from bondchain.results.losses import Nearby, largest_between, site_total
 
 EDGE_REACH = 1.0  # A light cone has no sharp edge. A loss so many bonds outside it counts e times less.
+CORRELATED_PER_TRAVELLED = 2.5  # Two cascades that part, each at up to 1.23 times its gates' speed.
 
 
 class LightCones:
-    """The losses of one cap that can have reached each string, up to the last point of a history."""
+    """The losses of one cap that can have reached each string, if an error travels so many sites."""
 
-    def __init__(self, first: Array, last: Array, letter_counts: Array, history: Sequence[Probes]) -> None:
-        self.first, self.last, self._history = first, last, history
-        self.probes = probes = history[-1]
+    def __init__(self, first: Array, last: Array, letter_counts: Array, probes: Probes, reach: int) -> None:
+        self.first, self.last, self.probes, self._reach = first, last, probes, reach
         self.weights, self.amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
-        self._starts = np.maximum(first - probes.travelled, 0)
-        self._stops = np.minimum(last + probes.travelled, len(self.weights))
         # The largest amplitude along one chain of gates that ends in the string.
-        within_reach = Nearby(self.amplitudes).within(probes.travelled, first, last)
+        within_reach = Nearby(self.amplitudes).within(reach, first, last)
         is_traced = self.on_string("crossed_weight") < UNTRACED["crossed_weight"]
         self.path: Array = np.where(is_traced, self.on_string("path_amplitude"), np.inf).clip(0, within_reach)
         # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
-        self._most = self.path * np.sqrt(letter_counts * (2 * probes.travelled + 1))
+        self._most = self.path * np.sqrt(letter_counts * (2 * reach + 1))
 
         # A saved state may be that of a trajectory, whose outcomes have magnified what it lost.
         factor = magnification_of(site_total(probes, "surprise").sum()) ** 0.5
@@ -53,16 +53,23 @@ class LightCones:
         """The largest of one of the sites' totals."""
         return largest_between(site_total(self.probes, name), self.first, self.last + 1)
 
+    def _bonds_within(self, distance: int) -> tuple[Array, Array]:
+        return np.maximum(self.first - distance, 0), np.minimum(self.last + distance, len(self.weights))
+
     def largest(self, by_bond: Array) -> Array:
-        return largest_between(by_bond, self._starts, self._stops)
+        return largest_between(by_bond, *self._bonds_within(self._reach))
 
     def of_one_bond(self, amplitudes: Array) -> Array:
         """The largest of these, as far as gates lead from it to the string."""
         return np.asarray(np.minimum(self.largest(amplitudes), self.path))
 
     def total(self, by_bond: Array) -> Array:
+        return self._total_within(self._reach, by_bond)
+
+    def _total_within(self, distance: int, by_bond: Array) -> Array:
+        starts, stops = self._bonds_within(distance)
         running = np.append(0.0, np.cumsum(by_bond))
-        return np.asarray(running[self._stops] - running[self._starts])
+        return np.asarray(running[stops] - running[starts])
 
     def worst_of(self, total: Array) -> Array:
         """How far cuts whose amplitudes have this sum move the state, if each adds to all that led to it.
@@ -73,19 +80,43 @@ class LightCones:
         """
         return np.asarray(np.minimum(np.sqrt(np.minimum(self.path, total) * total), self._most))
 
+
+class WidestCones(LightCones):
+    """The cones that hold whatever the gates are, at the last point of a history."""
+
+    def __init__(self, first: Array, last: Array, letter_counts: Array, history: Sequence[Probes]) -> None:
+        super().__init__(first, last, letter_counts, history[-1], math.ceil(_reach_of(history[-1])))
+        self._history = history
+
     def worst(self) -> Array:
-        """The same of all losses, with those of a saved start state."""
+        """How far all losses in the cone move the state, with those of a saved start state."""
         return np.asarray(self.worst_of(self._total_in_time()) + self.inherited)
+
+    def correlated_weight(self, has_start_state: bool) -> Array:
+        """A cut is a projection, so it can move a string by twice its weight even if no gate leads there.
+
+        The two need only be correlated: by a start state, which may span the chain, or by something that has
+        travelled to both from half way between them.
+        """
+        by_gates = min(2 * self._reach, math.ceil(CORRELATED_PER_TRAVELLED * self.probes.travelled))
+        distance = len(self.weights) if has_start_state else max(self._reach, by_gates)
+        return Nearby(self.weights, EDGE_REACH).within(distance, self.first, self.last)
 
     def _total_in_time(self) -> Array:
         """The sum of the amplitudes that were lost early enough to arrive.
 
         Going back, each span of time has twice as many points. Its losses count as gone at its start.
+        None arrives from more sites away than there have been layers since.
         """
         count, total = len(self._history), np.zeros(len(self.first))
         ends = [self._history[-(2**power)] for power in range(count.bit_length())]
-        marks = [(each.travelled, unpack(each.discarded_amplitudes)) for each in ends]
-        for (_, after), (travelled, before) in pairwise([*marks, (0, np.zeros(1))]):
-            lost = Nearby(np.maximum(after - before, 0), EDGE_REACH)
-            total += lost.within(self.probes.travelled - travelled, self.first, self.last)
+        marks = [(each.layer, _reach_of(each), unpack(each.discarded_amplitudes)) for each in ends]
+        for (*_, after), (layer, reach, before) in pairwise([*marks, (0, 0.0, np.zeros(1))]):
+            lost, distance = np.maximum(after - before, 0), math.ceil(_reach_of(self.probes) - reach)
+            within_reach = Nearby(lost, EDGE_REACH).within(distance, self.first, self.last)
+            total += np.minimum(within_reach, self._total_within(self.probes.layer - layer, lost))
         return total
+
+
+def _reach_of(probes: Probes) -> float:
+    return probes.layer if probes.reach is None else probes.reach

@@ -152,6 +152,8 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
             found, resting_run, final_point = await run_in_threadpool(queries.status, caller, run, stale)
         else:
             found, resting_run, final_point = await statuses.get((caller, run))
+        if found.climb and found.climb.tolerance_met:
+            found = await run_in_threadpool(queries.with_todays_verdict, found)
         frames = await last_frames.get(resting_run) if resting_run else []
         if final_point and not final_point.is_last_of(frames):
             return with_last_frame(found, await run_in_threadpool(queries.up_to, final_point, frames))
