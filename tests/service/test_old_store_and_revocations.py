@@ -136,3 +136,11 @@ def test_what_a_machine_makes_up_revokes_nobody_and_lets_nobody_in(tmp_path):
         eventually(lambda: f"token/{digest_of(bob.token)}\n".encode() in own.read_bytes())
         assert first_answer(cluster, ada.token) == 200
         assert (states(cluster)["m2"], states(cluster)["m3"]) == ("serving", "revoked")
+
+
+def test_a_token_that_is_given_in_place_of_its_id_is_written_nowhere(tmp_path):
+    with running(folder := tmp_path / "cluster") as cluster:
+        token = cluster.user("ada").token
+        with pytest.raises(BadInput, match="no token has the user or id"):
+            cluster.operator.revoke(token)
+    assert not [path for path in files_in(folder) if token.encode() in path.read_bytes()]

@@ -1,7 +1,7 @@
 """Revocations as a set of *facts* that only grows, so that any two copies of it merge by their union.
 
     token/DIGEST       this token is revoked, for good
-    holder/NAME/TIME   so is each token with this user or id from before then, whichever store has it
+    holder/DIGEST/TIME so is each token from before then whose user or id has this digest, in any store
     machine/NAME/ID    this machine was revoked. Each time has an id of its own
     undone/NAME/ID     `machine serve` has undone that one
 
@@ -12,9 +12,9 @@ The ledger has a note for each fact. runtime/revocations.py keeps them outside t
 """
 
 from collections.abc import Collection, Iterable
-from urllib.parse import quote, unquote
 
 from bondchain.protocol.ledger import Changes, Ledger, note_key
+from bondchain.schemas.answers import digest_of
 
 _NOTE_PREFIX = "revoked/"
 _MACHINE, _UNDONE, _HOLDER = "machine", "undone", "holder"
@@ -50,13 +50,14 @@ def revocation_of(machine: str, wall_s: float) -> str:
 
 
 def revocation_of_holder(user_or_id: str, wall_s: float) -> str:
-    return f"{_HOLDER}/{quote(user_or_id, safe='')}/{wall_s:.6f}"
+    """The name is not kept, since an operator may have given the token itself by mistake."""
+    return f"{_HOLDER}/{digest_of(user_or_id)}/{wall_s:.6f}"
 
 
 def holders_revoked(facts: Iterable[str]) -> dict[str, float]:
-    """When each user or id was last revoked."""
+    """When each user or id was last revoked, by its digest."""
     parts = (each for each in map(_parts, facts) if each[0] == _HOLDER)
-    return dict(sorted((unquote(name), float(time)) for _, name, time in parts))
+    return dict(sorted((digest, float(time)) for _, digest, time in parts))
 
 
 def undoing(machine: str, facts: Collection[str]) -> list[str]:

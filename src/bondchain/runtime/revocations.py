@@ -33,6 +33,7 @@ from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.revocations import holders_revoked, known_facts, machines_shut_out, noted_facts
 from bondchain.runtime.net.stream import Stream, Trust, call
+from bondchain.schemas import answers
 from bondchain.schemas.answers import Token
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.system.files import private_opener, sync
@@ -201,7 +202,7 @@ class Revocations:
 
     def revoked_at(self, user: str, token_id: str) -> float:
         """Such a token counts only if it was made after this time."""
-        return max(self._holders.get(name, -math.inf) for name in (user, token_id))
+        return max(self._holders.get(answers.digest_of(name), -math.inf) for name in (user, token_id))
 
     def covers(self, token: Token) -> bool:
         return token.created_at <= self.revoked_at(token.user, token.id)
