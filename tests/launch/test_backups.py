@@ -18,6 +18,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import backups
 from bondchain.protocol import migration
+from bondchain.protocol.cluster.tombstones import KnownWork
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.leader.commit_count import next_count
 from bondchain.protocol.ledger import Ledger, gone_key, note_key, run_key, saved_key
@@ -319,6 +320,23 @@ def test_a_deleted_job_is_no_work_that_a_restored_store_has_lost(tmp_path, sign)
     backups.back_up(old, tmp_path / "moving")
     restore(old, tmp_path / "moving")
     assert run_key(job) not in backups.back_up(old, nightly).ledger_keys
+
+
+@pytest.mark.parametrize("counts_commits", [True, False])
+def test_but_a_result_that_its_tombstone_does_not_cover_is(tmp_path, counts_commits) -> None:
+    upgrade(old := store_of_release_0_1(tmp_path))
+    backups.back_up(old, tmp_path / "older")
+    if counts_commits:
+        commit(old, next_count(migrated(old), "term"))
+    backups.back_up(old, nightly := tmp_path / "nightly")
+    restore(old, tmp_path / "older")
+    job = next(name for name, run in migrated(old).runs.items() if run.phase == "done")
+    unfinished = msgpack.encode({job: KnownWork(False, -1, -1, (), 0, 0, "")})
+    commit(old, {run_key(job): None, saved_key(job): None, gone_key(job): unfinished})
+    backups.back_up(old, tmp_path / "moving")
+    restore(old, tmp_path / "moving")
+    with pytest.raises(BadInput, match="has work that this store lacks"):
+        backups.back_up(old, nightly)
 
 
 def test_a_later_backup_of_an_older_store_does_not_make_that_the_newer_one(tmp_path) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from bondchain.protocol import migration
+from bondchain.protocol.cluster.tombstones import COVERS_ALL, knows_result_of
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import job_number, job_of
 from bondchain.protocol.restoration import last_restoration
@@ -36,6 +37,8 @@ def knows_more(earlier: Backup, backup: Backup, has_readings_here: Callable[[str
     term, count = before.progress  # Only a release before 0.2 does not count its commits.
     if term and now.commit_counts.get(term, 0) < count:
         return True
+    if not term and _has_deleted_without_its_result(before, now):
+        return True
     forgotten = [] if term else [job for job in before.job_ids() if not (job in now.runs or job in now.gone)]
     if any(map(has_readings_here, forgotten)):  # Those releases leave no tombstone, but do erase the files.
         return True
@@ -53,6 +56,12 @@ def knows_more(earlier: Backup, backup: Backup, has_readings_here: Callable[[str
         or now.runs.get(name, run).attempt < run.attempt
         for name, run in before.runs.items()
     )
+
+
+def _has_deleted_without_its_result(before: Ledger, now: Ledger) -> bool:
+    """Of any run that the earlier backup has finished."""
+    finished = (name for name, run in before.runs.items() if run.phase == "done")
+    return not all(knows_result_of(now.gone.get(job_of(name), COVERS_ALL), name) for name in finished)
 
 
 def _submissions_in(keys: Keys) -> dict[int, float]:

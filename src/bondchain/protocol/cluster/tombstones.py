@@ -70,8 +70,16 @@ def goes_beyond(tombstone: bytes, run: str, files: Iterable[str], own_tag: str) 
     """Do these files of the run show that another store has got further?"""
     if tombstone == COVERS_ALL:
         return False
-    known = msgpack.decode(tombstone, type=dict[str, KnownWork]).get(run)
+    known = _known_in(tombstone, run)
     return not all(known and known.covers(name, own_tag) for name in filter(is_sound, files))
+
+
+def knows_result_of(tombstone: bytes, run: str) -> bool:
+    return tombstone == COVERS_ALL or bool((known := _known_in(tombstone, run)) and known.is_done)
+
+
+def _known_in(tombstone: bytes, run: str) -> KnownWork | None:
+    return msgpack.decode(tombstone, type=dict[str, KnownWork]).get(run)
 
 
 def _rests_on_another_store(run: Run) -> bool:
