@@ -32,45 +32,52 @@ def flag_path(config: Config) -> Path:
     return Path(notes or config.keys_dir) / FILE_NAME
 
 
+class NotesDisk:
+    """The disk with such notes is used from a thread of its own, so that nobody hangs with it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._has_warned = path, False
+        self.thread = ThreadPoolExecutor(1, "note")
+        self.thread.submit(int)  # It starts now, as there may be no room for a thread later.
+        self._overdue: Future[Any] | None = None
+
+    def in_time(self, step: Callable[[], T]) -> T:
+        """Raises TimeoutError, and does so at once for as long as an earlier step hangs."""
+        if self._overdue is None or self._overdue.done():
+            if wait([result := self.thread.submit(step)], HUNG_AFTER_S).done:
+                return result.result()
+            self._overdue = result
+        raise TimeoutError("its disk does not answer")
+
+    def warn(self, error: OSError) -> None:
+        if not self._has_warned:
+            log.warning("cannot keep a note in %s (%s). Set BONDCHAIN_NOTES to a folder", self._path, error)
+        self._has_warned = True
+
+
 class FoundedFlag:
     """A cluster that cannot keep the file still works, so an error or a hung disk is only logged."""
 
     def __init__(self, config: Config) -> None:
         self.path = flag_path(config)
-        self._counter, self._has_warned = Counter(self.path), False
+        self._counter, self._disk = Counter(self.path), NotesDisk(self.path)
         self._written: set[int] = set()
-        self._thread = ThreadPoolExecutor(1, "note")
-        self._thread.submit(int)  # It starts now, as there may be no room for a thread later.
-        self._overdue: Future[Any] | None = None
 
     def is_set(self) -> bool:
         return self.last_job() > 0
 
     def last_job(self) -> int:
         try:
-            return self._in_time(self._counter.read)
+            return self._disk.in_time(self._counter.read)
         except OSError as error:
-            self._warn(error)
+            self._disk.warn(error)
             return 0
 
     def note(self, last_job: int) -> None:
         """Set the flag if the store has had a job. Call it before anybody is told of that job."""
         if last_job and last_job not in self._written and len(self._written) < WRITES_PER_START:
             try:
-                self._in_time(lambda: self._counter.raise_to(last_job))
+                self._disk.in_time(lambda: self._counter.raise_to(last_job))
                 self._written.add(last_job)
             except OSError as error:
-                self._warn(error)
-
-    def _in_time(self, step: Callable[[], T]) -> T:
-        """Raises TimeoutError, and does so at once for as long as an earlier step hangs."""
-        if self._overdue is None or self._overdue.done():
-            if wait([result := self._thread.submit(step)], HUNG_AFTER_S).done:
-                return result.result()
-            self._overdue = result
-        raise TimeoutError("its disk does not answer")
-
-    def _warn(self, error: OSError) -> None:
-        if not self._has_warned:
-            log.warning("cannot keep a note in %s (%s). Set BONDCHAIN_NOTES to a folder", self.path, error)
-        self._has_warned = True
+                self._disk.warn(error)
