@@ -151,6 +151,7 @@ Release 0.3 added these:
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
 | [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
+| [progress-notes.md](saving/progress-notes.md) | Each machine notes the store's last commit, so that a deletion can tell a crash from a restore |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 | [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |

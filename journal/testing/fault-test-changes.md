@@ -1168,7 +1168,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The simulator's `SHORT_STRETCHES` | `LOCAL_SPAN` is infinite | [Only local readings guess](../bugs/results/samples-entered-a-dead-branch.md), and its seeds must go on guessing | Needed, and as strict: without it seeds that read anything but local values would stop guessing. No draw or assertion changed. They now also guess under samples and long strings, which the product never does |
 | The audit's `Nemesis.drain` | It says `machine serve` first only for a disk that the audit has emptied | An independent check found that it vouched for every disk | Stricter: a wrong refusal of an unchanged disk is now a breach. Every emptied or older disk goes through `wipe`. It still vouches once for an emptied disk that has been told to serve since |
 | The planted bugs "a ladder ends before it has a verdict" and "a ladder drops the points of a rung that it gives up" | Planted in `JobDraft.are_done`, and after `each.park()` | Their old lines are gone | As strict: the same two faults, promises and seeds, and both are caught |
-| `promises/ending.py`, `_has_an_unknown_result` | A deleted job may stay until a prune if any disk has a batch or final point of it that the ledger did not name | [A plain copy cannot tell it from a newer result](../bugs/backups/a-plain-copy-deleted-a-newer-result.md) | **Not as strict.** The old check was right: it fails seed 1000000000000000062, where no store is put back, and [real disks keep such a job too](../../tests/open_bugs/core/sweep_deleted_after_a_power_cut_stays.py). If that is the price of P73, the waiver is still too wide. It goes by names, so a second batch of saved members earns it. It also spares what the deleting term has taken in or named, and working copies. It takes `cancelled_in` from the product, so it cannot notice that this is not set |
+| `promises/ending.py`, `_has_an_unknown_result` | A deleted job may stay until a prune if any disk has a batch or final point of it that the ledger did not name | [A plain copy cannot tell it from a newer result](../bugs/backups/a-plain-copy-deleted-a-newer-result.md) | **Not as strict.** The old check was right: it fails seed 1000000000000000062, where no store is put back, and [real disks keep such a job too](../bugs/backups/a-power-cut-kept-a-deleted-sweep.md). If that is the price of P73, the waiver is still too wide. It goes by names, so a second batch of saved members earns it. It also spares what the deleting term has taken in or named, and working copies. It takes `cancelled_in` from the product, so it cannot notice that this is not set. The old check is back, word for word |
 | `test_backups.py`, `test_leftovers.py`, `test_tokens.py`, and the simulator's machines | An expected failure became three cases, lineages have two more, and stand-ins have new members and a `FolderNote` | [Fixes to stores](../saving/what-a-store-cannot-see.md) | Stricter, or as strict. The simulator's note is never lost and never hangs |
 | `test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop` | Replaced by the first two tests of `test_spending_a_notice.py` | [Confirmed data goes first](../bugs/notice/kept-states-gave-way-to-a-hopeless-checkpoint.md) | The old test demanded the order that lost states. Stricter for those. But nothing tests the rollback that it ruled out, which is now a known issue. And the new tests have one receiver, so they miss that [a race makes a checkpoint seem hopeless](../../tests/open_bugs/saving/saved_checkpoint_gives_way_to_an_unsaved_one.py) |
 | `test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs` | It demands a checkpoint, a warning and the end while the disk is sick, not a failed checkpoint and a pause | [Saving elsewhere](../surviving/saving-elsewhere.md) | The old test demanded the bug. Stricter |

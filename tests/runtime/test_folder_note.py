@@ -2,11 +2,13 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from pathlib import Path
 
 import pytest
 
 from bondchain.protocol.cluster.disks import machine_mark_folder
+from bondchain.protocol.messages import FileOrders, ProgressNote
 from bondchain.runtime import folder_note
 from bondchain.runtime.folder_note import DurableFolderNote
 from tests.etcd_cluster import etcd_config, eventually
@@ -49,3 +51,14 @@ def test_nor_does_one_whose_disk_hangs_and_it_counts_once_that_is_back(tmp_path,
             is_back.set()
     eventually(lambda: note.after_scan("ours", "", found) == DISK)
     eventually(lambda: DurableFolderNote(config, "m1").after_scan("ours", "", ()) == DISK)
+
+
+def test_the_next_keeper_reads_the_last_commit_of_its_store_and_takes_a_damaged_note_for_none(tmp_path):
+    config, epochs = etcd_config(tmp_path), ((1, number) for number in count())
+    first, second = DurableFolderNote(config, "m1"), DurableFolderNote(config, "m1")
+    for note in ProgressNote("1_a_longer_name", 9, 0, 0), ProgressNote("2_b", 10, 3, 1):
+        first.follow(FileOrders((1, 0), 0, store_id="ours", progress=note))
+        eventually(lambda note=note: second.progress("ours", next(epochs)) == note)
+    assert second.progress("blank", next(epochs)) is None
+    (config.keys_dir / "progress-m1-ours").write_bytes(bytes(512))
+    assert second.progress("ours", next(epochs)) is None

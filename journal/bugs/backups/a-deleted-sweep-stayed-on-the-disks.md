@@ -8,4 +8,4 @@
 
 **Test.** The last in `tests/simulation/files/test_work_to_adopt.py`.
 
-**Cost.** A few bytes for each run. If the cancelling leader has saved no batch of the attempt, it cannot tell itself from a copy, and an unsaved batch still leaves strays.
+**Cost.** A few bytes for each run. If the cancelling leader has saved no batch of the attempt, it needs [the machines' notes](a-power-cut-kept-a-deleted-sweep.md) to tell itself from a copy.

@@ -7,8 +7,8 @@
 **Fix.** [The tombstone says how far the job had got](../../saving/what-a-store-cannot-see.md). A final point or a finished batch beyond that always counts.
 
 **What failed.** Two seeds of the simulator found such results that stayed. In 1000000000000000062 the term that wrote it had itself cancelled the job, so no store can have confirmed it. A job now notes that term.
-In 9000000000000000030 an earlier term had written it, which looks just like the bug. The simulator's last check demanded its erasure. It now asks for a prune first, in that one case.
+In 9000000000000000030 an earlier term had written it, which looks just like the bug. The simulator's last check demanded its erasure. We loosened that check, which was wrong: [the system was mended later](a-power-cut-kept-a-deleted-sweep.md).
 
 **Test.** `test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_its_circuit` and the two after it, in `tests/simulation/files/test_adoption.py`.
 
-**Cost.** While two disks are out of sight, such a deletion frees no room. A result that a crash has left unconfirmed stays as a stray if its job is deleted first.
+**Cost.** While two disks are out of sight, such a deletion frees no room.

@@ -18,6 +18,7 @@ from bondchain.mps.watch import Watch
 from bondchain.protocol.failures import NOWHERE, ProgramPlace
 from bondchain.protocol.files import Listing, Transfer, size_of
 from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
+from bondchain.protocol.messages import ProgressNote
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import BraSite, Step
@@ -301,8 +302,9 @@ class ScanFiles(Task):
 
     known: frozenset[str]
     keeper_epoch: tuple[int, int]  # Of the file keeper that asks.
-    note_id: str = ""  # This and the next are as in `FileOrders`.
+    note_id: str = ""  # These three are as in `FileOrders`.
     expected_mark: str = ""
+    store_id: str = ""
 
 
 class Scanned(NamedTuple):
@@ -313,7 +315,8 @@ class Scanned(NamedTuple):
     drain_id: str = ""  # From the file DRAINED. Empty if there is none.
     is_nearly_full: bool = False
     free_bytes: int | None = None
-    noted_mark: str = ""  # As in `Inventory`.
+    noted_mark: str = ""  # These two are as in `Inventory`.
+    noted_progress: ProgressNote | None = None
 
 
 class FetchFile(Task):

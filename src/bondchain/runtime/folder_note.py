@@ -3,17 +3,25 @@
 The ledger has such a mark too, but a store that is put back may be older than the machine. The note lies
 outside the data folder, beside `last-job`. There is one for each store, so a blank one overwrites nothing,
 and one for each time that the operator has said that the disk may be new.
+
+Beside it lies a note of the store's last commit: see protocol/cluster/progress_notes.py.
 """
 
+import os
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from bondchain.config.cluster import Config
 from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.files import WHOLE_NAME, folder_of, is_sound
+from bondchain.protocol.messages import FileOrders, ProgressNote
 from bondchain.runtime.store.founded import NotesDisk, flag_path
 from bondchain.system.files import write_whole
+
+PROGRESS_BYTES = 512  # One sector, which is overwritten in place: that works on a full disk too.
 
 
 class FolderNote:
@@ -22,6 +30,18 @@ class FolderNote:
     def __init__(self, machine: str) -> None:
         self._machine = machine
         self._marks: dict[str, str] = {}  # By note.
+        self._progress: dict[str, ProgressNote] = {}  # By store, as it was last ordered.
+
+    def follow(self, orders: FileOrders | None) -> None:
+        """Note the store's progress. It never waits."""
+        if orders and orders.progress and orders.store_id.isalnum():
+            before, self._progress[orders.store_id] = self._progress.get(orders.store_id), orders.progress
+            if orders.progress != before:
+                self._write_progress_soon(orders.store_id)
+
+    def progress(self, store_id: str, keeper_epoch: tuple[int, int]) -> ProgressNote | None:
+        """It is no older than the keeper epoch."""
+        return self._progress.get(store_id)
 
     def after_scan(self, note_id: str, expected_mark: str, found: Collection[str]) -> str:
         """Note the first folder, and any that the store has since accepted. Returns the noted mark."""
@@ -46,6 +66,9 @@ class FolderNote:
     def _write(self, note_id: str, mark: str) -> None:
         pass
 
+    def _write_progress_soon(self, store_id: str) -> None:
+        pass
+
 
 class DurableFolderNote(FolderNote):
     """A machine that cannot keep the file still works, so an error or a hung disk is only logged."""
@@ -54,6 +77,20 @@ class DurableFolderNote(FolderNote):
         super().__init__(machine)
         self._folder = flag_path(config).parent
         self._disk = NotesDisk(self._folder)
+        self._unwritten: set[str] = set()  # The stores whose progress waits for the disk.
+        self._last_read: tuple[object, ProgressNote | None] = None, None
+
+    def progress(self, store_id: str, keeper_epoch: tuple[int, int]) -> ProgressNote | None:
+        """It is read once in each epoch, as another node may have been the keeper."""
+        if not store_id.isalnum():
+            return None
+        if self._last_read[0] != (asked := (store_id, keeper_epoch)):
+            note = None
+            with suppress(TimeoutError, msgspec.DecodeError):
+                text = self._disk.in_time(lambda: _text_of(self._progress_path(store_id)))
+                note = msgspec.json.decode(text, type=ProgressNote)
+            self._last_read = asked, note
+        return self._last_read[1]
 
     def after_scan(self, note_id: str, expected_mark: str, found: Collection[str]) -> str:
         try:
@@ -76,6 +113,25 @@ class DurableFolderNote(FolderNote):
             raise
         except OSError as error:
             self._disk.warn(error)
+
+    def _progress_path(self, store_id: str) -> Path:
+        return self._folder / f"progress-{self._machine}-{store_id}"
+
+    def _write_progress_soon(self, store_id: str) -> None:
+        if store_id not in self._unwritten:
+            self._unwritten.add(store_id)
+            self._disk.thread.submit(self._write_progress, store_id)
+
+    def _write_progress(self, store_id: str) -> None:
+        self._unwritten.discard(store_id)
+        path, data = self._progress_path(store_id), msgspec.json.encode(self._progress[store_id])
+        try:
+            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb") as file:
+                file.write(data.ljust(PROGRESS_BYTES))
+        except OSError as error:
+            self._disk.warn(error)
+            with suppress(OSError):
+                path.unlink()  # An old note would speak for an old store.
 
 
 def _text_of(path: Path) -> str:

@@ -207,6 +207,7 @@ class NodeProcess:
             with suppress(Empty):
                 self._feed(self._orders.get(timeout=wait_s))
                 self._trust.revoked = frozenset(self._node.orders.revoked)
+                self._disk.note.follow(self._node.orders.file_orders)
 
     def _add_spare_worker(self) -> None:
         """If there is no room for a thread, its task waits for another worker."""

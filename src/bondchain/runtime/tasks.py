@@ -117,8 +117,16 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
             noted = disk.note.after_scan(task.note_id, task.expected_mark, found) if task.note_id else ""
+            progress = disk.note.progress(task.store_id, keeper_epoch)
             return tasks.Scanned(
-                new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes(), noted
+                new,
+                gone,
+                first_listing,
+                disk.drain_id(),
+                disk.is_nearly_full(),
+                disk.free_bytes(),
+                noted,
+                progress,
             )
         case tasks.RecordDrain(drain_id, known):
             if not any(job_number(run_of(name)) for name in disk.scan(known) - known):

@@ -134,7 +134,6 @@ class Researcher:
         if cancel_after_s is None or not was_cancelled:
             yield from self._await_result()
         if deletes:
-            self._cluster.observer.see_wish_to_delete(self.run)
             yield from insist(self._cluster, Delete(self.run))
             if self.run not in self._cluster.observer.ledger.runs:
                 self._cluster.observer.deleted_by_owners.add(self.run)

@@ -290,6 +290,7 @@ class NodeProcess(Process):
         return has_lasted * self.cluster.shape.disk_s * self.machine.volume.slowness / 5
 
     def _observe(self, event, effects):
+        self.disk.note.follow(self.core.orders.file_orders)
         self.cluster.observer.see_node_step(self, effects)
 
     def _carry_out(self, effect):

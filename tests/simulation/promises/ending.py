@@ -9,7 +9,7 @@ Each check here yields (promise, detail) for whatever is not so yet.
 from itertools import chain
 
 from bondchain.protocol.cluster import review
-from bondchain.protocol.files import DRAINED, MARKS, Label, folder_of, run_of, size_of
+from bondchain.protocol.files import DRAINED, MARKS, folder_of, run_of, size_of
 from bondchain.protocol.ledger import files_of
 from bondchain.protocol.names import job_of
 from tests.simulation.harm.kept_runs import is_kept_run
@@ -54,20 +54,8 @@ def _needs_no_word(cluster, folder):
     """Is it a working copy of a known job, of a deleted job, or named by the leader itself?"""
     ledger, leader, job = cluster.observer.ledger, cluster.leader(), job_of(run_of(folder))
     if job not in ledger.runs:
-        is_deleted = job in cluster.observer.deleted_by_owners and not _has_an_unknown_result(cluster, job)
-        return is_deleted or (leader and job.endswith(leader.core.roster.tag))
+        return job in cluster.observer.deleted_by_owners or (leader and job.endswith(leader.core.roster.tag))
     return folder.endswith("/work") or (leader and f"-{leader.core.roster.tag}" in folder.partition("/")[2])
-
-
-def _has_an_unknown_result(cluster, job):
-    """An earlier leader may have confirmed it, for all that a store can tell: see P11 and P73."""
-    if job not in cluster.observer.known_at_deletion:
-        return False
-    tag, known = cluster.observer.known_at_deletion[job]
-    files = (name for each in cluster.machines.values() for name in each.volume.entries)
-    unknown = (name for name in files if job_of(run_of(name)) == job and name not in known)
-    labels = filter(None, (Label.parse(name) for name in unknown if f".{tag}." not in name))
-    return any(each.kind == "batch" or (each.kind == "point" and each.numbers[1]) for each in labels)
 
 
 def _flaws_of_runs(cluster):

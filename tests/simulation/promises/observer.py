@@ -46,7 +46,6 @@ class Observer:
         self.ledger = Ledger()
         self.workloads = {}  # By the key that they are submitted under.
         self.deleted_by_owners = set()  # The jobs.
-        self.known_at_deletion = {}  # By job: the tag of its cancellation, and its files. Not if it was done.
         self.other_stores = None  # In seeds with backups: see other_stores.py.
         self.allows_rollback = True
         self.poisons = {}  # Of the runs that harm their nodes, by key.
@@ -119,13 +118,6 @@ class Observer:
         saved = self.ledger.saved.get(name.partition("/")[0])
         if saved and machine.name in saved.copies.get(name, ()):
             require(not machine.volume.holds(name), "nothing saved is lost", f"{machine.name} removes {name}")
-
-    def see_wish_to_delete(self, job):
-        ledger = self.ledger
-        if job in ledger.runs and ledger.job(job).phase != "done":
-            saved = [ledger.saved[run.id] for run in ledger.runs_in(job)]
-            files = {name for each in saved for name in [*each.copies, *each.given_up.files]}
-            self.known_at_deletion[job] = ledger.job(job).cancelled_in, files
 
     def see_another_store(self, ledger):
         """It has been put in the place of the one that served. Its attempts may go on no further."""

@@ -23,7 +23,7 @@ from bondchain.protocol.files import (
     sharing_key,
     store_mark_folder,
 )
-from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
+from bondchain.protocol.messages import Identity, Inventory, ProgressNote, SequenceNumber
 from bondchain.protocol.names import job_number
 
 MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
@@ -69,6 +69,7 @@ class KnownMachine(Struct):
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
     noted_mark: str = ""  # Of the folder that the machine itself remembers, which may be another.
+    noted_progress: ProgressNote | None = None  # See progress_notes.py.
     is_foreign: bool = False
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
@@ -303,6 +304,7 @@ class Machines(dict[str, KnownMachine]):
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
         marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
         machine.marks, machine.noted_mark = marks, "" if machine.guest else inventory.noted_mark
+        machine.noted_progress = inventory.noted_progress
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )

@@ -1,7 +1,7 @@
 """What a deletion covers: the work that its store knew of, and no more.
 
 The store may be an old copy, and the disks that would show it may be off. So a job's *tombstone* says how far
-each of its runs had got, and every disk is held against that whenever it turns up: see leader/tidying.py.
+each of its runs had got, and every disk is held against that whenever it turns up: see leader/deletions.py.
 """
 
 from collections.abc import Iterable
@@ -31,16 +31,20 @@ class KnownWork(Struct, frozen=True, array_like=True):
     dealt_up_to: int = (
         0  # Nor more of the batches that it dealt in an earlier term's attempt: see `Run.dealt`.
     )
+    deleted_in: str = ""  # As `cancelled_in`.
 
-    def covers(self, file: str, own_tag: str) -> bool:
+    def covers(self, file: str, own_tag: str, has_had_one_store: bool) -> bool:
+        """If the job `has_had_one_store`, even a result of its attempts is what a crash has left."""
         if self.is_done:
             return True
-        own_tags = {own_tag, self.cancelled_in} - {""}
+        own_tags = {own_tag, self.cancelled_in, self.deleted_in} - {""}
         if folder := CheckpointName.parse(folder_of(file)):
             is_reached = folder.layer is not None and folder.layer <= self.checkpoint_layer
             return is_reached or folder.tag in own_tags or folder.serial <= self.checkpoint_serial
         writer, label = attempt_of(file), Label.parse(file)
         if writer is None or writer[1] in own_tags:
+            return True
+        if has_had_one_store and writer[0] <= self.attempt:
             return True
         if label is None:
             return writer[0] <= self.attempt
@@ -62,16 +66,23 @@ def tombstone_for(job: str, ledger: Ledger, own_tag: str, signs: SignsOfNewerSto
     if entry.phase == "done" and entry.spec.ladder is None:  # Only a ladder can be extended.
         return COVERS_ALL
     return msgpack.encode(
-        {run.id: _known_work_of(run, ledger.saved[run.id], signs, entry.cancelled_in) for run in runs}
+        {
+            run.id: _known_work_of(run, ledger.saved[run.id], signs, entry.cancelled_in, own_tag)
+            for run in runs
+        }
     )
 
 
-def goes_beyond(tombstone: bytes, run: str, files: Iterable[str], own_tag: str) -> bool:
+def goes_beyond(
+    tombstone: bytes, run: str, files: Iterable[str], own_tag: str, has_had_one_store: bool
+) -> bool:
     """Do these files of the run show that another store has got further?"""
     if tombstone == COVERS_ALL:
         return False
     known = _known_in(tombstone, run)
-    return not all(known and known.covers(name, own_tag) for name in filter(is_sound, files))
+    return not all(
+        known and known.covers(name, own_tag, has_had_one_store) for name in filter(is_sound, files)
+    )
 
 
 def knows_result_of(tombstone: bytes, run: str) -> bool:
@@ -87,7 +98,9 @@ def _rests_on_another_store(run: Run) -> bool:
     return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
 
 
-def _known_work_of(run: Run, saved: Saved, signs: SignsOfNewerStore, cancelled_in: str) -> KnownWork:
+def _known_work_of(
+    run: Run, saved: Saved, signs: SignsOfNewerStore, cancelled_in: str, own_tag: str
+) -> KnownWork:
     given_up = saved.given_up
     layers = [each.points[-1].layer for each in (saved, given_up) if each.points]
     layers += [fork.points[-1].layer for fork in given_up.forks if fork.points]
@@ -100,5 +113,12 @@ def _known_work_of(run: Run, saved: Saved, signs: SignsOfNewerStore, cancelled_i
     read_through, numbers = max(layers, default=-1), signs.own_numbers(run.id)
     is_done, dealt_up_to = run.phase == "done", run.dealt[1] if run.dealt[0] == cancelled_in else 0
     return KnownWork(
-        is_done, saved.furthest_layer, read_through, tuple(members), *numbers, cancelled_in, dealt_up_to
+        is_done,
+        saved.furthest_layer,
+        read_through,
+        tuple(members),
+        *numbers,
+        cancelled_in,
+        dealt_up_to,
+        own_tag,
     )

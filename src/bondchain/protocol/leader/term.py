@@ -18,7 +18,7 @@
 
     Term ── commands                      what people ask for
         ├── DiskWatch                     disks that are gone, absent, or another store's
-        ├── Tidier                        what each machine may erase
+        ├── Tidier ── Deletions           what each machine may erase
         ├── Adoptions                     the leftovers that bring a run further on
         ├── Drains, Departures            the files of machines that are drained, or have been given notice
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
@@ -84,7 +84,6 @@ class Term:
         self._upkeep = Upkeep(roster, self.ledger)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
-        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs, self._containment)
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
 
@@ -100,6 +99,9 @@ class Term:
         roster.tag = elected.tag
         roster.recall_overlapping_losses(self.ledger.cluster.losses_overlapped_at)
         self.tidier = Tidier(roster, self.ledger)
+        self._dispatcher = Dispatcher(
+            handover.address, self.ledger, roster, self._runs, self._containment, self.tidier.deletions.notes
+        )
         self._adoptions = Adoptions(roster, self.tidier, emit)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2

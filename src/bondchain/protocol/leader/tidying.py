@@ -8,8 +8,7 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
     - or its disk is short of room.
 
 Strays go only at `store prune --strays`. The files of a deleted job are strays too if another store has got
-further with it, as its owner has not seen that work. So they go only once so many disks have been held
-against its tombstone that any such work would have shown (cluster/tombstones.py).
+further with it, as its owner has not seen that work. deletions.py says when they go.
 
 An operator who prunes says that no other store will serve. This one still needs what its jobs may adopt.
 
@@ -26,10 +25,11 @@ from msgspec import Struct
 from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_on
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
-from bondchain.protocol.cluster.tombstones import COVERS_ALL, goes_beyond, tombstone_for
+from bondchain.protocol.cluster.tombstones import COVERS_ALL, tombstone_for
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
+from bondchain.protocol.leader.deletions import Deletions
 from bondchain.protocol.ledger import Ledger, files_of
 from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import SignsOfNewerStore
@@ -55,10 +55,8 @@ class Tidier:
         self._ever_condemned: set[str] = set()  # An order to erase one of these may still be on its way.
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
-        # Of deleted jobs: whether a disk has shown further work, and those for which it is too early to say.
-        self._is_further_elsewhere: dict[str, bool] = {}
-        self._unsettled: set[str] = set()
         self.signs = SignsOfNewerStore(ledger)
+        self.deletions = Deletions(roster, ledger, self.signs)
         roster.strays = Strays()
 
     def note_changes(self, runs: Collection[str]) -> None:
@@ -83,11 +81,12 @@ class Tidier:
         if machine.is_complete and self._checked_epochs.get(name) != machine.keeper_epoch:
             self._checked_epochs[name] = machine.keeper_epoch  # A new list does not tell of what is gone.
             machine.runs_to_tidy |= dict.fromkeys([*kept.leftovers, *kept.strays])
-        self._hold_against_tombstones(name)
+            self.deletions.take_in_note(name)
+        self.deletions.hold_against_tombstones(name)
         for run in reversed([*machine.runs_to_tidy]):
             del machine.runs_to_tidy[run]
             job, files = job_of(run), machine.files.of_run(run)
-            is_spared = self._is_further_elsewhere.get(job, job in self._unsettled)
+            is_spared = self.deletions.is_spared(job, name)
             found = find_unneeded(self._ledger, self._roster.tag, run, files, name, is_spared)
             _put(kept.leftovers, run, found.leftovers)
             _put(kept.strays, run, found.strays)
@@ -179,11 +178,11 @@ class Tidier:
 
     def settle_deletions(self) -> None:
         """Call it when each machine has been looked at."""
-        if self._unsettled and self._sees_a_copy_of_everything():
-            settled, self._unsettled = self._unsettled, set()
-            for job in settled:
-                self._is_further_elsewhere.setdefault(job, False)
-            self._sort_again(settled)
+        if not (self.deletions.unsettled_since_s and self.has_seen_all):
+            return
+        if self.deletions.settle([*filter(self._has_seen, self._roster.machines)], LEFTOVERS_STAY_S):
+            for name in self._roster.machines:  # A note may have changed what an earlier disk shows.
+                self.deletions.hold_against_tombstones(name)
             for name in self._roster.machines:
                 self.look_at(name)
 
@@ -217,32 +216,6 @@ class Tidier:
         }
         self._is_sweeping = bool(chosen)
         return Ask(Prune(chosen), self._end_sweep) if chosen else None
-
-    def _hold_against_tombstones(self, name: str) -> None:
-        machine, verdicts = self._roster.machines[name], self._is_further_elsewhere
-        for run in list(machine.runs_to_tidy):
-            tombstone = self._ledger.gone.get(job := job_of(run), COVERS_ALL)
-            if tombstone == COVERS_ALL or verdicts.get(job):
-                continue
-            if not machine.guest and goes_beyond(tombstone, run, machine.files.of_run(run), self._roster.tag):
-                verdicts[job] = True
-                self._sort_again({job})
-            elif job not in verdicts:
-                self._unsettled.add(job)
-
-    def _sees_a_copy_of_everything(self) -> bool:
-        """That any store has confirmed on the disks which this one knows. A mount point shows nothing."""
-        cluster, machines = self._ledger.cluster, self._roster.machines
-        unseen_count = sum(
-            not (self._has_seen(name) and mark in machines[name].marks)
-            for name, mark in cluster.marks.items()
-            if name not in cluster.machines
-        )
-        return unseen_count < machines.copy_count and self.has_seen_all
-
-    def _sort_again(self, jobs: Collection[str]) -> None:
-        for machine in self._roster.machines.values():
-            machine.runs_to_tidy |= {run: None for run in machine.files.runs() if job_of(run) in jobs}
 
     def _end_sweep(self, _: str | Exception) -> None:
         self._is_sweeping = False

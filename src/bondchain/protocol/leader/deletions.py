@@ -1,0 +1,71 @@
+"""When the files of a deleted job may go, if another store could have got further with it.
+
+They are *spared* for good once a disk shows work beyond the job's tombstone (cluster/tombstones.py). Until
+then they wait for the disks that could show it.
+"""
+
+from bondchain.protocol.cluster.progress_notes import ProgressNotes
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.tombstones import COVERS_ALL, goes_beyond
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.names import job_number, job_of
+from bondchain.protocol.restoration import SignsOfNewerStore
+
+
+class Deletions:
+    def __init__(self, roster: Roster, ledger: Ledger, signs: SignsOfNewerStore) -> None:
+        self._roster, self._ledger, self._signs = roster, ledger, signs
+        self.notes = ProgressNotes(ledger)
+        self._is_further_elsewhere: dict[str, bool] = {}  # By job.
+        self.unsettled_since_s: dict[str, float] = {}  # The jobs for which it is too early to say.
+
+    def is_spared(self, job: str, name: str) -> bool:
+        """On this machine. The rest of its list, or its note, may yet speak for the job."""
+        if self._ledger.gone.get(job, COVERS_ALL) == COVERS_ALL:
+            return False
+        return self._is_further_elsewhere.get(job, True) or not self._roster.machines[name].is_complete
+
+    def take_in_note(self, name: str) -> None:
+        notes = self.notes
+        before = notes.forked_through, notes.unwitnessed_through
+        notes.take_in(name, self._roster.machines[name])
+        if before != (notes.forked_through, notes.unwitnessed_through):
+            settled = {job for job, is_further in self._is_further_elsewhere.items() if not is_further}
+            for job in settled:
+                del self._is_further_elsewhere[job]
+            self._sort_again(settled.union(self.unsettled_since_s))
+
+    def hold_against_tombstones(self, name: str) -> None:
+        machine, verdicts = self._roster.machines[name], self._is_further_elsewhere
+        for run in list(machine.runs_to_tidy):
+            tombstone = self._ledger.gone.get(job := job_of(run), COVERS_ALL)
+            if tombstone == COVERS_ALL or verdicts.get(job):
+                continue
+            files = () if machine.guest else machine.files.of_run(run)
+            if goes_beyond(tombstone, run, files, self._roster.tag, self._has_had_one_store(job)):
+                verdicts[job] = True
+                self.unsettled_since_s.pop(job, None)
+                self._sort_again({job})
+            elif job not in verdicts:
+                self.unsettled_since_s.setdefault(job, self._roster.clock.now_s)
+
+    def settle(self, seen: list[str], longest_wait_s: float) -> bool:
+        """Call it when all machines that answer have been `seen`. Says whether any job's files may now go."""
+        cluster, machines = self._ledger.cluster, self._roster.machines
+        shown = {mark for name in seen for mark in machines[name].marks}
+        unseen = {name for name, mark in cluster.marks.items() if mark not in shown} - {*cluster.machines}
+        due = set(self.unsettled_since_s if len(unseen) < machines.copy_count else ())
+        for job in due:
+            del self.unsettled_since_s[job]
+            self._is_further_elsewhere[job] = False
+        self._sort_again(due)
+        return bool(due)
+
+    def _has_had_one_store(self, job: str) -> bool:
+        """As far as the machines that this term has seen can tell."""
+        in_doubt_through = max(self.notes.forked_through, self.notes.unwitnessed_through)
+        return job_number(job) > in_doubt_through and not self._signs.is_from_a_backup(job)
+
+    def _sort_again(self, jobs: set[str]) -> None:
+        for machine in self._roster.machines.values() if jobs else ():
+            machine.runs_to_tidy |= {run: None for run in machine.files.runs() if job_of(run) in jobs}

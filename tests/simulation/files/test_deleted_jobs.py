@@ -1,0 +1,78 @@
+"""A deleted job's files go unasked, unless the machines' notes show that the store has been put back."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from bondchain.protocol.leader import tidying
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete
+from bondchain.runtime.folder_note import FolderNote
+from bondchain.schemas.submission import Tuning
+from tests.simulation.files.test_absent_disks import command
+from tests.simulation.files.test_adoption import JOBS, Swaps, swaps
+from tests.simulation.files.test_notice import leave_for_good
+from tests.simulation.files.test_restored_store import without_adoption
+from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.scripted import scene
+from tests.simulation.test_saving import switch_off, switch_on
+
+
+def delete(cluster):
+    command(cluster, Cancel("r1"))
+    assert command(cluster, Delete("r1")) == "r1"
+
+
+def holders(cluster, part="r1/"):
+    return {machine.name for machine, _ in cluster.files(part)}
+
+
+@contextmanager
+def without_checkpoints(job):
+    with scene(machine_count=3) as cluster:
+        told = Swaps(cluster)
+        cluster.world.spawn(Researcher(cluster, JOBS[job](), tuning=Tuning(checkpoint_every_s=1e9))._submit())
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        yield told, cluster
+
+
+@pytest.mark.parametrize("job", ["a plain run", "a list"])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_result_that_a_power_cut_has_left_unsaved_goes_with_its_job(job, is_late):
+    with without_checkpoints(job) as (_, cluster):
+        cluster.until(lambda: holders(cluster, "r1/points/"))
+        hidden = [(each, name, each.volume.take_away(name)) for each, name in cluster.files("r1/points/")]
+        switch_off(cluster, list(cluster.machines))
+
+        def bring_back():
+            for _, name, data in hidden:
+                cluster.machines["m2"].volume.copy_in(name, data)
+            switch_on(cluster, ["m2"])
+
+        switch_on(cluster, ["m0"])
+        command(cluster, Cancel("r1"))
+        assert not cluster.saved.point_files
+        switch_on(cluster, ["m1"])
+        for step in [lambda: delete(cluster), bring_back][:: 1 if is_late else -1]:
+            step()
+            cluster.world.run_for(10)
+        assert not holders(cluster)
+
+
+@pytest.mark.parametrize("job", ["a plain run", "a list"])
+@pytest.mark.parametrize("are_notes_lost", [False, True])
+def test_but_not_one_that_a_newer_store_has_saved_however_often_the_leader_changes(job, are_notes_lost):
+    with without_checkpoints(job) as (told, cluster):
+        backup = told.back_up()
+        told.finish()
+        with without_adoption():
+            newer = told.put_back(backup, is_restored=False, away=cluster.machines)
+            for machine in cluster.machines.values() if are_notes_lost else ():
+                machine.note = FolderNote(machine.name)
+            switch_on(cluster, list(cluster.machines))
+            delete(cluster)
+        for _ in range(2):
+            cluster.world.run_for(20)
+            cluster.crash(cluster.leader(), 1.0)
+        cluster.world.run_for(20)
+        told.put_back(newer)
+        assert not told.missing()
