@@ -76,3 +76,57 @@ def test_but_not_one_that_a_newer_store_has_saved_however_often_the_leader_chang
         cluster.world.run_for(20)
         told.put_back(newer)
         assert not told.missing()
+
+
+@pytest.mark.parametrize("change", ["have left", "have new disks"])
+def test_a_deletion_does_not_wait_for_machines_that(change):
+    with scene(machine_count=4) as cluster:
+        (told := Swaps(cluster)).submit("a ladder")
+        told.finish()
+        if change == "have left":
+            leave_for_good(cluster, ["m2", "m3"])
+        for name in ["m2", "m3"] * (change != "have left"):
+            switch_off(cluster, [name])
+            cluster.machines[name].volume.excuse(list(cluster.machines[name].volume.entries))
+            cluster.machines[name].volume.restore({})
+            switch_on(cluster, [name])
+            cluster.world.run_for(30)
+        cluster.crash(cluster.leader(), 1.0)
+        delete(cluster)
+        cluster.until(lambda: not holders(cluster) & {"m0", "m1"})
+
+
+def test_with_only_one_witness_it_waits_for_a_day(monkeypatch):
+    monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 60.0)
+    with swaps("a ladder") as told:
+        cluster = told.cluster
+        told.finish()
+        switch_off(cluster, list(cluster.machines))
+        switch_on(cluster, ["m0"])
+        delete(cluster)
+        cluster.world.run_for(40)
+        assert "m0" in holders(cluster)
+        cluster.world.run_for(40)
+        assert "m0" not in holders(cluster)
+
+
+@pytest.mark.parametrize("word", [None, "serving", "draining", "gone"])
+@pytest.mark.parametrize("fault", ["off", "not mounted"])
+def test_under_a_copy_neither_a_day_nor_a_word_about_absent_disks_ends_the_wait(word, fault, monkeypatch):
+    monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 20.0)
+    with swaps("a series") as told:
+        cluster, absent = told.cluster, ["m1", "m2"]
+        told.save_more(1)
+        told.suspend()
+        backup, old_disk = told.back_up(), cluster.machines["m0"].volume.image()
+        told.finish()
+        told.put_back(backup, is_restored=False, away=cluster.machines)
+        for name, each in cluster.machines.items():
+            each.volume.restore({} if name in absent else old_disk)
+        switch_on(cluster, ["m0"])
+        delete(cluster)
+        for name in absent if word else ():
+            assert command(cluster, Declare(name, word)) == ""
+        switch_on(cluster, absent * (fault != "off"))
+        cluster.world.run_for(60)
+        assert "m0" in holders(cluster, "r1/input")

@@ -260,6 +260,8 @@ def _declare(
     # Its disk may be new. But a drain must still tell that disk from its mount point.
     renewed = [] if state == "draining" else [machine]
     marks = {name: mark for name, mark in cluster.marks.items() if name not in renewed}
+    dropped = {cluster.marks[name]: cluster.last_run for name in renewed if name in cluster.marks}
+    is_drained = cluster.machines.get(machine) == "draining" and machine in cluster.drain_ids
     words = cluster.new_disk_words | dict.fromkeys(renewed, word)
     served = [machine] if state == "serving" else []
     taken_back = tuple(
@@ -275,6 +277,7 @@ def _declare(
         written_off=tuple(written_off),
         taken_back=taken_back,
         marks=marks,
+        former_marks=cluster.former_marks | ({} if is_drained else dropped),
         new_disk_words={name: each for name, each in words.items() if name not in marks},
         ended_drain_ids=ended,
     )

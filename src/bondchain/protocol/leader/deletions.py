@@ -1,7 +1,11 @@
 """When the files of a deleted job may go, if another store could have got further with it.
 
 They are *spared* for good once a disk shows work beyond the job's tombstone (cluster/tombstones.py). Until
-then they wait for the disks that could show it.
+then they wait for the disks that could show it. How long depends on cluster/progress_notes.py:
+
+    the store has been put back since the job came     until all but one are seen, whatever the operator says
+    two machines' notes show that it has not           only for the machines that answer
+    neither is known                                   for all but one that are not gone, and at most a day
 """
 
 from bondchain.protocol.cluster.progress_notes import ProgressNotes
@@ -53,8 +57,21 @@ class Deletions:
         """Call it when all machines that answer have been `seen`. Says whether any job's files may now go."""
         cluster, machines = self._ledger.cluster, self._roster.machines
         shown = {mark for name in seen for mark in machines[name].marks}
-        unseen = {name for name, mark in cluster.marks.items() if mark not in shown} - {*cluster.machines}
-        due = set(self.unsettled_since_s if len(unseen) < machines.copy_count else ())
+        drained = {name for name in cluster.drain_ids if cluster.machines.get(name) == "draining"}
+        unseen = {name for name, mark in cluster.marks.items() if mark not in shown} - drained
+        awaited = unseen | cluster.new_disk_words.keys() - {*seen, *cluster.machines}
+
+        def is_due(job: str, since_s: float) -> bool:
+            if (number := job_number(job)) <= self.notes.forked_through:
+                former = {mark for mark, last_job in cluster.former_marks.items() if number <= last_job}
+                return len(former.union(map(cluster.marks.get, unseen)) - shown) < machines.copy_count
+            if self._has_had_one_store(job) and len(self.notes.witnesses) >= machines.copy_count:
+                return True
+            return (
+                len(awaited) < machines.copy_count or self._roster.clock.waited_s(since_s) >= longest_wait_s
+            )
+
+        due = {job for job, since_s in self.unsettled_since_s.items() if is_due(job, since_s)}
         for job in due:
             del self.unsettled_since_s[job]
             self._is_further_elsewhere[job] = False
