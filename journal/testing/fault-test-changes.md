@@ -1175,3 +1175,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_run_is_not_failed_if_the_sound_machines_prove_too_small` | It demands one attempt and no shortage, with the disk still full | The same | Stricter in its outcome. It no longer reaches the shortage in its name, as the rule that led there is gone |
 | `test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses_nothing` | It takes away the first checkpoint's files | [Other draws](../bugs/notice/a-notice-waited-for-a-far-checkpoint.md) let a power cut bring them back | As strict. The old test had its premise by chance. Without the new lines both jobs end unaided, and lose nothing |
 | The simulator's `let_leave`, `give_notice`, `NarrowLink` and `Process` | They pass on the notice left, count and call off fetches, and serve held files | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit or assertion changed. `NarrowLink` is one link for all sources and carries no sites, so it shows neither an idle second source nor a hand-over that crowds out copies |
+| `test_a_run_is_followed_through_a_pause_and_a_restart` | It opens the page after the first frame, and expects "sites" for "qubits" | Until there is a frame, each refresh asks for the whole timeline, and the test counts those requests | As strict: no fault, limit or count changed. It no longer meets a page that opens before the first frame. Without the wait it passed 3 times of 3, so that hides no steady failure |
+| `test_a_finished_run_shows_its_observables` | It expects 12 decimals, not 10 | The page formats values as the result does | Stricter |
+| `test_what_cannot_be_had_in_another_order_is_refused_with_the_fix` | A unitary circuit from a reordered state with shots is no longer refused | That refusal was a bug | The old case was wrong. The program's refusal stays, and `test_seams.py` checks the entropies of the other |
