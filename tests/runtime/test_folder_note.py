@@ -1,8 +1,17 @@
 """A machine remembers its data folder, whatever store serves and whatever is mounted."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from pathlib import Path
+
+import pytest
+
 from bondchain.protocol.cluster.disks import machine_mark_folder
+from bondchain.protocol.messages import FileOrders, ProgressNote
+from bondchain.runtime import folder_note
 from bondchain.runtime.folder_note import DurableFolderNote
-from tests.etcd_cluster import etcd_config
+from tests.etcd_cluster import etcd_config, eventually
 
 DISK, MOUNT_POINT = (f"{machine_mark_folder('m1')}/{digit * 64}-32.mark" for digit in "01")
 
@@ -25,3 +34,31 @@ def test_a_note_that_cannot_be_written_fails_no_scan(tmp_path, monkeypatch, capl
     monkeypatch.setenv("BONDCHAIN_NOTES", str(tmp_path / "absent"))
     assert DurableFolderNote(etcd_config(tmp_path), "m1").after_scan("ours", "", {DISK}) == DISK
     assert "cannot keep a note" in caplog.text
+
+
+@pytest.mark.parametrize("step", [(Path, "read_text"), (folder_note, "write_whole")])
+def test_nor_does_one_whose_disk_hangs_and_it_counts_once_that_is_back(tmp_path, monkeypatch, step):
+    config, is_back, do = etcd_config(tmp_path), threading.Event(), getattr(*step)
+    if has_note := step[0] is Path:
+        DurableFolderNote(config, "m1").after_scan("ours", "", {DISK})
+    note, found = DurableFolderNote(config, "m1"), {MOUNT_POINT if has_note else DISK}
+    with monkeypatch.context() as patch, ThreadPoolExecutor(1) as keeper:
+        patch.setattr(*step, lambda *given, **named: is_back.wait() and do(*given, **named))
+        patch.setattr("bondchain.runtime.store.founded.HUNG_AFTER_S", 0.05)
+        try:
+            keeper.submit(lambda: [note.after_scan("ours", "", found) for _ in range(3)]).result(30)
+        finally:
+            is_back.set()
+    eventually(lambda: note.after_scan("ours", "", found) == DISK)
+    eventually(lambda: DurableFolderNote(config, "m1").after_scan("ours", "", ()) == DISK)
+
+
+def test_the_next_keeper_reads_the_last_commit_of_its_store_and_takes_a_damaged_note_for_none(tmp_path):
+    config, epochs = etcd_config(tmp_path), ((1, number) for number in count())
+    first, second = DurableFolderNote(config, "m1"), DurableFolderNote(config, "m1")
+    for note in ProgressNote("1_a_longer_name", 9, 0, 0), ProgressNote("2_b", 10, 3, 1):
+        first.follow(FileOrders((1, 0), 0, store_id="ours", progress=note))
+        eventually(lambda note=note: second.progress("ours", next(epochs)) == note)
+    assert second.progress("blank", next(epochs)) is None
+    (config.keys_dir / "progress-m1-ours").write_bytes(bytes(512))
+    assert second.progress("ours", next(epochs)) is None

@@ -1,0 +1,88 @@
+"""When the files of a deleted job may go, if another store could have got further with it.
+
+They are *spared* for good once a disk shows work beyond the job's tombstone (cluster/tombstones.py). Until
+then they wait for the disks that could show it. How long depends on cluster/progress_notes.py:
+
+    the store has been put back since the job came     until all but one are seen, whatever the operator says
+    two machines' notes show that it has not           only for the machines that answer
+    neither is known                                   for all but one that are not gone, and at most a day
+"""
+
+from bondchain.protocol.cluster.progress_notes import ProgressNotes
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.tombstones import COVERS_ALL, goes_beyond
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.names import job_number, job_of
+from bondchain.protocol.restoration import SignsOfNewerStore
+
+
+class Deletions:
+    def __init__(self, roster: Roster, ledger: Ledger, signs: SignsOfNewerStore) -> None:
+        self._roster, self._ledger, self._signs = roster, ledger, signs
+        self.notes = ProgressNotes(ledger)
+        self._is_further_elsewhere: dict[str, bool] = {}  # By job.
+        self.unsettled_since_s: dict[str, float] = {}  # The jobs for which it is too early to say.
+
+    def is_spared(self, job: str, name: str) -> bool:
+        """On this machine. The rest of its list, or its note, may yet speak for the job."""
+        if self._ledger.gone.get(job, COVERS_ALL) == COVERS_ALL:
+            return False
+        return self._is_further_elsewhere.get(job, True) or not self._roster.machines[name].is_complete
+
+    def take_in_note(self, name: str) -> None:
+        notes = self.notes
+        before = notes.forked_through, notes.unwitnessed_through
+        notes.take_in(name, self._roster.machines[name])
+        if before != (notes.forked_through, notes.unwitnessed_through):
+            settled = {job for job, is_further in self._is_further_elsewhere.items() if not is_further}
+            for job in settled:
+                del self._is_further_elsewhere[job]
+            self._sort_again(settled.union(self.unsettled_since_s))
+
+    def hold_against_tombstones(self, name: str) -> None:
+        machine, verdicts = self._roster.machines[name], self._is_further_elsewhere
+        for run in list(machine.runs_to_tidy):
+            tombstone = self._ledger.gone.get(job := job_of(run), COVERS_ALL)
+            if tombstone == COVERS_ALL or verdicts.get(job):
+                continue
+            files = () if machine.guest else machine.files.of_run(run)
+            if goes_beyond(tombstone, run, files, self._roster.tag, self._has_had_one_store(job)):
+                verdicts[job] = True
+                self.unsettled_since_s.pop(job, None)
+                self._sort_again({job})
+            elif job not in verdicts:
+                self.unsettled_since_s.setdefault(job, self._roster.clock.now_s)
+
+    def settle(self, seen: list[str], longest_wait_s: float) -> bool:
+        """Call it when all machines that answer have been `seen`. Says whether any job's files may now go."""
+        cluster, machines = self._ledger.cluster, self._roster.machines
+        shown = {mark for name in seen for mark in machines[name].marks}
+        drained = {name for name in cluster.drain_ids if cluster.machines.get(name) == "draining"}
+        unseen = {name for name, mark in cluster.marks.items() if mark not in shown} - drained
+        awaited = unseen | cluster.new_disk_words.keys() - {*seen, *cluster.machines}
+
+        def is_due(job: str, since_s: float) -> bool:
+            if (number := job_number(job)) <= self.notes.forked_through:
+                former = {mark for mark, last_job in cluster.former_marks.items() if number <= last_job}
+                return len(former.union(map(cluster.marks.get, unseen)) - shown) < machines.copy_count
+            if self._has_had_one_store(job) and len(self.notes.witnesses) >= machines.copy_count:
+                return True
+            return (
+                len(awaited) < machines.copy_count or self._roster.clock.waited_s(since_s) >= longest_wait_s
+            )
+
+        due = {job for job, since_s in self.unsettled_since_s.items() if is_due(job, since_s)}
+        for job in due:
+            del self.unsettled_since_s[job]
+            self._is_further_elsewhere[job] = False
+        self._sort_again(due)
+        return bool(due)
+
+    def _has_had_one_store(self, job: str) -> bool:
+        """As far as the machines that this term has seen can tell."""
+        in_doubt_through = max(self.notes.forked_through, self.notes.unwitnessed_through)
+        return job_number(job) > in_doubt_through and not self._signs.is_from_a_backup(job)
+
+    def _sort_again(self, jobs: set[str]) -> None:
+        for machine in self._roster.machines.values() if jobs else ():
+            machine.runs_to_tidy |= {run: None for run in machine.files.runs() if job_of(run) in jobs}
