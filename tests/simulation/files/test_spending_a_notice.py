@@ -55,12 +55,7 @@ def test_kept_states_come_before_the_last_checkpoint_when_all_workers_stop(
 def test_a_running_jobs_checkpoint_makes_way_for_its_next_only_if_it_cannot_arrive(is_hopeless, monkeypatch):
     """In the hopeless case, only the link of the machine that stays is slow."""
     with scene(machine_count=3, grace_s=300.0) as cluster:
-        cluster.world.run_for(5)
-        cluster.only_keep_files("n0")
-        start_a_job(cluster, 12, checkpoint_every_s=20)
-        newest = cluster.until(lambda: cluster.saved.manifests)[0]
-        cluster.world.run_for(5)
-        take_from(cluster, "m0", files := files_of([newest]))
+        newest, files = checkpoint_on_two_workers(cluster)
         takes_s, only_to = (10 * NOTICE_S, "m0") if is_hopeless else (0.7 * NOTICE_S, None)
         NarrowLink(cluster, monkeypatch, sum(map(size_of, files)) / takes_s, only_to)
         were_let_go = give_notice(cluster, ["m1", "m2"], NOTICE_S)
@@ -69,6 +64,35 @@ def test_a_running_jobs_checkpoint_makes_way_for_its_next_only_if_it_cannot_arri
             assert cluster.saved.newest_layer > newest.layer and cluster.world.tally["history: suspended"]
         else:
             assert all(sound_holders(cluster, file) == ["m0"] for file in files)
+
+
+def checkpoint_on_two_workers(cluster):
+    """Of a running job. m0 computes nothing, and has none of its files."""
+    cluster.world.run_for(5)
+    cluster.only_keep_files("n0")
+    start_a_job(cluster, 12, checkpoint_every_s=20)
+    newest = cluster.until(lambda: cluster.saved.manifests)[0]
+    cluster.world.run_for(5)
+    take_from(cluster, "m0", files := files_of([newest]))
+    return newest, files
+
+
+@pytest.mark.parametrize(("idle_count", "slow_for_s"), [(5, 0), (0, 5), (0, 10)])
+def test_a_slow_start_does_not_make_a_confirmed_checkpoint_hopeless(idle_count, slow_for_s, monkeypatch):
+    """Idle receivers race for the shards, or something else has most of the link at first."""
+    with scene(machine_count=3, grace_s=300.0) as cluster:
+        _, files = checkpoint_on_two_workers(cluster)
+        for number in range(3, 3 + idle_count):
+            cluster.add_machine()
+            cluster.until(lambda name=f"n{number}": name in cluster.processes)
+            cluster.only_keep_files(f"n{number}")
+        bytes_per_s = sum(map(size_of, files)) / 26
+        link = NarrowLink(cluster, monkeypatch, bytes_per_s / 10)
+        were_let_go = give_notice(cluster, ["m1", "m2"], 40.0)
+        cluster.world.run_for(slow_for_s)
+        link.bytes_per_s = bytes_per_s
+        cluster.until(lambda: len(were_let_go) == 2)
+        assert all(sound_holders(cluster, file) for file in files)
 
 
 @pytest.mark.parametrize("crawler_count", [2, 6, 20])

@@ -10,7 +10,7 @@ STEP_S = 0.02
 class NarrowLink:
     def __init__(self, cluster, monkeypatch, bytes_per_s, only_to=None):
         """With `only_to`, it is the link of that one receiving machine."""
-        self._bytes_per_s = bytes_per_s
+        self.bytes_per_s = bytes_per_s
         self._left_bytes = {}  # By process and task.
         do_task = Process._do_task
 
@@ -37,7 +37,7 @@ class NarrowLink:
         while True:
             crossing = [key for key, left in self._left_bytes.items() if left > 0 and key[0].alive]
             for key in crossing:
-                self._left_bytes[key] -= self._bytes_per_s * STEP_S / len(crossing)
+                self._left_bytes[key] -= self.bytes_per_s * STEP_S / len(crossing)
                 task = key[1]
                 task.watch.term_count = int(size_of(task.transfer.name) - max(0, self._left_bytes[key]))
             yield STEP_S

@@ -18,7 +18,8 @@ room is waited for like any other, so its machine logs that the notice did not s
 The runs are then suspended, and their last checkpoints must cross the same links. What was confirmed as saved
 comes before work that can be computed again. So a machine's link is *reserved* while such last copies cross
 it: no other shard is fetched from there, and fetches that are no longer ordered are called off. Only a
-run's own checkpoints make way for its next: an older one always, and the newest if it cannot arrive in time.
+run's own checkpoints make way for its next: an older one always, and the newest only once it has had half of
+the notice, and has shown that it cannot arrive. The first seconds show nothing, as races slow them.
 """
 
 from collections import Counter
@@ -36,7 +37,8 @@ from bondchain.system.rate import MovingRate
 
 SPARE_TIME_S = 5.0  # From when the machine has handed over its work. It bounds what a reboot is slowed by.
 RATE_WINDOW_S = 6.0  # Last copies of which no byte has arrived for so long hold nothing else up.
-MEASURE_FOR_S = 3.0  # Before it is said that they cannot arrive in time.
+LONGEST_GAP_S = 1.0  # Between two arrivals of bytes. Any longer was a stall, and says nothing of the link.
+HOPELESS_FACTOR = 2  # Last copies cannot arrive if so many times their best pace would not bring them.
 CALL_OFF_AFTER_S = 1.0  # A small file reserves a link for less, and is not worth the bytes that others lose.
 
 
@@ -48,6 +50,7 @@ class Departure:
         self._rank: Rank | None = None
         self._rank_since_s, self._rate = 0.0, MovingRate(RATE_WINDOW_S)
         self._arrived_bytes, self._arrived_s = 0, 0.0  # With the time at which that last changed.
+        self._moved_for_s = self._best_bytes_per_s = 0.0
         self._are_restart_points_hopeless = False
 
     @property
@@ -89,7 +92,7 @@ class Departure:
         evacuation, now_s = self.evacuation, self._roster.clock.now_s
         if evacuation.moving_rank != self._rank:
             self._rank, self._rank_since_s = evacuation.moving_rank, now_s
-            self._rate = MovingRate(RATE_WINDOW_S)
+            self._rate, self._moved_for_s, self._best_bytes_per_s = MovingRate(RATE_WINDOW_S), 0.0, 0.0
         received_bytes, lacking_bytes = Counter[Need](), Counter[str]()
         for need, target, _ in evacuation.transfers:
             if not need.listed_count and need.rank == self._rank:
@@ -98,11 +101,15 @@ class Departure:
         for need, size_bytes in received_bytes.items():
             lacking_bytes[run_of(need.file)] += need.size_bytes - size_bytes
         if (arrived_bytes := evacuation.rescued_bytes + received_bytes.total()) != self._arrived_bytes:
+            self._moved_for_s += min(now_s - self._arrived_s, LONGEST_GAP_S)
             self._arrived_bytes, self._arrived_s = arrived_bytes, now_s
         self._rate.add(now_s, arrived_bytes)
         evacuation.do_ranks_wait = now_s - max(self._rank_since_s, self._arrived_s) < RATE_WINDOW_S
-        if self._rank == Rank.RESTART_POINT and now_s - self._rank_since_s >= MEASURE_FOR_S:
-            self._are_restart_points_hopeless = min(lacking_bytes.values()) > self._rate.per_s * notice_left_s
+        if self._rate.span_s >= RATE_WINDOW_S / 2:
+            self._best_bytes_per_s = max(self._best_bytes_per_s, self._rate.per_s)
+        if self._rank == Rank.RESTART_POINT and self._best_bytes_per_s and self._moved_for_s >= notice_left_s:
+            most_bytes = HOPELESS_FACTOR * self._best_bytes_per_s * notice_left_s
+            self._are_restart_points_hopeless = min(lacking_bytes.values()) > most_bytes
 
 
 class Departures:
