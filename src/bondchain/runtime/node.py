@@ -65,6 +65,7 @@ from bondchain.system.supervisor import (
     crash_on_error,
     predecessor,
     start_thread,
+    warn_of_early_stop,
     watch_thread_starts,
 )
 from bondchain.system.threads import Threads
@@ -126,6 +127,7 @@ class NodeProcess:
         pool.is_wanted = True
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._free_memory_at_s = math.inf
+        self._has_given_up = False  # On being relieved, under notice.
         self._recorder = Recorder(predecessor(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
         self._node = Node(identity, coordinators, self._recorder.last_death)
@@ -164,8 +166,16 @@ class NodeProcess:
                 with self._lock:
                     self._peers.close_idle()
                     if notice and notice.is_given:
-                        notice.answer(identity.name, self._node.leave(notice.left_s))
+                        self._answer(notice)
                 self._follow_orders_until_next_tick()
+
+    def _answer(self, notice: StopNotice) -> None:
+        node = self._node
+        is_ready = node.leave(notice.left_s, self._peers.are_reports_turned_away())
+        if is_ready and not (node.is_relieved or self._has_given_up):
+            self._has_given_up = True
+            warn_of_early_stop([node.identity.name])
+        notice.answer(node.identity.name, is_ready)
 
     def shares_a_run(self, guest: Holder) -> bool:
         return bool(self._node.shares_with(guest.runs))

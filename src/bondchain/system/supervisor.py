@@ -102,12 +102,16 @@ class StopNotice:
         if not self.is_given or (late and self.left_s):
             return False
         if late:
-            log.warning(
-                "stopping before %s could hand over; runs go back to a checkpoint. "
-                "Keep this machine's disk, as it may have the last copies of some files",
-                ", ".join(late),
-            )
+            warn_of_early_stop(late)
         return True
+
+
+def warn_of_early_stop(names: Collection[str]) -> None:
+    log.warning(
+        "stopping before %s could hand over; runs go back to a checkpoint. "
+        "Keep this machine's disk, as it may have the last copies of some files",
+        ", ".join(names),
+    )
 
 
 def supervise(

@@ -409,3 +409,19 @@ def test_a_refused_call_is_told():
         (peer := Peers(COORDINATOR, tell=told.put).post(address, ORDERS)).flush()
         assert told.get(timeout=60) == CallRefused(address)
         peer.close()
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_only_a_revoked_machine_finds_its_reports_turned_away(is_revoked):
+    """In the other case the coordinator's own thread stands still, and reads nothing."""
+    coordinator, peers = trust_of("c", "coordinator"), Peers(SENDER)
+    coordinator.revoked = frozenset(["a"] if is_revoked else [])
+    address, sent = listen(Inbox().adopt, coordinator), []
+
+    def is_settled():
+        sent.append(peer := peers.post(address, report("a-0", "a")))
+        peer.flush()
+        return peers.are_reports_turned_away() or (not is_revoked and len(sent) > 15 and "heard")
+
+    assert wait_for("enough calls", is_settled) == (is_revoked or "heard")
+    sent[0].close()

@@ -164,3 +164,21 @@ def test_a_machine_that_was_revoked_in_a_run_does_not_wait_out_its_notice():
         assert cluster.processes["n1"].core.run_shares
         were_let_go = give_notice(cluster, ["m1"])
         cluster.until(lambda: were_let_go, within_s=15)
+
+
+def test_a_node_keeps_its_sites_while_no_coordinator_is_heard():
+    with scene(machine_count=3, grace_s=30.0) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        start_a_job(cluster, 12, checkpoint_every_s=1000)
+        cluster.world.run_for(5)
+        assert cluster.processes["n1"].core.run_shares
+        leader = cluster.leader()
+        leader.pauses += 1
+        were_let_go = give_notice(cluster, ["m1"], 60.0)
+        cluster.world.run_for(13)
+        assert not were_let_go
+        leader.resume()
+        assert cluster.until(lambda: were_let_go) == {"m1": True}
+        cluster.world.run_for(5)
+        assert cluster.run.attempt == 1

@@ -25,7 +25,8 @@ def let_leave(cluster, machine, notice_s):
     while True:
         nodes = [each for each in cluster.living(NodeProcess) if each.machine is machine]
         left_s = max(0.0, deadline_s - cluster.world.now_s)
-        answers = [not each.pauses and each.core.leave(left_s) for each in nodes]
+        is_turned_away = machine.name in cluster.observer.ledger.cluster.revoked
+        answers = [not each.pauses and each.core.leave(left_s, is_turned_away) for each in nodes]
         is_ready = len(nodes) == len(machine.programs) and all(answers)
         if is_ready or cluster.world.now_s >= deadline_s:
             cluster.power_off(machine)

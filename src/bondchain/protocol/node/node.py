@@ -129,16 +129,21 @@ class Node:
         """Does it take part in a run, or may it lend to one?"""
         return bool(self.run_shares or self.orders.lendings)
 
-    def leave(self, notice_left_s: float | None = None) -> bool:
-        """Ask to be relieved, and say whether waiting any longer would save neither work nor files."""
+    @property
+    def is_relieved(self) -> bool:
+        return (self.orders.may_leave or self.identity.guest) and not self.run_shares
+
+    def leave(self, notice_left_s: float | None = None, is_turned_away: bool = False) -> bool:
+        """Ask to be relieved, and say whether to stop waiting for that.
+
+        A silent coordinator may come back, so a node with sites gives up only if it `is_turned_away` by one.
+        """
         self._notice_left_s = notice_left_s and min(notice_left_s, LONGEST_NOTICE_S)
         if self._leaving_since_s is None:
             self._leaving_since_s, self._context.has_news = self._clock.now_s, True
         now_s = self._clock.now_s
         is_abandoned = now_s - self._coordinator_heard_s >= ABANDONED_AFTER_S
-        is_relieved = (self.orders.may_leave or self.identity.guest) and not self.run_shares
-        has_waited_in_vain = not self.run_shares or now_s - self._leaving_since_s >= ABANDONED_AFTER_S
-        may_go = is_relieved or (is_abandoned and has_waited_in_vain)
+        may_go = self.is_relieved or (is_abandoned and (is_turned_away or not self.run_shares))
         return may_go and now_s - self._leaving_since_s >= LINGER_S
 
     def shares_with(self, is_peer: Callable[[str], bool]) -> list[RunShare]:

@@ -12,6 +12,7 @@ Orders and reports are repeated anyway, and a link sends its packets again (prot
 """
 
 import logging
+import math
 import random
 import resource
 import selectors
@@ -56,6 +57,8 @@ BACKLOG_BYTES = 2048  # Fewer may be only the empty packets with which a link as
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
 # A failed call is tried again after a pause that grows. Nodes often start just before their coordinator.
 SHORTEST_PAUSE_S, PAUSE_GROWTH, LONGEST_PAUSE_S = 0.005, 1.15, 0.4
+# A peer that has taken so many calls in so short a time, and has ended each, refuses our certificate.
+TURNED_AWAY_CALLS, TURNED_AWAY_WITHIN_S = 6, 10.0
 
 IsDue = Callable[[Message], bool]  # Is it still worth sending, now that its turn has come?
 Tell = Callable[[HungUp | CallRefused], object]  # Takes the signs that a peer may have died.
@@ -230,6 +233,7 @@ class Peer:
         self._has_warned = False
         self.receiver = ""  # Of the last packet.
         self._delivered_bytes = 0  # When we last looked.
+        self.connected_s = deque([-math.inf] * TURNED_AWAY_CALLS, TURNED_AWAY_CALLS)  # The last few times.
         start_thread("stream", self._run)
 
     def flush(self) -> None:
@@ -282,7 +286,7 @@ class Peer:
         """Returns what has gone wrong, if anything has."""
         with self._sending:
             try:
-                self._stream = stream = self._stream or call(self._trust, self._address, SERVICE)
+                self._stream = stream = self._stream or self._connect()
                 stream.set_patience(None)
                 self._send_queue(stream, may_wait=True)
                 stream.set_patience(0)
@@ -293,6 +297,11 @@ class Peer:
                 self._disconnect()
                 return error.with_traceback(None)  # Its frames would keep a message in memory.
         return None
+
+    def _connect(self) -> Stream:
+        stream = call(self._trust, self._address, SERVICE)
+        self.connected_s.append(time.monotonic())
+        return stream
 
     def _send_queue(self, stream: Stream, may_wait: bool = False) -> bool:
         """False if the socket is full, or a pretended link is."""
@@ -380,6 +389,12 @@ class Peers:
     def moving_backlogs(self) -> set[str]:
         """The nodes to which packets are crawling: protocol/run/slow_links.py says who wants to know."""
         return {peer.receiver for peer in self._peers.values() if peer.receiver and peer.has_backlog_moved()}
+
+    def are_reports_turned_away(self) -> bool:
+        """As a revoked machine's are. A coordinator that is paused, dead or cut off takes no calls."""
+        since_s = time.monotonic() - TURNED_AWAY_WITHIN_S
+        coordinators = (peer for (_, lane), peer in self._peers.items() if lane == "orders")
+        return any(peer.connected_s[0] > since_s for peer in coordinators)
 
     def close_idle(self) -> None:
         if time.monotonic() - self._tidied_s > CLOSE_IDLE_AFTER_S:
