@@ -110,6 +110,24 @@ def test_receivers_whose_own_links_crawl_do_not_use_up_the_notice(run_count, cra
         assert all(sound_holders(cluster, file) for file in files)
 
 
+@pytest.mark.parametrize("leaver_count", [2, 3, 4])
+def test_machines_that_leave_together_use_all_their_links(leaver_count, monkeypatch):
+    """Each has made one shard, and has a copy of another. Its link has time for only one."""
+    with scene(machine_count=1 + leaver_count, grace_s=300.0) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        command(cluster, Declare("m0", "draining"))
+        start_a_job(cluster, 40 * leaver_count, checkpoint_every_s=10)
+        files = files_of(cluster.until(lambda: cluster.saved.manifests)[:1])
+        command(cluster, Declare("m0", "serving"))
+        leavers = sorted(cluster.machines)[1:]
+        for name in leavers:
+            NarrowLink(cluster, monkeypatch, max(map(size_of, files)) / 22, only_from=name)
+        were_let_go = give_notice(cluster, leavers, NOTICE_S)
+        cluster.until(lambda: len(were_let_go) == leaver_count)
+        assert [sound_holders(cluster, file) for file in files] == [["m0"]] * leaver_count
+
+
 def test_reading_the_copies_that_stay_takes_no_syncs():
     """With thousands of small files, those would use up the notice."""
     with scene(machine_count=2) as cluster:

@@ -8,8 +8,8 @@ STEP_S = 0.02
 
 
 class NarrowLink:
-    def __init__(self, cluster, monkeypatch, bytes_per_s, only_to=None):
-        """With `only_to`, it is the link of that one receiving machine."""
+    def __init__(self, cluster, monkeypatch, bytes_per_s, only_to=None, only_from=None):
+        """With `only_to` or `only_from`, it is the link of that one machine."""
         self.bytes_per_s = bytes_per_s
         self._left_bytes = {}  # By process and task.
         do_task = Process._do_task
@@ -17,6 +17,9 @@ class NarrowLink:
         def once_it_has_crossed(process, task):
             is_fetch = isinstance(task, FetchFile) and task.transfer.address
             crosses = is_fetch and only_to in (None, process.machine.name)
+            if crosses and only_from:
+                server = cluster.network.listeners.get(task.transfer.address)
+                crosses = server is not None and server.machine.name == only_from
             if crosses and task.watch.is_stopped:
                 self._left_bytes.pop((process, task), None)
                 if process.machine.tasks.pop(task, None):

@@ -20,6 +20,7 @@
     evacuation.py    copying all files of one disk elsewhere, last copies first
     receivers.py     which machine is asked for such a copy, and when another is
     rescues.py       the same for last copies under notice, by how fast each fetch goes
+    leaving_links.py  which of the machines under notice sends each
     racks.py         which machines should hold a file's copies
     room.py          keeping copies off disks that are short of room
     scrubbing.py     looking over the files of runs that are not running

@@ -20,6 +20,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import holder_of, saves_elsewhere
 from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest
+from bondchain.protocol.messages import Identity
 from bondchain.protocol.permits import permit_for
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
@@ -71,12 +72,7 @@ class Replicator:
         if sources:
             source = self._choose_source(name, machine, sources)
             holder = holder if source == original else None
-            server = holder or roster.machines[source.machine].keeper
-            assert server is not None
-            address = None if source.machine == machine and not holder else server.files_address
-            is_from_guest = roster.machines.is_guest(source.machine) and not roster.machines.is_guest(machine)
-            permit = permit_for(server.permit_key, source.name) if address else ""
-            self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest, permit=permit)
+            self.transfers[machine, name] = transfer_from(roster, source, name, machine, holder)
         return False
 
     def supply(self, name: str, machine: str) -> None:
@@ -321,6 +317,18 @@ class Replicator:
         """For how long the file has been needed there. Asking for the first time starts the clock."""
         now_s = self._roster.clock.now_s
         return now_s - self._since_s.setdefault((machine, name), now_s)
+
+
+def transfer_from(
+    roster: Roster, source: FileCopy, name: str, machine: str, holder: Identity | None = None
+) -> Transfer:
+    """`holder` is the node that has the source in its memory, if it is on no disk."""
+    server = holder or roster.machines[source.machine].keeper
+    assert server is not None
+    address = None if source.machine == machine and not holder else server.files_address
+    is_from_guest = roster.machines.is_guest(source.machine) and not roster.machines.is_guest(machine)
+    permit = permit_for(server.permit_key, source.name) if address else ""
+    return Transfer(name, source.name, address, is_from_guest, permit=permit)
 
 
 def backlog_s(transfers: Iterable[Transfer]) -> float:

@@ -27,6 +27,7 @@ from collections.abc import Mapping
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.evacuation import Evacuation, Need, Rank
+from bondchain.protocol.cluster.leaving_links import spread_over_links
 from bondchain.protocol.cluster.receivers import Receivers, fetch_of
 from bondchain.protocol.cluster.rescues import Rescues
 from bondchain.protocol.cluster.room import keeper_report
@@ -159,6 +160,8 @@ class Departures:
         further: dict[tuple[str, str], Transfer] = {}
         for need, target, transfer in sorted(every, key=lambda each: each[:2]):
             (further if need.safe_count else first).setdefault((target, need.file), transfer)
+        if len(self.by_machine) > 1:
+            spread_over_links(self._roster, first)
         return (
             [(target, transfer) for (target, _), transfer in first.items()],
             [(target, transfer) for (target, _), transfer in further.items()],
