@@ -128,6 +128,37 @@ def test_machines_that_leave_together_use_all_their_links(leaver_count, monkeypa
         assert [sound_holders(cluster, file) for file in files] == [["m0"]] * leaver_count
 
 
+def states_on_m1_alone(cluster):
+    """Returns a job that computes on m1 and m2, and the files of kept states."""
+    cluster.world.run_for(5)
+    cluster.only_keep_files("n0")
+    states = [file for file in finished_runs(cluster, 4) if "/checkpoint-" in file]
+    job = start_a_job(cluster, 40, checkpoint_every_s=1000)
+    cluster.world.run_for(10)
+    for name in "m0", "m2":
+        take_from(cluster, name, [file for file in states if "m1" in sound_holders(cluster, file)])
+    return job, [file for file in states if sound_holders(cluster, file) == ["m1"]]
+
+
+@pytest.mark.parametrize("copying_s", [18, 3000])
+def test_sites_are_handed_over_once_last_copies_have_arrived_or_cannot(copying_s, monkeypatch):
+    """The leader learns only from its reads that the other copies are gone."""
+    with scene(machine_count=3) as cluster:
+        job, states = states_on_m1_alone(cluster)
+        runs, progress = cluster.observer.ledger.runs, cluster.leader().core.term.controllers[job].progress
+        NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / copying_s, only_from="m1")
+        were_let_go = give_notice(cluster, ["m1"], NOTICE_S)
+        cluster.world.run_for(2)
+        gates_done = progress.gates_done
+        cluster.world.run_for(5)
+        assert progress.gates_done == gates_done and "n1" in runs[job].plan.layout.by_node
+        cluster.until(lambda: "n1" not in runs[job].plan.layout.by_node)
+        assert all(sound_holders(cluster, file) != ["m1"] for file in states) == (copying_s < NOTICE_S)
+        cluster.until(lambda: were_let_go)
+        cluster.world.run_for(15)
+        assert runs[job].attempt == 1
+
+
 def test_reading_the_copies_that_stay_takes_no_syncs():
     """With thousands of small files, those would use up the notice."""
     with scene(machine_count=2) as cluster:

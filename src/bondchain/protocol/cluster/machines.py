@@ -4,6 +4,7 @@ A machine is *listed* while its file keeper vouches for its files. Of a machine 
 neither that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from itertools import combinations, islice, permutations
@@ -50,9 +51,10 @@ class KnownMachine(Struct):
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
-    is_leaving: bool = False  # See leader/departures.py, for this and the next three.
+    is_leaving: bool = False  # See leader/departures.py, for this and the next four.
     may_leave: bool = False
     is_link_reserved: bool = False
+    room_for_sites_bytes: float = math.inf
     called_off: tuple[str, ...] = ()
     drain_to_record: str = ""  # See leader/drains.py, for this and the next.
     drain_to_end: str = ""

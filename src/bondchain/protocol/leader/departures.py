@@ -20,8 +20,12 @@ comes before work that can be computed again. So a machine's link is *reserved* 
 it: no other shard is fetched from there, and fetches that are no longer ordered are called off. Only a
 run's own checkpoints make way for its next: an older one always, and the newest only once it has had half of
 the notice, and has shown that it cannot arrive. The first seconds show nothing, as races slow them.
+
+Sites wait for a reserved link too, and their runs stand still meanwhile (run/haste.py). A hand-over cannot be
+called off, so it also waits a moment for the staying machines to show that they have the saved shards.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping
 
@@ -40,23 +44,38 @@ SPARE_TIME_S = 5.0  # From when the machine has handed over its work. It bounds 
 RATE_WINDOW_S = 6.0  # Last copies of which no byte has arrived for so long hold nothing else up.
 LONGEST_GAP_S = 1.0  # Between two arrivals of bytes. Any longer was a stall, and says nothing of the link.
 HOPELESS_FACTOR = 2  # Last copies cannot arrive if so many times their best pace would not bring them.
+SLIGHT_S = 0.5  # Sites that take no longer over a reserved link, all together, need not wait for it.
+DOUBT_S, DOUBT_SHARE = SILENT_AFTER_S + 0.5, 0.2  # Of the notice. Both bound the wait for staying copies.
 CALL_OFF_AFTER_S = 1.0  # A small file reserves a link for less, and is not worth the bytes that others lose.
 
 
 class Departure:
     def __init__(self, name: str, roster: Roster, evacuation: Evacuation) -> None:
         self._name, self._roster, self.evacuation = name, roster, evacuation
+        self._began_s = roster.clock.now_s
         self._idle_since_s: float | None = None
         # The rank whose last copies are crossing the link, since when, and how fast.
         self._rank: Rank | None = None
         self._rank_since_s, self._rate = 0.0, MovingRate(RATE_WINDOW_S)
         self._arrived_bytes, self._arrived_s = 0, 0.0  # With the time at which that last changed.
         self._moved_for_s = self._best_bytes_per_s = 0.0
-        self._are_restart_points_hopeless = False
+        self._is_rank_hopeless = self._are_restart_points_hopeless = False
 
     @property
     def is_link_reserved(self) -> bool:
         return self._rank is not None and self._rank <= Rank.RESTART_POINT and self.evacuation.do_ranks_wait
+
+    def room_for_sites_bytes(self, nodes: list[str]) -> float:
+        """How much each run may hand over just now."""
+        roster, evacuation = self._roster, self.evacuation
+        if self.is_link_reserved and not self._is_rank_hopeless:
+            run_count = len({run for name in nodes for run in roster.nodes[name].runs})
+            return SLIGHT_S * self._best_bytes_per_s / max(1, run_count)
+        if roster.clock.now_s - self._began_s >= min(DOUBT_S, DOUBT_SHARE * roster.notice_left_s(nodes)):
+            return math.inf
+        unsafe = (need for need in evacuation.needs.values() if need.is_checkpoint and not need.safe_count)
+        is_in_doubt = not evacuation.is_current or any(need.rank <= Rank.RESTART_POINT for need in unsafe)
+        return 0.0 if is_in_doubt and roster.machines.is_listed(self._name) else math.inf
 
     def tick(self, staying: list[str], nodes: list[str], is_any_unsafe: bool, leaver_count: int) -> bool:
         """Returns whether the machine may go. Of those that are `staying`, some may be silent just now."""
@@ -108,9 +127,11 @@ class Departure:
         evacuation.do_ranks_wait = now_s - max(self._rank_since_s, self._arrived_s) < RATE_WINDOW_S
         if self._rate.span_s >= RATE_WINDOW_S / 2:
             self._best_bytes_per_s = max(self._best_bytes_per_s, self._rate.per_s)
-        if self._rank == Rank.RESTART_POINT and self._best_bytes_per_s and self._moved_for_s >= notice_left_s:
-            most_bytes = HOPELESS_FACTOR * self._best_bytes_per_s * notice_left_s
-            self._are_restart_points_hopeless = min(lacking_bytes.values()) > most_bytes
+        is_measured = self._best_bytes_per_s > 0 and self._moved_for_s >= notice_left_s
+        most_bytes = HOPELESS_FACTOR * self._best_bytes_per_s * notice_left_s
+        self._is_rank_hopeless = is_measured and min(lacking_bytes.values(), default=0) > most_bytes
+        if self._rank == Rank.RESTART_POINT and is_measured:
+            self._are_restart_points_hopeless = self._is_rank_hopeless
 
 
 class Departures:
@@ -131,6 +152,7 @@ class Departures:
         for name, machine in machines.items():
             machine.is_leaving, machine.is_link_reserved, machine.called_off = name in leaving, False, ()
             machine.may_leave = machine.is_leaving and (machine.guest or roster.closing)
+            machine.room_for_sites_bytes = math.inf
         if leaving and not self.by_machine:
             self._receivers = Receivers(roster)
             self._rescues = Rescues(roster, self._receivers)
@@ -149,6 +171,7 @@ class Departures:
         for name, departure in self.by_machine.items():
             machines[name].may_leave = departure.tick(staying, leaving[name], is_any_unsafe, count)
             machines[name].is_link_reserved = departure.is_link_reserved
+            machines[name].room_for_sites_bytes = departure.room_for_sites_bytes(leaving[name])
             if computing:  # Otherwise the runs' last checkpoints are saved soonest by all disks.
                 roster.backoff.add(name, Why.LEAVING, SILENT_AFTER_S)
         machines.are_last_copies_moving = any(each.address for each in self._last_copies_under_way())

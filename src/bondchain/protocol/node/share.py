@@ -84,7 +84,7 @@ class RunShare:
     @property
     def ready_count(self) -> int:
         """How many more compute tasks could start now."""
-        return self.sites.ready_count if self.sites else 0
+        return self.sites.ready_count if self.sites and not self.assignment.must_rest else 0
 
     def next_task(self, may_wait: bool) -> ComputeTask | None:
         return self.sites.next_task(may_wait) if self.sites else None

@@ -167,7 +167,12 @@ class RunController(Controller):
             large_horizon=self._run_ahead.large_horizon(self.progress),
             hurried=hurried,
             saved_layer=restart_point(saved).layer,
+            must_rest=self._must_rest(run),
         )
+
+    def _must_rest(self, run: Run) -> bool:
+        plan = run.plan if self.state is RunState.RUNNING else None
+        return plan is not None and haste.must_sites_wait(plan, self.progress, self._roster)
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
@@ -448,6 +453,8 @@ class RunController(Controller):
         Unless a node has to be emptied, a move waits for the one before it. If layouts changed faster than
         sites travel, each site would arrive only to be sent on.
         """
+        if self._must_rest(draft.run):
+            return
         may_keep_its_nodes = plan.layout.by_node.keys() <= {worker.name for worker in workers}
         if may_keep_its_nodes and not participants.has_settled(plan, reports):
             return

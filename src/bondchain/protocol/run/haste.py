@@ -43,6 +43,13 @@ def held_up_leavers(plan: AttemptPlan, reports: Reports, roster: Roster) -> list
     ]
 
 
+def must_sites_wait(plan: AttemptPlan, progress: Progress, roster: Roster) -> bool:
+    """For a leaver's last copies. No cut moves then, and no gate begins, as gates use the link too."""
+    machines = roster.machines
+    owners = filter(None, (machines.get(who.machine) for who in roster.identities(plan.layout.by_node)))
+    return any(each.is_leaving and progress.held_bytes > each.room_for_sites_bytes for each in owners)
+
+
 def can_leavers_wait(names: list[str], layer: int, progress: Progress, roster: Roster) -> bool:
     """For a checkpoint at this layer. A node whose notice ends first takes the attempt with it."""
     if any(roster.machines.is_link_reserved(roster.machine_of(name)) for name in names):
