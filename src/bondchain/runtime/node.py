@@ -170,6 +170,7 @@ class NodeProcess:
                 self._follow_orders_until_next_tick()
 
     def _answer(self, notice: StopNotice) -> None:
+        self._link_meter.stop()
         node = self._node
         is_ready = node.leave(notice.left_s, self._peers.are_reports_turned_away())
         if is_ready and not (node.is_relieved or self._has_given_up):

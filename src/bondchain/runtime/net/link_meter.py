@@ -5,6 +5,7 @@ same kind of stream as sites take, and time its answers. Other traffic, or a par
 them down. So the fastest of each kind counts.
 """
 
+import socket
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -57,10 +58,18 @@ class LinkMeter:
         self._trust = trust
         self.link: LinkSpeed | None = None
         self._due_s, self._pause_s = 0.0, FIRST_PAUSE_S
+        self._is_stopped, self._sockets = False, set[socket.socket]()
+
+    def stop(self) -> None:
+        """For good, and at once. A machine under notice needs all of its link."""
+        self._is_stopped = True
+        for each in self._sockets.copy():
+            with suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
 
     def tick(self, partners: Sequence[str], is_busy: bool) -> None:
         """Begin a measurement against these addresses, if one is due. It never waits."""
-        if partners and time.monotonic() >= self._due_s:
+        if partners and not self._is_stopped and time.monotonic() >= self._due_s:
             self._due_s = time.monotonic() + self._pause_s
             self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
             with suppress(RuntimeError):  # There is no room for a thread just now.
@@ -72,8 +81,14 @@ class LinkMeter:
         for address in partners:
             with suppress(OSError, MemoryError, ValueError, OverflowError):  # The address may be nonsense.
                 stream = call(self._trust, address, SERVICE, PATIENCE_S)
-                with stream.socket:
+                self._sockets.add(stream.socket)
+                try:
+                    if self._is_stopped:
+                        return
                     found.append(measure(stream))
+                finally:
+                    self._sockets.remove(stream.socket)
+                    stream.socket.close()
         if found:
             shortest_delay_s = min(each.delay_s for each in found)
             self.link = LinkSpeed(shortest_delay_s, max(each.bytes_per_s for each in found))
