@@ -10,6 +10,7 @@ import secrets
 import tempfile
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, partial
@@ -200,6 +201,11 @@ def _meet_needs(client: Client, host: HostOptions, status: Status) -> None:
             f"arithmetic changed. `bondchain result {status.run} --dir {host.folder} --checkpoint "
             "--save-state FOLDER` saves that checkpoint as a state.",
         )
+
+
+def check_cancelled(cancelled: threading.Event) -> None:
+    if cancelled.is_set():
+        raise RunFailed("the run was cancelled")
 
 
 class _TooSlow(Exception):
@@ -409,10 +415,23 @@ class Execution:
             raise
         finally:
             if self._run and not keep:
-                with suppress(Unreachable):
-                    with suppress(BadInput):  # It has ended already.
-                        client.cancel(self._run)
-                    client.delete(self._run)
+                self._withdraw(client)
+
+    def _withdraw(self, client: Client) -> None:
+        """Raises Unreachable if the run may go on. One that has ended is only warned of, if it stays."""
+        has_ended = bool(self._last_status and self._last_status.ended_at is not None)
+        try:
+            with suppress(BadInput):  # It has ended already.
+                client.cancel(self._run)
+            has_ended = True
+            client.delete(self._run)
+        except Unreachable as error:
+            if not has_ended:
+                raise Unreachable(
+                    f"run {self._run} could not be cancelled, and may go on: {error}\n"
+                    f"  To fix: `bondchain cancel {self._run}`, once the cluster is back."
+                ) from error
+            warnings.warn(f"Run {self._run} has ended, but could not be deleted: {error}", stacklevel=1)
 
     @contextmanager
     def _compiling(self, identity: str | None = None) -> Iterator[None]:
@@ -677,8 +696,7 @@ class Execution:
             self.state_error = error
 
     def _check_cancelled(self) -> None:
-        if self._cancelled.is_set():
-            raise RunFailed("the run was cancelled")
+        check_cancelled(self._cancelled)
 
     def _finished(self, result: Result) -> Result:
         self._feed.tell(result)
