@@ -26,7 +26,7 @@ class _Fetch(NamedTuple):
 
 def spread_over_links(roster: Roster, ordered: dict[tuple[str, str], Transfer]) -> None:
     """Amend the transfers that may begin soon. They go by receiver and file, with the most urgent first."""
-    machines, links = roster.machines, _Links()
+    machines, links = roster.machines, _Senders()
     at_address = {each.keeper.files_address: name for name, each in machines.items() if each.keeper}
     queued_counts, at_once, next_in_turn = Counter[str](), list[_Fetch](), list[_Fetch]()
     for (receiver, file), transfer in ordered.items():
@@ -52,7 +52,7 @@ def _has_failed(roster: Roster, receiver: str, file: str) -> bool:
     return report is not None and run_of(file) in report.runs_that_lack_files
 
 
-class _Links:
+class _Senders:
     """Both go by the sending machine."""
 
     def __init__(self) -> None:
