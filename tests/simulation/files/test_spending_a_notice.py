@@ -55,12 +55,7 @@ def test_kept_states_come_before_the_last_checkpoint_when_all_workers_stop(
 def test_a_running_jobs_checkpoint_makes_way_for_its_next_only_if_it_cannot_arrive(is_hopeless, monkeypatch):
     """In the hopeless case, only the link of the machine that stays is slow."""
     with scene(machine_count=3, grace_s=300.0) as cluster:
-        cluster.world.run_for(5)
-        cluster.only_keep_files("n0")
-        start_a_job(cluster, 12, checkpoint_every_s=20)
-        newest = cluster.until(lambda: cluster.saved.manifests)[0]
-        cluster.world.run_for(5)
-        take_from(cluster, "m0", files := files_of([newest]))
+        newest, files = checkpoint_on_two_workers(cluster)
         takes_s, only_to = (10 * NOTICE_S, "m0") if is_hopeless else (0.7 * NOTICE_S, None)
         NarrowLink(cluster, monkeypatch, sum(map(size_of, files)) / takes_s, only_to)
         were_let_go = give_notice(cluster, ["m1", "m2"], NOTICE_S)
@@ -69,6 +64,35 @@ def test_a_running_jobs_checkpoint_makes_way_for_its_next_only_if_it_cannot_arri
             assert cluster.saved.newest_layer > newest.layer and cluster.world.tally["history: suspended"]
         else:
             assert all(sound_holders(cluster, file) == ["m0"] for file in files)
+
+
+def checkpoint_on_two_workers(cluster):
+    """Of a running job. m0 computes nothing, and has none of its files."""
+    cluster.world.run_for(5)
+    cluster.only_keep_files("n0")
+    start_a_job(cluster, 12, checkpoint_every_s=20)
+    newest = cluster.until(lambda: cluster.saved.manifests)[0]
+    cluster.world.run_for(5)
+    take_from(cluster, "m0", files := files_of([newest]))
+    return newest, files
+
+
+@pytest.mark.parametrize(("idle_count", "slow_for_s"), [(5, 0), (0, 5), (0, 10)])
+def test_a_slow_start_does_not_make_a_confirmed_checkpoint_hopeless(idle_count, slow_for_s, monkeypatch):
+    """Idle receivers race for the shards, or something else has most of the link at first."""
+    with scene(machine_count=3, grace_s=300.0) as cluster:
+        _, files = checkpoint_on_two_workers(cluster)
+        for number in range(3, 3 + idle_count):
+            cluster.add_machine()
+            cluster.until(lambda name=f"n{number}": name in cluster.processes)
+            cluster.only_keep_files(f"n{number}")
+        bytes_per_s = sum(map(size_of, files)) / 26
+        link = NarrowLink(cluster, monkeypatch, bytes_per_s / 10)
+        were_let_go = give_notice(cluster, ["m1", "m2"], 40.0)
+        cluster.world.run_for(slow_for_s)
+        link.bytes_per_s = bytes_per_s
+        cluster.until(lambda: len(were_let_go) == 2)
+        assert all(sound_holders(cluster, file) for file in files)
 
 
 @pytest.mark.parametrize("crawler_count", [2, 6, 20])
@@ -84,6 +108,55 @@ def test_receivers_whose_own_links_crawl_do_not_use_up_the_notice(run_count, cra
         were_let_go = give_notice(cluster, ["m1", "m2"], 15.0)
         cluster.until(lambda: len(were_let_go) == 2)
         assert all(sound_holders(cluster, file) for file in files)
+
+
+@pytest.mark.parametrize("leaver_count", [2, 3, 4])
+def test_machines_that_leave_together_use_all_their_links(leaver_count, monkeypatch):
+    """Each has made one shard, and has a copy of another. Its link has time for only one."""
+    with scene(machine_count=1 + leaver_count, grace_s=300.0) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        command(cluster, Declare("m0", "draining"))
+        start_a_job(cluster, 40 * leaver_count, checkpoint_every_s=10)
+        files = files_of(cluster.until(lambda: cluster.saved.manifests)[:1])
+        command(cluster, Declare("m0", "serving"))
+        leavers = sorted(cluster.machines)[1:]
+        for name in leavers:
+            NarrowLink(cluster, monkeypatch, max(map(size_of, files)) / 22, only_from=name)
+        were_let_go = give_notice(cluster, leavers, NOTICE_S)
+        cluster.until(lambda: len(were_let_go) == leaver_count)
+        assert [sound_holders(cluster, file) for file in files] == [["m0"]] * leaver_count
+
+
+def states_on_m1_alone(cluster):
+    """Returns a job that computes on m1 and m2, and the files of kept states."""
+    cluster.world.run_for(5)
+    cluster.only_keep_files("n0")
+    states = [file for file in finished_runs(cluster, 4) if "/checkpoint-" in file]
+    job = start_a_job(cluster, 40, checkpoint_every_s=1000)
+    cluster.world.run_for(10)
+    for name in "m0", "m2":
+        take_from(cluster, name, [file for file in states if "m1" in sound_holders(cluster, file)])
+    return job, [file for file in states if sound_holders(cluster, file) == ["m1"]]
+
+
+@pytest.mark.parametrize("copying_s", [18, 3000])
+def test_sites_are_handed_over_once_last_copies_have_arrived_or_cannot(copying_s, monkeypatch):
+    """The leader learns only from its reads that the other copies are gone."""
+    with scene(machine_count=3) as cluster:
+        job, states = states_on_m1_alone(cluster)
+        runs, progress = cluster.observer.ledger.runs, cluster.leader().core.term.controllers[job].progress
+        NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / copying_s, only_from="m1")
+        were_let_go = give_notice(cluster, ["m1"], NOTICE_S)
+        cluster.world.run_for(2)
+        gates_done = progress.gates_done
+        cluster.world.run_for(5)
+        assert progress.gates_done == gates_done and "n1" in runs[job].plan.layout.by_node
+        cluster.until(lambda: "n1" not in runs[job].plan.layout.by_node)
+        assert all(sound_holders(cluster, file) != ["m1"] for file in states) == (copying_s < NOTICE_S)
+        cluster.until(lambda: were_let_go)
+        cluster.world.run_for(15)
+        assert runs[job].attempt == 1
 
 
 def test_reading_the_copies_that_stay_takes_no_syncs():
@@ -140,3 +213,21 @@ def test_a_machine_that_was_revoked_in_a_run_does_not_wait_out_its_notice():
         assert cluster.processes["n1"].core.run_shares
         were_let_go = give_notice(cluster, ["m1"])
         cluster.until(lambda: were_let_go, within_s=15)
+
+
+def test_a_node_keeps_its_sites_while_no_coordinator_is_heard():
+    with scene(machine_count=3, grace_s=30.0) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        start_a_job(cluster, 12, checkpoint_every_s=1000)
+        cluster.world.run_for(5)
+        assert cluster.processes["n1"].core.run_shares
+        leader = cluster.leader()
+        leader.pauses += 1
+        were_let_go = give_notice(cluster, ["m1"], 60.0)
+        cluster.world.run_for(13)
+        assert not were_let_go
+        leader.resume()
+        assert cluster.until(lambda: were_let_go) == {"m1": True}
+        cluster.world.run_for(5)
+        assert cluster.run.attempt == 1

@@ -18,14 +18,20 @@ room is waited for like any other, so its machine logs that the notice did not s
 The runs are then suspended, and their last checkpoints must cross the same links. What was confirmed as saved
 comes before work that can be computed again. So a machine's link is *reserved* while such last copies cross
 it: no other shard is fetched from there, and fetches that are no longer ordered are called off. Only a
-run's own checkpoints make way for its next: an older one always, and the newest if it cannot arrive in time.
+run's own checkpoints make way for its next: an older one always, and the newest only once it has had half of
+the notice, and has shown that it cannot arrive. The first seconds show nothing, as races slow them.
+
+Sites wait for a reserved link too, and their runs stand still meanwhile (run/haste.py). A hand-over cannot be
+called off, so it also waits a moment for the staying machines to show that they have the saved shards.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.evacuation import Evacuation, Need, Rank
+from bondchain.protocol.cluster.leaving_links import spread_over_links
 from bondchain.protocol.cluster.receivers import Receivers, fetch_of
 from bondchain.protocol.cluster.rescues import Rescues
 from bondchain.protocol.cluster.room import keeper_report
@@ -36,23 +42,40 @@ from bondchain.system.rate import MovingRate
 
 SPARE_TIME_S = 5.0  # From when the machine has handed over its work. It bounds what a reboot is slowed by.
 RATE_WINDOW_S = 6.0  # Last copies of which no byte has arrived for so long hold nothing else up.
-MEASURE_FOR_S = 3.0  # Before it is said that they cannot arrive in time.
+LONGEST_GAP_S = 1.0  # Between two arrivals of bytes. Any longer was a stall, and says nothing of the link.
+HOPELESS_FACTOR = 2  # Last copies cannot arrive if so many times their best pace would not bring them.
+SLIGHT_S = 0.5  # Sites that take no longer over a reserved link, all together, need not wait for it.
+DOUBT_S, DOUBT_SHARE = SILENT_AFTER_S + 0.5, 0.2  # Of the notice. Both bound the wait for staying copies.
 CALL_OFF_AFTER_S = 1.0  # A small file reserves a link for less, and is not worth the bytes that others lose.
 
 
 class Departure:
     def __init__(self, name: str, roster: Roster, evacuation: Evacuation) -> None:
         self._name, self._roster, self.evacuation = name, roster, evacuation
+        self._began_s = roster.clock.now_s
         self._idle_since_s: float | None = None
         # The rank whose last copies are crossing the link, since when, and how fast.
         self._rank: Rank | None = None
         self._rank_since_s, self._rate = 0.0, MovingRate(RATE_WINDOW_S)
         self._arrived_bytes, self._arrived_s = 0, 0.0  # With the time at which that last changed.
-        self._are_restart_points_hopeless = False
+        self._moved_for_s = self._best_bytes_per_s = 0.0
+        self._is_rank_hopeless = self._are_restart_points_hopeless = False
 
     @property
     def is_link_reserved(self) -> bool:
         return self._rank is not None and self._rank <= Rank.RESTART_POINT and self.evacuation.do_ranks_wait
+
+    def room_for_sites_bytes(self, nodes: list[str]) -> float:
+        """How much each run may hand over just now."""
+        roster, evacuation = self._roster, self.evacuation
+        if self.is_link_reserved and not self._is_rank_hopeless:
+            run_count = len({run for name in nodes for run in roster.nodes[name].runs})
+            return SLIGHT_S * self._best_bytes_per_s / max(1, run_count)
+        if roster.clock.now_s - self._began_s >= min(DOUBT_S, DOUBT_SHARE * roster.notice_left_s(nodes)):
+            return math.inf
+        unsafe = (need for need in evacuation.needs.values() if need.is_checkpoint and not need.safe_count)
+        is_in_doubt = not evacuation.is_current or any(need.rank <= Rank.RESTART_POINT for need in unsafe)
+        return 0.0 if is_in_doubt and roster.machines.is_listed(self._name) else math.inf
 
     def tick(self, staying: list[str], nodes: list[str], is_any_unsafe: bool, leaver_count: int) -> bool:
         """Returns whether the machine may go. Of those that are `staying`, some may be silent just now."""
@@ -89,7 +112,7 @@ class Departure:
         evacuation, now_s = self.evacuation, self._roster.clock.now_s
         if evacuation.moving_rank != self._rank:
             self._rank, self._rank_since_s = evacuation.moving_rank, now_s
-            self._rate = MovingRate(RATE_WINDOW_S)
+            self._rate, self._moved_for_s, self._best_bytes_per_s = MovingRate(RATE_WINDOW_S), 0.0, 0.0
         received_bytes, lacking_bytes = Counter[Need](), Counter[str]()
         for need, target, _ in evacuation.transfers:
             if not need.listed_count and need.rank == self._rank:
@@ -98,11 +121,17 @@ class Departure:
         for need, size_bytes in received_bytes.items():
             lacking_bytes[run_of(need.file)] += need.size_bytes - size_bytes
         if (arrived_bytes := evacuation.rescued_bytes + received_bytes.total()) != self._arrived_bytes:
+            self._moved_for_s += min(now_s - self._arrived_s, LONGEST_GAP_S)
             self._arrived_bytes, self._arrived_s = arrived_bytes, now_s
         self._rate.add(now_s, arrived_bytes)
         evacuation.do_ranks_wait = now_s - max(self._rank_since_s, self._arrived_s) < RATE_WINDOW_S
-        if self._rank == Rank.RESTART_POINT and now_s - self._rank_since_s >= MEASURE_FOR_S:
-            self._are_restart_points_hopeless = min(lacking_bytes.values()) > self._rate.per_s * notice_left_s
+        if self._rate.span_s >= RATE_WINDOW_S / 2:
+            self._best_bytes_per_s = max(self._best_bytes_per_s, self._rate.per_s)
+        is_measured = self._best_bytes_per_s > 0 and self._moved_for_s >= notice_left_s
+        most_bytes = HOPELESS_FACTOR * self._best_bytes_per_s * notice_left_s
+        self._is_rank_hopeless = is_measured and min(lacking_bytes.values(), default=0) > most_bytes
+        if self._rank == Rank.RESTART_POINT and is_measured:
+            self._are_restart_points_hopeless = self._is_rank_hopeless
 
 
 class Departures:
@@ -123,6 +152,7 @@ class Departures:
         for name, machine in machines.items():
             machine.is_leaving, machine.is_link_reserved, machine.called_off = name in leaving, False, ()
             machine.may_leave = machine.is_leaving and (machine.guest or roster.closing)
+            machine.room_for_sites_bytes = math.inf
         if leaving and not self.by_machine:
             self._receivers = Receivers(roster)
             self._rescues = Rescues(roster, self._receivers)
@@ -141,6 +171,7 @@ class Departures:
         for name, departure in self.by_machine.items():
             machines[name].may_leave = departure.tick(staying, leaving[name], is_any_unsafe, count)
             machines[name].is_link_reserved = departure.is_link_reserved
+            machines[name].room_for_sites_bytes = departure.room_for_sites_bytes(leaving[name])
             if computing:  # Otherwise the runs' last checkpoints are saved soonest by all disks.
                 roster.backoff.add(name, Why.LEAVING, SILENT_AFTER_S)
         machines.are_last_copies_moving = any(each.address for each in self._last_copies_under_way())
@@ -152,6 +183,8 @@ class Departures:
         further: dict[tuple[str, str], Transfer] = {}
         for need, target, transfer in sorted(every, key=lambda each: each[:2]):
             (further if need.safe_count else first).setdefault((target, need.file), transfer)
+        if len(self.by_machine) > 1:
+            spread_over_links(self._roster, first)
         return (
             [(target, transfer) for (target, _), transfer in first.items()],
             [(target, transfer) for (target, _), transfer in further.items()],

@@ -1,12 +1,14 @@
 """P88: machines that get SIGTERM take no file's last copy along, if their notice suffices for the copying.
 
-A worker has the only copy of a suspended run's checkpoint, which its link carries in 18 s of a notice of
-30 s. It also computes for another run, and hands those sites to a worker that stays. A reserved link
-(protocol/leader/departures.py) holds back only fetches of shards, so the sites take their share of it, and
-confirmed data is lost for work that could be done again. In the control the other run is cancelled first.
+A worker under notice begins to hand a run's sites over. After 3 s another machine dies, which leaves the
+first with the only copy of a suspended run's checkpoint. Its link carries that in 18 s of the remaining 27 s.
+But sites that have been sent cannot be held back (protocol/node/link.py), so they take their share of the
+link, and the checkpoint is lost. In the control the other machine dies as the notice begins.
 
-Found by a model, in an independent test of the fixes to notice.
+Found by a model, while it fixed the order in which a notice is spent.
 """
+
+import time
 
 from tests.open_bugs import last_copies
 from tests.open_bugs.private_hosts import need, play
@@ -19,10 +21,10 @@ def scene(cluster, is_control):
     last_copies.join(cluster, "m2")
     other = last_copies.long_run(cluster, 300)
     need(len(cluster.status(other)["nodes"]) == 2, "the other run is not on both workers")
-    if is_control:
-        last_copies.command(cluster, "cancel", other)
     last_copies.limit_link("m0", sum(sizes) / COPYING_S)
-    cluster.kill("m1"), cluster.running["m0"].terminate()
+    cluster.running["m0"].terminate()
+    time.sleep(0 if is_control else 3)
+    cluster.kill("m1")
     last_copies.wait_until_gone(cluster, "m0")
     if last_copies.gates_that_stay(cluster, run):
         return "ok: the suspended run's checkpoint stays"
