@@ -49,6 +49,7 @@ T = TypeVar("T")
 class TakenState(NamedTuple):
     source: str  # The full id of the job that has kept it.
     note: StateNote
+    encoded_note: bytes  # A job that has taken it before is known by these, and a release may encode others.
     shards: tuple[Shard, ...]  # Named by their content alone.
     end_digest: str  # Empty if a job of an earlier release has taken it.
     end: End | None = None  # None if a job has taken it before, and has had all checks then.
@@ -94,9 +95,8 @@ class KeptStates:
             of_result, tuple(shard.file for shard in shards), job.spec.past or Past()
         )
         by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
-        return TakenState(
-            name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)), end.digest, end, past
-        )
+        in_order = tuple(sorted(by_content, key=lambda shard: shard.sites))
+        return TakenState(name, note, note.encoded(), in_order, end.digest, end, past)
 
     def check_is_in_reach(self, name: str) -> None:
         """The refusal is one to ask again after, since the files may come back at any moment."""
@@ -121,9 +121,9 @@ class KeptStates:
         if given not in (source, short_id(source)) or not copies.keys() >= set(job.input_names):
             return None
         first, *shards = getattr(job.spec.inputs, part)
-        note = self._read(_note_in, [input_name(name, first.file)])
+        note, encoded = self._read(_note_in, [input_name(name, first.file)])
         assert note is not None
-        return TakenState(source, note, tuple(shards), (job.spec.kept_ends or {}).get(part, ""))
+        return TakenState(source, note, encoded, tuple(shards), (job.spec.kept_ends or {}).get(part, ""))
 
     def _survey(
         self, of_result: tuple[str, ...], shards: tuple[str, ...], earlier: Past
@@ -159,8 +159,9 @@ def _portions(names: Sequence[str]) -> Iterator[list[str]]:
     yield portion
 
 
-def _note_in(paths: list[Path]) -> StateNote | None:
-    return read_note(io.BytesIO(paths[0].read_bytes()))
+def _note_in(paths: list[Path]) -> tuple[StateNote | None, bytes]:
+    encoded = paths[0].read_bytes()
+    return read_note(io.BytesIO(encoded)), encoded
 
 
 def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[Axis, ...], Past]:

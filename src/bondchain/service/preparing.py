@@ -253,7 +253,7 @@ class Preparation:
         if given.kept:
             if header:
                 given.survey.check_suits(header, f"the state of run {given.kept.source}")
-            return self._note_as_shard(given.kept.note), *given.kept.shards
+            return self._note_as_shard(given.kept.encoded_note), *given.kept.shards
         self.upload.check(given.paths)  # Compiling may have taken minutes.
         checked = check_state(given.paths, header, self.limits)
         shards = [
@@ -261,11 +261,11 @@ class Preparation:
             for path, sites in zip(given.paths, checked, strict=True)
             if sites
         ]
-        shards += [] if header else [self._note_as_shard(StateNote(given.survey))]
+        shards += [] if header else [self._note_as_shard(StateNote(given.survey).encoded())]
         return tuple(sorted(shards, key=lambda shard: shard.sites))
 
-    def _note_as_shard(self, note: StateNote) -> Shard:
-        return Shard(self._write(note.encoded(), NOTE_SUFFIX), ())
+    def _note_as_shard(self, note: bytes) -> Shard:
+        return Shard(self._write(note, NOTE_SUFFIX), ())
 
     def _write(self, content: bytes | bytearray, suffix: str) -> str:
         """Make these bytes durable, and return the name of their content."""

@@ -1,0 +1,21 @@
+"""The key of a job that 7a6028b3 has started from a kept state still finds it."""
+
+import tarfile
+
+from tests.command import BONDCHAIN
+from tests.release.clusters import OneHostCluster
+from tests.release.make_old_clusters import DATA
+from tests.release.make_staged_jobs import JOBS
+
+
+def test_each_command_finds_its_job_and_no_other_does(tmp_path):
+    with tarfile.open(DATA / "7a6028b3-stages.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    with (cluster := OneHostCluster(BONDCHAIN, tmp_path)):
+        for job, command in JOBS.items():
+            assert cluster.operate("submit", *command.split()).startswith(f"{job}-")
+        other = JOBS["r1"].replace("first", "other --start-bits 100000")
+        cluster.operate("result", cluster.operate("submit", *other.split()), "--wait")
+        from_other = JOBS["r2"].replace("run:r1", "run:r3").split()
+        assert "same key" in cluster.say("submit", *from_other, *cluster.as_operator, code=2)
