@@ -8,4 +8,4 @@
 
 **Test.** `tests/circuit/test_marked_layers.py`.
 
-**Cost.** Brickwork with a barrier after every gate now has a layer for each, as the manual says.
+**Cost.** At first it [multiplied the layers of brickwork](barriers-multiplied-a-steps-layers.md).

@@ -61,15 +61,16 @@ class Layers:
     def follow_marks(self, every_layers: int) -> None:
         """Count the layers anew, as the user's marks go before any pattern.
 
-        If the pairs never change, only marks end a layer. Otherwise a barrier inside a layer ends it,
-        provided that each point then has a mark.
+        If the pairs never change, only marks end a layer. Otherwise a barrier inside a layer may only part
+        two kinds of gate. So it ends the layer only if some point lacks a mark, and each then has one.
         """
         marks = self.inner_barriers if len(self.inner_barriers) else self._loop_ends
         if len(marks) == 0:
             return
         qubits, cuts, guessed = self.shapes[self.pairs, :2], np.searchsorted(self.pairs, marks), self.firsts
         has_fixed_pairs = self.step_layers < 2 and len(_first_gates(qubits)) == 1
-        if not has_fixed_pairs and np.isin(cuts, guessed).all():
+        are_marked = marks_within(marks, *self.gaps(every_layers))[1].all()
+        if not has_fixed_pairs and (are_marked or np.isin(cuts, guessed).all()):
             return
         self._set_layers(_first_gates(qubits, cuts))
         if not has_fixed_pairs and self.marked_places(every_layers) is None:
