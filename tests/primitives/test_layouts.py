@@ -6,8 +6,9 @@ from qiskit import QuantumCircuit, transpile
 from qiskit.quantum_info import SparsePauliOp
 from qiskit.transpiler import CouplingMap
 
-from bondchain import State
+from bondchain import BadInput, State
 from bondchain.primitives import Estimator, Sampler
+from tests.stages import run
 
 LAYOUTS = [0, 1, 2], [1, 2, 0], [3, 0, 1]
 STATE = State.from_arrays([np.eye(2)[bit].reshape(1, 2, 1) for bit in (0, 1, 0)])
@@ -40,3 +41,36 @@ def test_the_start_follows_the_layout_of_each_pub(start):
 def test_a_start_that_covers_spare_qubits_has_the_numbers_of_the_device():
     (result,) = Sampler(4, start_bits="1000").run([placed([3, 0, 1], True)], shots=5).result()
     assert result.data.meas.get_counts() == {"010": 5}
+
+
+def prepared(layout):
+    """|010>, from a transpiled run."""
+    (circuit := QuantumCircuit(3)).x(1)
+    with pytest.warns(UserWarning, match="was transpiled"):
+        return run(transpile(circuit, initial_layout=layout), 4, keep_state=True).state
+
+
+def counts_from(state, layout):
+    (result,) = Sampler(4, start_state=state).run([placed(layout, True)], shots=5).result()
+    return result.data.meas.get_counts()
+
+
+def test_the_state_of_a_transpiled_run_is_not_moved_again(tmp_path):
+    (state := prepared([1, 2, 0])).save(tmp_path / "state")
+    for given in state, state.in_order([2, 0, 1]), tmp_path / "state":
+        assert counts_from(given, [1, 2, 0]) == {"010": 5}
+        with pytest.raises(BadInput, match="left its qubits elsewhere"):
+            counts_from(given, [2, 0, 1])
+
+
+def test_a_state_that_does_not_tell_of_its_layout_is_refused_only_where_that_matters(tmp_path):
+    run(QuantumCircuit(3), 2, start_bits="010", keep_state=True).state.save(folder := tmp_path / "state")
+    assert counts_from(folder, [1, 2, 0]) == {"010": 5}
+    for shard in folder.glob("*.npz"):
+        with np.load(shard) as arrays:
+            as_before = {name: each for name, each in arrays.items() if name != "final_layout"}
+        np.savez(shard, **as_before)
+    with pytest.raises(BadInput, match="an earlier release"):
+        counts_from(folder, [1, 2, 0])
+    assert counts_from(folder, [0, 1, 2]) == {"010": 5}
+    assert counts_from(State.from_arrays(State.load(folder).to_arrays()), [1, 2, 0]) == {"010": 5}

@@ -160,7 +160,9 @@ class State:
         place = old.index(at) if at < len(old) else at
         order = [qubit + int(count) * (qubit >= int(at)) for qubit in old]
         order[place:place] = range(at, at + count)
-        of_no_run = self.label._replace(made_by="", end=None)
+        layout = self.label.final_layout
+        layout = layout and tuple(qubit + int(count) * (qubit >= int(at)) for qubit in layout)
+        of_no_run = self.label._replace(made_by="", end=None, final_layout=layout)
         return _in_memory(editing.with_zero_sites(self._own_sites(), count, place), order, of_no_run)
 
     def in_order(self, order: Sequence[int] = ()) -> "State":

@@ -24,7 +24,7 @@ from qiskit.providers import JobStatus, JobV1
 from bondchain.circuit.readers.calls import initial_layout
 from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.client import Client
-from bondchain.errors import RunFailed
+from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution, check_cancelled
 from bondchain.frontend.job import JobDescription
@@ -136,11 +136,17 @@ class Launcher:
         return replace(job, circuit=circuit, values=values, request=request, ladder=ladder)
 
     def _with_start_laid_out(self, circuit: QuantumCircuit) -> JobDescription:
-        """A start is that of the qubits before transpiling, unless it also covers a device's spare ones."""
+        """A start is that of the qubits before transpiling.
+
+        But it has a device's numbers if it also covers the spare ones, or if its own run was laid out.
+        """
         job, count = self.template, circuit.num_qubits
         bits, state = job.request.start_bits, job.start_state
         places = initial_layout(circuit) if bits or state else ()
         if places in ((), tuple(range(count))) or len(places) != (state.qubit_count if state else len(bits)):
+            return job
+        if state and state.label.final_layout != ():
+            _check_is_laid_out(state.label.final_layout, places)
             return job
         places += tuple(sorted(set(range(count)).difference(places)))
         if not state:
@@ -249,3 +255,17 @@ def pub_metadata(pub: Any, results: list[Result], *more_names: str) -> dict[str,
     for name in (*QUALITY, *more_names):
         metadata[name] = np.reshape([getattr(result, name) for result in results], pub.parameter_values.shape)
     return metadata
+
+
+def _check_is_laid_out(left_on: tuple[int, ...] | None, expected_on: tuple[int, ...]) -> None:
+    as_it_is = "To take its qubits as they are, use bondchain.run."
+    if left_on is None:
+        raise BadInput(
+            "an earlier release has saved the start state, and did not note whether its qubits are laid out.",
+            f"if its circuit was not transpiled, give State.from_arrays(state.to_arrays()). {as_it_is}",
+        )
+    if left_on != expected_on[: len(left_on)]:
+        raise BadInput(
+            "the start state's circuit was transpiled, and left its qubits elsewhere than this one expects.",
+            f"transpile this one with that final layout as its initial_layout. {as_it_is}",
+        )

@@ -83,13 +83,14 @@ class StateLabel(NamedTuple):
     lacks_phase: bool = False  # Its run, or an earlier one, was a trajectory.
     end: End | None = None  # How that run ended.
     compiler_error: float = 0.0  # As in that run's result.
+    final_layout: tuple[int, ...] | None = ()  # Likewise. None if an earlier release has saved it.
 
     @classmethod
     def of(cls, result: Result) -> "StateLabel":
         lacks_phase = result.trajectory_count > 0 or result.start_lacks_phase
         digests = result.start_digest, result.state_digest
         label = cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
-        return label._replace(compiler_error=result.compiler_error)
+        return label._replace(compiler_error=result.compiler_error, final_layout=result.final_layout)
 
     def is_of(self, result: Result) -> bool:
         """Is this the label of the state that the result's run ended in?"""
@@ -230,6 +231,8 @@ def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list
     texts |= {"spare_site": "1" * label.is_one_qubit, "no_phase": "1" * label.lacks_phase}
     texts["end"] = json.encode(label.end).decode("latin-1") if label.end else ""
     texts["compiler_error"] = repr(label.compiler_error) if label.compiler_error else ""
+    if label.final_layout != () or label.made_by:
+        texts["final_layout"] = json.encode(label.final_layout).decode()
     for shard in _in_shards(sites):
         paths.append(folder / saved_shard_name(shard[0].index))
         with paths[-1].open("wb") as file:
@@ -286,11 +289,12 @@ def _opened_shard(path: Path) -> Iterator[IO[bytes]]:
 
 
 def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
-    names = "parent", "made_by", "spare_site", "no_phase", "end", "compiler_error"
-    parent, made_by, spare, no_phase, end, error = read_texts(file, *names)
+    names = "parent", "made_by", "spare_site", "no_phase", "end", "compiler_error", "final_layout"
+    parent, made_by, spare, no_phase, end, error, places = read_texts(file, *names)
     ended = json.decode(end, type=End) if end else None
     compiler_error = json.decode(error or "0", type=Distance)
-    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase), ended, compiler_error)
+    layout = json.decode(places or ("null" if made_by else "[]"), type=tuple[int, ...] | None)
+    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase), ended, compiler_error, layout)
 
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:
