@@ -53,7 +53,6 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 - A stray that is repaired onto a bare mount point may make that pass for the disk. From reading.
 - A client of 7a6028b3 cannot decode a continued series whose standard errors have nulls.
 - `Preparation.stored` skips the checks of a job's past. Deleting the stored job just then might admit an unchecked one. From reading.
-- A library gate such as `QFTGate` that is inverted twice and saved as QPY, or has lost its arguments, looks like a block of the user's, and gets its parts' noise.
 - With Qiskit 2.1, 49 tests fail. Their messages show missing interfaces and other refusals, but not each was traced.
 - Five audits with 29 faults and 471 results had no loss or wrong answer. In seeds 41 to 43, ten submissions waited 31 to 55 s, while three audits shared eight cores. Two of those faults passed alone. Those with older stores were not run again.
 - Qiskit's synthesis of a wide gate is accepted if it is within 1e-10 on one probe state (`circuit/readers/gates/synthesis.py`), and `compiler_error` does not count that. Three kinds of gate with angles of 1e-12 to 1e-9 stayed within their bars.

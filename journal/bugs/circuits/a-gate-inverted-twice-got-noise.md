@@ -1,6 +1,6 @@
 # A library gate that was inverted twice got its parts' noise
 
-**This is fixed.**
+**This is open again:** the fix below [took the noise from users' blocks](a-renamed-block-lost-its-noise.md), and is undone. `tests/open_bugs/circuits/gate_inverted_twice_gets_noise.py` shows it.
 
 **How it showed.** `circuit.inverse().inverse()` changed the values of a `QFTGate` under noise.
 

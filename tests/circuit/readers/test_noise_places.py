@@ -178,8 +178,6 @@ def test_a_controlled_block_that_is_no_longer_its_parts_is_refused_if_those_have
 )
 def test_the_inverse_of_a_library_gate_is_one_gate(gate):
     assert_is_ideal(after_sx(gate.inverse()))
-    if gate.name not in ("Multiplier", "iswap", "dcx", "rcccx"):  # These then look like blocks.
-        assert_is_ideal(after_sx(gate.inverse().inverse()))
 
 
 @pytest.mark.parametrize("name", ["qft", "Multiplier"])
@@ -202,6 +200,19 @@ def test_a_fourier_transform_by_hand_has_the_noise_of_its_parts(made):
         body = QuantumCircuit(2, name=name)
         body.h(1), body.cp(np.pi / 2, 1, 0), body.h(0), body.swap(0, 1)
         return state(after_sx(made(body)), flips(["h"]))
+
+    np.testing.assert_allclose(noisy("qft"), noisy("fourier"), atol=1e-12)
+
+
+@pytest.mark.parametrize("form", ["renamed", "renamed and inverted", "given a definition"])
+def test_so_has_one_that_is_named_afterwards(form):
+    def noisy(name):
+        body = QuantumCircuit(2)
+        body.h(1), body.cp(np.pi / 2, 1, 0), body.h(0), body.swap(0, 1)
+        (gate := body.to_gate()).name = name
+        if form == "given a definition":
+            gate.definition = body
+        return state(after_sx(gate.inverse() if "inverted" in form else gate), flips(["h"]))
 
     np.testing.assert_allclose(noisy("qft"), noisy("fourier"), atol=1e-12)
 

@@ -37,21 +37,27 @@ _WITH_LOST_ARGUMENTS = {
 
 
 def is_from_library(operation: Any) -> bool | None:
-    """Has `inverse()` made it of a gate of the library, in one call or more? None if nothing can tell."""
+    """Has `inverse()` made it of a gate of the library, in one call? None if nothing can tell.
+
+    A second call leaves no sign, so a plain name is the user's.
+    """
     if type(operation) is not qk.Gate or (body := operation.definition) is None:
         return False
     name = operation.name.removesuffix("_dg")
-    is_inverted = name != operation.name
-    if name in _MAKERS or (is_inverted and name in _STANDARD):
+    if name == operation.name:
+        return False
+    if name in _MAKERS or name in _STANDARD:
         if not _has_librarys_definition(operation, name):
             return False
-        if is_inverted and name != "qft":  # Only that inverse do users write just as Qiskit does.
+        if name != "qft":  # Only that inverse do users write just as Qiskit does.
             return True
-    elif not (is_inverted and name in _WITH_LOST_ARGUMENTS):
+    elif name not in _WITH_LOST_ARGUMENTS:
         return False
     # `to_gate()` gives a definition the gate's name, and one register. QPY forgets the name.
     if body.name == "unnamed" and [register.name for register in body.qregs] == ["q"]:
-        return None if is_inverted else False
+        return None
+    if name == "qft":  # Qiskit's synthesis is given no name, so this holds for a renamed gate too.
+        return bool(body.name != body._base_name)
     return body.name not in (name, f"{name}_dg")
 
 
@@ -59,7 +65,6 @@ def _has_librarys_definition(operation: Any, name: str) -> bool:
     def has_same_definition() -> bool:
         count, given = operation.num_qubits, list(operation.params)
         own = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
-        own = own.inverse() if name == operation.name else own
         return list(_unfolded(own, range(own.num_qubits))) == list(_unfolded(operation, range(count)))
 
     try:
