@@ -18,6 +18,7 @@ GATES = {
     "open control": lambda t: gates.CRXGate(t, ctrl_state=0),
     "open cu": lambda t: gates.CUGate(t, 0.2, 0.3, 0.4, ctrl_state=0),
     "controlled": lambda t: gates.RXXGate(t).control(1, ctrl_state=0, annotated=False),
+    "controlled cu": lambda t: gates.CUGate(t, 0.2, 0.3, 0.4).control(1, ctrl_state=0, annotated=False),
     "annotated": lambda t: AnnotatedOperation(gates.RXXGate(t), InverseModifier()),
     "hamiltonian": lambda t: gates.HamiltonianGate(np.diag([1, -1]), t),
 }
@@ -88,3 +89,11 @@ def test_a_block_whose_definition_was_overwritten_is_refused(form, tmp_path):
     circuit.assign_parameters([0.3])
     with pytest.raises(BadInput, match="does not follow its parameters"):
         run(saved(circuit, tmp_path) if form == "file" else circuit, 4, parameters=TIMES)
+
+
+@pytest.mark.parametrize("states", [(1, 1), (0, 1), (1, 0)])
+def test_a_controlled_cu_in_a_box_is_what_it_is_outside(states):
+    gate = gates.CUGate(0.7, 0.2, 0.3, 0.4, ctrl_state=states[0]).control(1, None, states[1], False)
+    (plain := QuantumCircuit(3)).ry(1, range(3))
+    plain.append(gate, range(3))
+    assert run(around(gate, "box"), 4, READ).values == pytest.approx(run(plain, 4, READ).values)

@@ -13,7 +13,7 @@ from typing import Any
 
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
-from qiskit.circuit.library import DiagonalGate, StatePreparation
+from qiskit.circuit.library import CUGate, DiagonalGate, StatePreparation, UGate
 from qiskit.synthesis import QDrift
 
 from bondchain.circuit.refusals import Refusal
@@ -64,8 +64,14 @@ def _remade(operation: Any, parameters: Sequence[Any]) -> Any:
     if operation._name.endswith("_reverse"):  # Only its definition says what `reverse_ops` has done.
         raise _overwritten(operation)
     if type(operation) is qk.ControlledGate:
-        base = _remade(operation.base_gate, parameters)
-        return base.control(operation.num_ctrl_qubits, operation.label, operation.ctrl_state, annotated=False)
+        count, state = operation.num_ctrl_qubits, operation.ctrl_state
+        if isinstance(operation.base_gate, UGate) and len(parameters) == 4:  # The last control is a CUGate's.
+            count -= 1
+            own_state, state = divmod(state, 2**count)
+            base = CUGate(*parameters, ctrl_state=own_state)
+        else:
+            base = _remade(operation.base_gate, parameters)
+        return base.control(count, operation.label, state, annotated=False)
     if operation._definition is not None and type(operation)._define is qk.Instruction._define:
         raise _overwritten(operation)
     own = copy.copy(operation)
