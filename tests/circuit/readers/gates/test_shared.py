@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qpy
-from qiskit.circuit import AnnotatedOperation, InverseModifier, Parameter
+from qiskit.circuit import AnnotatedOperation, Gate, InverseModifier, Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import SparsePauliOp
 
@@ -97,3 +97,10 @@ def test_a_controlled_cu_in_a_box_is_what_it_is_outside(states):
     (plain := QuantumCircuit(3)).ry(1, range(3))
     plain.append(gate, range(3))
     assert run(around(gate, "box"), 4, READ).values == pytest.approx(run(plain, 4, READ).values)
+
+
+def test_a_block_may_make_no_use_of_its_parameter():
+    (body := QuantumCircuit(2)).rxx(0.3, 0, 1)
+    (gate := Gate("kick", 2, [Parameter("t")])).definition = body
+    found = run(around(gate), 4, READ, parameters=TIMES).values
+    assert found == pytest.approx(np.array(3 * [run(around(body.to_gate()), 4, READ).values]))

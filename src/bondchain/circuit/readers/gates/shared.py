@@ -113,19 +113,21 @@ def _outline(circuit: QuantumCircuit) -> list[tuple[str, list[int]]]:
 def _has_bound_definition(operation: Any, is_in_control_flow: bool) -> bool:
     """Has this block, which has parameters, only numbers in its definition?
 
-    QPY gives a shared block its parameters back. A definition that is only a phase is shared everywhere.
+    QPY, which forgets a definition's name, gives a shared block its parameters back. A definition that is
+    only a phase is shared everywhere. Any other such block merely makes no use of its parameters.
     """
     if type(operation) not in (qk.Gate, qk.Instruction, qk.ControlledGate):
         return False
     if (body := operation._definition) is None or body.num_parameters:
         return False
     has_numbers = body.global_phase != 0 or any(item.params for item in body.data)
-    return has_numbers and (is_in_control_flow or not body.data)
+    return has_numbers and ((is_in_control_flow and body.name == "unnamed") or not body.data)
 
 
 def _overwritten(operation: Any) -> Refusal:
     return Refusal(
         f"the definition of `{operation.name}` does not follow its parameters. Qiskit overwrites it when "
         "assign_parameters is called on any copy of the circuit.",
-        "build the circuit and that gate anew, and give the values as `parameters` or in a pub.",
+        "build the circuit and that gate anew, and give the values as `parameters` or in a pub. Give it only "
+        "parameters that it uses.",
     )
