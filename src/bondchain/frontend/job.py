@@ -23,7 +23,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
-from bondchain.readout.run_together import seems_several
+from bondchain.readout.run_together import any_seems_several
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.start import starting_from
 from bondchain.reference.state import StateSurvey, check_destination, check_needs_no_state
@@ -186,8 +186,7 @@ class JobDescription:
         fields |= {"past": self.past, "inherits_limit": self.inherits_limit or UNSET}
         if self.names_a_shot:
             fields["names_a_shot"] = True
-        asked = {id(each.request.observables): each.request.observables for each in (self, *self.members)}
-        if any(seems_several(text) for texts in asked.values() for text in texts):  # As given, they did not.
+        if any_seems_several(each.request for each in (self, *self.members)):  # As given, they did not.
             fields["has_separate_names"] = True
         tuning = structs.replace(tuning, lend=tuning.lend and self.lend)
         return Submission(key, truncation=self.truncation, request=self.request, tuning=tuning, **fields)

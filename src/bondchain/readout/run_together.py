@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable
 
 from bondchain.errors import BadInput
-from bondchain.readout.request import OPERATOR_NAME
+from bondchain.readout.request import OPERATOR_NAME, Request
 
 _FACTOR = rf"(?x: I | {OPERATOR_NAME})\d++"
 # A sum may go on in the next line, after or before its sign. Anything else there is another observable.
@@ -29,6 +29,11 @@ def check_each_is_one(observables: Iterable[str]) -> None:
             "give each by itself. To go on with one in the next line, break it at a + or a *. To subtract a "
             "number, put blanks around the -.",
         )
+
+
+def any_seems_several(requests: Iterable[Request]) -> bool:
+    asked = {id(each.observables): each.observables for each in requests}  # A list's members share them.
+    return any(seems_several(text) for texts in asked.values() for text in texts)
 
 
 def seems_several(text: str) -> bool:
