@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from qiskit import QuantumCircuit, transpile
 from qiskit.circuit import Parameter
 from qiskit.transpiler import CouplingMap
@@ -78,6 +79,28 @@ def test_a_stage_must_find_the_qubits_where_the_last_left_them():
     for following in without_swap, stage:
         with pytest.raises(BadInput, match="left its qubit 0 on qubit 2"):
             run(following, after=first)
+
+
+def mirrored():
+    return transpile(stage_of(0, False), coupling_map=CouplingMap.from_line(3), initial_layout=[2, 1, 0])
+
+
+def test_a_plain_stage_leaves_each_qubit_in_its_place():
+    with pytest.raises(BadInput, match="left its qubit 0 on qubit 0"):
+        run(mirrored(), after=run(stage_of(0, False), 4, keep_state=True))
+
+
+def test_an_empty_stage_passes_the_layout_on():
+    idle = run(QuantumCircuit(3), after=run(mirrored(), 4, "Z2", keep_state=True))
+    assert idle.state.label.final_layout == (2, 1, 0)
+    assert run(mirrored(), after=idle).values == pytest.approx([np.cos(0.6)])
+    with pytest.raises(BadInput, match="left its qubit 0 on qubit 2"):
+        run(stage_of(0, False), after=idle)
+
+
+def test_a_transpiled_stage_that_noted_no_layout_may_be_followed(tmp_path):
+    first = run(mirrored(), 4, "Z2", save_state=tmp_path / "state")
+    assert run(mirrored(), after=replace(first, final_layout=())).values == pytest.approx([np.cos(0.6)])
 
 
 def test_a_unitary_run_from_a_reordered_state_has_entropies_and_shots():

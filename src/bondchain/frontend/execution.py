@@ -684,7 +684,8 @@ class Execution:
 
     def _take_state(self, result: Result, sites: Iterable[Site]) -> None:
         """Keep or save the final state, if the job asks for it. A failure must not cost the result too."""
-        job, label = self._job, StateLabel.of(result)
+        job = self._job
+        label = StateLabel.of(job.past.passed_on(result) if job.past else result)
         try:
             if job.keep_state and not self._state:
                 self._state = State(sites := sorted(sites, key=lambda site: site.index), label)

@@ -18,6 +18,7 @@ from bondchain.mps.tensor import Array
 UNMEASURED = -1
 NO_BIT = -1  # Stands for the bit of a final measurement, if that is written again later.
 SHOWN_QUBITS = 8
+WAS_TRANSPILED = "The circuit was transpiled"
 LONGEST_NAME = 64  # That of a register is cut to this.
 
 Register = tuple[str, int, int]  # Its name, its first bit, and the one after its last.
@@ -177,7 +178,7 @@ def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:
     if layout := wiring.final_layout:
         places = ", ".join(map(str, layout[:SHOWN_QUBITS])) + ", ..." * (len(layout) > SHOWN_QUBITS)
         warnings.append(
-            f"The circuit was transpiled, and its original qubits, from 0 on, end on qubits {places}. "
+            f"{WAS_TRANSPILED}, and its original qubits, from 0 on, end on qubits {places}. "
             "Any start, observables, samples and amplitudes use the transpiled circuit's numbers: move an "
             "operator with operator.apply_layout(circuit.layout). Outcomes follow the measurements, and need "
             "no change."
