@@ -8,4 +8,4 @@
 
 **Test.** `tests/circuit/readers/test_branch_barriers.py`.
 
-**Cost.** Barriers in the middle of several branches, or in only some of them, cannot be read. A lone `if` is read as before.
+**Cost.** Barriers in the middle of several branches, or in only some of them, cannot be read, unless [they are at one end](a-barrier-behind-all-branches-was-refused.md). A lone `if` is read as before.

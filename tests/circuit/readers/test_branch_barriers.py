@@ -46,3 +46,11 @@ def test_other_barriers_are_refused_only_if_they_are_read(branches):
         assert run(branching(*branches), 4, "Z2", shots=1, seed=1, **options).values == pytest.approx([1])
     with pytest.raises(BadInput, match="barrier in one branch"):
         run(branching(*branches), 4, shots=4, at_barriers=True)
+
+
+@pytest.mark.parametrize(
+    ("branches", "values"), [(("x", "x|"), [-1, 1]), (("x", "x", "x|"), [-1, 1]), (("|x", "x"), [1, -1, 1])]
+)
+def test_a_barrier_at_one_end_of_the_statement_is_read(branches, values):
+    result = run(branching(*branches), 4, "Z2", shots=20, seed=1, at_barriers=True)
+    assert result.series.values.ravel() == pytest.approx(values)
