@@ -5,7 +5,7 @@
 
 static Route pause_to_weigh(const Gate *g, Route route) {
     Script *script = g->settings.script;
-    script->is_single = IS_SINGLE, script->route = route, script->light = g->settings.light;
+    script->is_single = IS_SINGLE, script->route = route;
     bool can_be_lent = g->matrix && !g->settings.is_warm; /* If not, it shows no components. */
     for (Size i = 0; i < g->plan.strip_count; i++) {
         const Component *c = g->plan.strips[i].component;
@@ -66,5 +66,6 @@ static Route follow_script(Gate *g, Route route) {
     if (!begin_work(&work, doubles, 0, false)) return OUT_OF_MEMORY;
     g->out.route = route;
     route = fits(work, script_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
-    return end_work(), route;
+    end_work();
+    return route < NO_ROUTE_PASSED && !measure_unseen_loss(g) ? OUT_OF_MEMORY : route;
 }
