@@ -24,8 +24,8 @@ from bondchain.config.servers import (
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import SHARD_PATTERN, Site, read_sites
-from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
 from bondchain.readout.run_together import any_seems_several
+from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
 from bondchain.reference.state import StateLabel, StateSurvey, save_state
 from bondchain.results.following import End, not_its_state
 from bondchain.results.ladder import Ladder
