@@ -1170,7 +1170,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The planted bugs "a ladder ends before it has a verdict" and "a ladder drops the points of a rung that it gives up" | Planted in `JobDraft.are_done`, and after `each.park()` | Their old lines are gone | As strict: the same two faults, promises and seeds, and both are caught |
 | `promises/ending.py`, `_has_an_unknown_result` | A deleted job may stay until a prune if any disk has a batch or final point of it that the ledger did not name | [A plain copy cannot tell it from a newer result](../bugs/backups/a-plain-copy-deleted-a-newer-result.md) | **Not as strict.** The old check was right: it fails seed 1000000000000000062, where no store is put back, and [real disks keep such a job too](../bugs/backups/a-power-cut-kept-a-deleted-sweep.md). If that is the price of P73, the waiver is still too wide. It goes by names, so a second batch of saved members earns it. It also spares what the deleting term has taken in or named, and working copies. It takes `cancelled_in` from the product, so it cannot notice that this is not set. The old check is back, word for word |
 | `test_backups.py`, `test_leftovers.py`, `test_tokens.py`, and the simulator's machines | An expected failure became three cases, lineages have two more, and stand-ins have new members and a `FolderNote` | [Fixes to stores](../saving/what-a-store-cannot-see.md) | Stricter, or as strict. The simulator's note is never lost and never hangs |
-| `test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop` | Replaced by the first two tests of `test_spending_a_notice.py` | [Confirmed data goes first](../bugs/notice/kept-states-gave-way-to-a-hopeless-checkpoint.md) | The old test demanded the order that lost states. Stricter for those. But nothing tests the rollback that it ruled out, which is now a known issue. And the new tests have one receiver, so they miss that [a race makes a checkpoint seem hopeless](../../tests/open_bugs/saving/saved_checkpoint_gives_way_to_an_unsaved_one.py) |
+| `test_old_states_give_way_to_the_last_checkpoint_when_all_workers_stop` | Replaced by the first two tests of `test_spending_a_notice.py` | [Confirmed data goes first](../bugs/notice/kept-states-gave-way-to-a-hopeless-checkpoint.md) | The old test demanded the order that lost states. Stricter for those. But nothing tests the rollback that it ruled out, which is now a known issue. And the new tests have one receiver, so they miss that a race makes a checkpoint seem hopeless |
 | `test_a_run_keeps_a_machine_with_a_sick_disk_whose_memory_it_needs` | It demands a checkpoint, a warning and the end while the disk is sick, not a failed checkpoint and a pause | [Saving elsewhere](../surviving/saving-elsewhere.md) | The old test demanded the bug. Stricter |
 | `test_a_run_is_not_failed_if_the_sound_machines_prove_too_small` | It demands one attempt and no shortage, with the disk still full | The same | Stricter in its outcome. It no longer reaches the shortage in its name, as the rule that led there is gone |
 | `test_under_a_backup_one_command_lets_the_job_go_on_and_the_newer_store_loses_nothing` | It takes away the first checkpoint's files | [Other draws](../bugs/notice/a-notice-waited-for-a-far-checkpoint.md) let a power cut bring them back | As strict. The old test had its premise by chance. Without the new lines both jobs end unaided, and lose nothing |

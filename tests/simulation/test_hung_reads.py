@@ -42,6 +42,17 @@ def test_a_leader_lets_another_lead():
         cluster.until(lambda: cluster.leader() not in (None, old), within_s=60)
 
 
+def test_a_leader_stays_if_the_reads_of_all_coordinators_hang():
+    with scene(machine_count=4, coordinator_count=3, grace_s=10.0) as cluster:
+        save(cluster, "done")
+        for name in "c0", "c1", "c2":
+            let_reads_hang(cluster.processes[name].machine)
+        cluster.world.run_for(120)  # Each may have to lead before it reads anything.
+        leader, term = cluster.leader(), cluster.leader().core.roster.term
+        cluster.world.run_for(120)
+        assert leader.core.roster.do_reads_hang(leader.machine.name) and leader.core.roster.term == term
+
+
 def test_its_copies_are_made_again_and_are_read_last():
     with scene(machine_count=3, coordinator_count=1, grace_s=10.0) as cluster:
         save(cluster, "suspended")

@@ -149,7 +149,7 @@ class Handover:
         """Judge who should lead. A follower also pings the nodes, as it gives no orders for them to echo."""
         roster, works = self._roster, self._roster.has_working_disk
         is_disk_the_problem = roster.term and not works(self._machine) and any(map(works, roster.machines))
-        if not is_disk_the_problem:
+        if not is_disk_the_problem or self._do_reads_hang_everywhere():
             self._disk_worked_s = self._clock.now_s
         elif self.is_unfit:
             roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
@@ -161,6 +161,14 @@ class Handover:
             self._probed_s, self._is_probing = self._clock.now_s, True
             return [ProbeDisk()]
         return self._ping() if self._candidates and not roster.term else []
+
+    def _do_reads_hang_everywhere(self) -> bool:
+        """This disk still takes writes, and no other coordinator has a better one."""
+        roster, now_s = self._roster, self._clock.now_s
+        if not roster.do_reads_hang(self._machine) or roster.takes_no_writes(self._machine):
+            return False
+        fresh = (post for post, renewed_s in self._candidates.values() if now_s - renewed_s < STALE_AFTER_S)
+        return not any(post.free_bytes for post in fresh)
 
     def _is_better(self, candidate: Reachability, own_count: int) -> bool:
         is_roomier = candidate.free_bytes > ROOMIER_BY * max(self._free_bytes, LEAST_ROOM_BYTES)
