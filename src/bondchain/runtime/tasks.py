@@ -117,7 +117,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
             noted = disk.note.after_scan(task.note_id, task.expected_mark, found) if task.note_id else ""
-            progress = disk.note.progress(task.store_id, keeper_epoch)
+            progress = disk.note.progress(task.store_id, keeper_epoch) if task.store_id else None
             return tasks.Scanned(
                 new,
                 gone,
