@@ -68,4 +68,5 @@ The two commits ran in turn on 32 virtual cores of an AMD EPYC, three times each
 | `lab`, 512 × 20, `--max-bond 128 --shots 100`, whose reading is now exact | 5.0, 3.7, 4.0 s | 5.2, 3.9, 3.6 s |
 
 At 350b8655, with the fixes to the kernel and the readout, the first job took 26.3, 26.1 and 25.3 s, against 26.0, 25.2 and 25.2 s. The CPU time was the same.
+At e06fbdfe, with the measured residual and the machines' notes, it took 28.2, 26.1 and 26.4 s, against 27.2, 26.6 and 24.9 s.
 That job has almost no gate in single precision, so it does not show what steep spectra now cost.

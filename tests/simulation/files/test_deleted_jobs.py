@@ -1,6 +1,7 @@
 """A deleted job's files go unasked, unless the machines' notes show that the store has been put back."""
 
 from contextlib import contextmanager
+from copy import deepcopy
 
 import pytest
 
@@ -14,6 +15,7 @@ from tests.simulation.files.test_notice import leave_for_good
 from tests.simulation.files.test_restored_store import without_adoption
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.world import Breach
 from tests.simulation.test_saving import switch_off, switch_on
 
 
@@ -73,6 +75,23 @@ def test_but_not_one_that_a_newer_store_has_saved_however_often_the_leader_chang
         for _ in range(2):
             cluster.world.run_for(20)
             cluster.crash(cluster.leader(), 1.0)
+        cluster.world.run_for(20)
+        told.put_back(newer)
+        assert not told.missing()
+
+
+@pytest.mark.xfail(raises=Breach, reason="Nothing then shows that the store has been put back.")
+def test_nor_if_all_notes_are_put_back_with_the_store():
+    with without_checkpoints("a plain run") as (told, cluster):
+        cluster.world.run_for(0.5)
+        notes, backup = {name: deepcopy(each.note) for name, each in cluster.machines.items()}, told.back_up()
+        told.finish()
+        with without_adoption():
+            newer = told.put_back(backup, is_restored=False, away=cluster.machines)
+            for name, machine in cluster.machines.items():
+                machine.note = notes[name]
+            switch_on(cluster, list(cluster.machines))
+            delete(cluster)
         cluster.world.run_for(20)
         told.put_back(newer)
         assert not told.missing()
