@@ -1178,3 +1178,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_run_is_followed_through_a_pause_and_a_restart` | It opens the page after the first frame, and expects "sites" for "qubits" | Until there is a frame, each refresh asks for the whole timeline, and the test counts those requests | As strict: no fault, limit or count changed. It no longer meets a page that opens before the first frame. Without the wait it passed 3 times of 3, so that hides no steady failure |
 | `test_a_finished_run_shows_its_observables` | It expects 12 decimals, not 10 | The page formats values as the result does | Stricter |
 | `test_what_cannot_be_had_in_another_order_is_refused_with_the_fix` | A unitary circuit from a reordered state with shots is no longer refused | That refusal was a bug | The old case was wrong. The program's refusal stays, and `test_seams.py` checks the entropies of the other |
+| `test_mixed_precision.py`, `graded.py` and five pinned digests | Removed. In `sectors.py`, `test_rounds.py` and the fuzzer of loans, the same gates go in double precision | [The route is gone](../bugs/gates/mixed-precision-blurred-a-rare-branch.md) | Sound: what went checked only that route. All 44 such trials of `test_sectors.py` now meet the stricter limits of double precision |
+| `test_a_loss_below_rounding_is_charged`, `test_so_does_the_mismatch_of_the_readout` and the digest "low rank" | The charge must be within 1% of the loss, and an exact run's bar below 1e-10 | [The loss is measured](../bugs/gates/an-exact-cut-was-charged.md) | Stricter, though the charge may now be 1% too low. The digest covers the charge, so it had to change. In 11 runs, values and samples kept the bits of 7a6028b3 |
+| The scripts of three open bugs about sectors and small products | Replaced by `test_many_small_pieces.py` | They are fixed | Their cases pass on real nodes. The new tests use pretend grants, so none holds a real node to `--memory`, or samples to a time |
