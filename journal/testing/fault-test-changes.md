@@ -1181,3 +1181,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `tests/cli/test_store.py` | The first jobs after the two restores are 100,003 and 200,004, each one higher | [The note now has the first job after a start](../bugs/backups/a-restore-missed-the-note-of-the-unit.md) | As strict: both numbers are still exact, and no more is given again |
 | The simulator's `prune` | With `spares_work` it chooses as the real command does | [Pruning spares what a job may adopt](../bugs/backups/pruning-erased-what-a-run-was-adopting.md) | As strict about loss: seeds still erase all leftovers. But the end of each seed prunes in that way too, so it no longer shows that the real command frees the disks |
 | The simulator's `Volume` and `Process`, and `test_finished_results.py` | A read can hang, and `start_files` became `start_shards` | Timed reads, and working copies | As strict: no limit, seed or assertion changed. No seed draws a hung read |
+| `test_mixed_precision.py`, `graded.py` and five pinned digests | Removed. In `sectors.py`, `test_rounds.py` and the fuzzer of loans, the same gates go in double precision | [The route is gone](../bugs/gates/mixed-precision-blurred-a-rare-branch.md) | Sound: what went checked only that route. All 44 such trials of `test_sectors.py` now meet the stricter limits of double precision |
+| `test_a_loss_below_rounding_is_charged`, `test_so_does_the_mismatch_of_the_readout` and the digest "low rank" | The charge must be within 1% of the loss, and an exact run's bar below 1e-10 | [The loss is measured](../bugs/gates/an-exact-cut-was-charged.md) | Stricter, though the charge may now be 1% too low. The digest covers the charge, so it had to change. In 11 runs, values and samples kept the bits of 7a6028b3 |
+| The scripts of three open bugs about sectors and small products | Replaced by `test_many_small_pieces.py` | They are fixed | Their cases pass on real nodes. The new tests use pretend grants, so none holds a real node to `--memory`, or samples to a time |
