@@ -74,3 +74,13 @@ def test_a_state_that_does_not_tell_of_its_layout_is_refused_only_where_that_mat
         counts_from(folder, [1, 2, 0])
     assert counts_from(folder, [0, 1, 2]) == {"010": 5}
     assert counts_from(State.from_arrays(State.load(folder).to_arrays()), [1, 2, 0]) == {"010": 5}
+
+
+def test_nor_is_one_that_descends_from_a_transpiled_run_taken_for_plain():
+    def further(state):
+        return run(QuantumCircuit(3), 2, start_state=state, keep_state=True).state
+
+    with pytest.raises(BadInput, match="whether its qubits are laid out"):
+        counts_from(further(further(prepared([1, 2, 0]))), [1, 2, 0])
+    plain = run(QuantumCircuit(3), 2, start_bits="010", keep_state=True).state
+    assert counts_from(further(plain), [1, 2, 0]) == {"010": 5}

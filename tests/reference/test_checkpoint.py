@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit, qasm2
+from qiskit import QuantumCircuit, qasm2, transpile
 from qiskit.quantum_info import random_unitary
 
 from bondchain.circuit.compiler import program_of
@@ -19,7 +19,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.checkpoint import Checkpoint, load_checkpoint, save_checkpoint
 from bondchain.reference.loop import run_reference
 from bondchain.reference.order import order_at
-from bondchain.reference.state import load_state, survey_of
+from bondchain.reference.state import label_of, load_state, survey_of
 from tests.command import bondchain, result_of
 
 COUNT, TRUNCATION, NOTHING = 8, Truncation(16), Request()
@@ -170,3 +170,11 @@ def test_the_command_goes_on_with_the_draws_of_the_saved_shot(tmp_path):
         assert result_of("reference", path, tmp_path, *options, *draws)["state_digest"] == wanted
     for draws in ("--seed", 8), ("--trajectory", 0):
         assert "trajectory 5 of the seed 7" in bondchain("reference", path, *options, *draws).stderr
+
+
+def test_a_transpiled_runs_layout_is_known_only_at_its_end(tmp_path):
+    data = program_of(transpile(with_distant_gates(), initial_layout=[*range(1, COUNT), 0]), CompileOptions())
+    depth = Program(io.BytesIO(data)).depth
+    for layer, layout in (depth // 2, None), (depth, (*range(1, COUNT), 0)):
+        save_at(layer, data, tmp_path / str(layer))
+        assert label_of(tmp_path / str(layer)).final_layout == layout

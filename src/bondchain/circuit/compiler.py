@@ -122,6 +122,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     facts["keeps_barriers"] = options.keep_barriers
     for name, state in ("start", options.start), ("bra", options.bra):
         facts[f"{name}_lacks_phase"] = bool(state and state.lacks_phase)
+    facts["start_may_be_laid_out"] = bool(options.start and options.start.may_be_laid_out)
     facts["start_compiler_error"] = options.start.compiler_error if options.start else 0.0
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."

@@ -35,6 +35,7 @@ class StartOutline(Struct, frozen=True):
     has_counts: bool = False  # In the user's basis, each of its sectors has a definite count of ones.
     lacks_phase: bool = False  # It comes from a trajectory, whose global phase means nothing.
     compiler_error: Distance = 0.0  # Of the programs that made it: see allowances.py.
+    may_be_laid_out: bool = False  # A transpiler may have renumbered its qubits.
 
 
 class SiteBases(Struct, frozen=True):

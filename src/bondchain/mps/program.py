@@ -101,6 +101,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     start_lacks_phase: bool = False  # For these two, see `StartOutline.lacks_phase`.
     bra_lacks_phase: bool = False
     start_compiler_error: Distance = 0.0  # See `StartOutline.compiler_error`.
+    start_may_be_laid_out: bool = False  # Likewise.
 
     @property
     def is_dynamic(self) -> bool:

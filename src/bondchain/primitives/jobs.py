@@ -261,7 +261,8 @@ def _check_is_laid_out(left_on: tuple[int, ...] | None, expected_on: tuple[int, 
     as_it_is = "To take its qubits as they are, use bondchain.run."
     if left_on is None:
         raise BadInput(
-            "an earlier release has saved the start state, and did not note whether its qubits are laid out.",
+            "the start state does not say whether its qubits are laid out: an earlier release has saved it, "
+            "or it stems from a transpiled run, and is not that run's end.",
             f"if its circuit was not transpiled, give State.from_arrays(state.to_arrays()). {as_it_is}",
         )
     if left_on != expected_on[: len(left_on)]:

@@ -21,7 +21,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.allowances import compiler_error
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
 from bondchain.mps.site import SHARD_PATTERN, Site, read_sites
 from bondchain.readout.request import Request
 from bondchain.reference.order import order_at
@@ -87,11 +87,20 @@ def _write(draft: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[by
             why_no_state = "its qubits are on their way to distant gates, and its program does not show where"
         else:
             label = StateLabel(order, request.start_digest or "", lacks_phase=program.header.lacks_phase)
+            label = label._replace(final_layout=_layout_at(program.header, checkpoint.layer))
             write_shards(draft, sites(), label._replace(compiler_error=compiler_error(program.header)))
     (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
     for path in draft.rglob("*"):
         sync(path)
     return why_no_state
+
+
+def _layout_at(header: Header, layer: int) -> tuple[int, ...] | None:
+    """As in `StateLabel`. A transpiler's swaps cannot be told from the circuit's own."""
+    wiring = header.wiring
+    if wiring.final_layout and layer >= header.depth:
+        return wiring.final_layout
+    return None if wiring.final_layout or wiring.initial_layout or header.start_may_be_laid_out else ()
 
 
 def load_checkpoint(folder: Path) -> tuple[Checkpoint, Program, Request, list[Site]]:

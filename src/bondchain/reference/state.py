@@ -83,14 +83,15 @@ class StateLabel(NamedTuple):
     lacks_phase: bool = False  # Its run, or an earlier one, was a trajectory.
     end: End | None = None  # How that run ended.
     compiler_error: float = 0.0  # As in that run's result.
-    final_layout: tuple[int, ...] | None = ()  # Likewise. None if an earlier release has saved it.
+    final_layout: tuple[int, ...] | None = ()  # Likewise. None if that is not known.
 
     @classmethod
     def of(cls, result: Result) -> "StateLabel":
         lacks_phase = result.trajectory_count > 0 or result.start_lacks_phase
         digests = result.start_digest, result.state_digest
         label = cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
-        return label._replace(compiler_error=result.compiler_error, final_layout=result.final_layout)
+        layout = result.final_layout or (None if result.start_may_be_laid_out else ())
+        return label._replace(compiler_error=result.compiler_error, final_layout=layout)
 
     def is_of(self, result: Result) -> bool:
         """Is this the label of the state that the result's run ended in?"""
@@ -147,7 +148,9 @@ class StateSurvey(Struct, frozen=True):
         else:
             outline = StartOutline(label.order, has_counts=has_definite_counts(patterns))
         outline = replace(outline, lacks_phase=label.lacks_phase or any(each.has_drawn for each in sites))
-        outline = replace(outline, compiler_error=label.compiler_error)
+        outline = replace(
+            outline, compiler_error=label.compiler_error, may_be_laid_out=label.final_layout != ()
+        )
         whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
         digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
         bonds = tuple(pattern.shape[0] for pattern in patterns[1:])

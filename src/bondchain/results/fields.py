@@ -425,6 +425,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     has_noise_model: bool = False
     start_lacks_phase: bool = False  # The start state came from a trajectory, and so has no global phase.
     compiler_error: float = 0.0  # How far the compiler may have moved the state: see mps/allowances.py.
+    start_may_be_laid_out: bool = False  # A transpiler may have renumbered its qubits.
     settings: Settings
     timing: Timing
     counts: Counts
