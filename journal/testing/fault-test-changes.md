@@ -1181,3 +1181,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `tests/cli/test_store.py` | The first jobs after the two restores are 100,003 and 200,004, each one higher | [The note now has the first job after a start](../bugs/backups/a-restore-missed-the-note-of-the-unit.md) | As strict: both numbers are still exact, and no more is given again |
 | The simulator's `prune` | With `spares_work` it chooses as the real command does | [Pruning spares what a job may adopt](../bugs/backups/pruning-erased-what-a-run-was-adopting.md) | As strict about loss: seeds still erase all leftovers. But the end of each seed prunes in that way too, so it no longer shows that the real command frees the disks |
 | The simulator's `Volume` and `Process`, and `test_finished_results.py` | A read can hang, and `start_files` became `start_shards` | Timed reads, and working copies | As strict: no limit, seed or assertion changed. No seed draws a hung read |
+| `promises/ending.py`, the observer, and `Researcher` | The waiver for a deleted job's unsaved result is gone | [Progress notes](../saving/progress-notes.md) | As strict as before the waiver: all of `promises/` is the same as in b5007318. The simulator's note never goes stale, so it misses [this loss](../../tests/open_bugs/operating/stale_notes_let_a_copy_erase_a_newer_result.py) |
+| `let_leave`, `NarrowLink`, and `checkpoint_on_two_workers` | A node is told that it is turned away, a link can belong to one sender, and a set-up became a function | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit, seed or assertion changed. `let_leave` takes the revocation from the ledger, so it does not test how a node finds out: `test_peers.py` does |
