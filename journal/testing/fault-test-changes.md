@@ -1188,5 +1188,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_mixed_precision.py`, `graded.py` and five pinned digests | Removed. In `sectors.py`, `test_rounds.py` and the fuzzer of loans, the same gates go in double precision | [The route is gone](../bugs/gates/mixed-precision-blurred-a-rare-branch.md) | Sound: what went checked only that route. All 44 such trials of `test_sectors.py` now meet the stricter limits of double precision |
 | `test_a_loss_below_rounding_is_charged`, `test_so_does_the_mismatch_of_the_readout` and the digest "low rank" | The charge must be within 1% of the loss, and an exact run's bar below 1e-10 | [The loss is measured](../bugs/gates/an-exact-cut-was-charged.md) | Stricter, though the charge may now be 1% too low. The digest covers the charge, so it had to change. In 11 runs, values and samples kept the bits of 7a6028b3 |
 | The scripts of three open bugs about sectors and small products | Replaced by `test_many_small_pieces.py` | They are fixed | Their cases pass on real nodes. The new tests use pretend grants, so none holds a real node to `--memory`, or samples to a time |
-| `promises/ending.py`, the observer, and `Researcher` | The waiver for a deleted job's unsaved result is gone | [Progress notes](../saving/progress-notes.md) | As strict as before the waiver: all of `promises/` is the same as in b5007318. The simulator's note never goes stale, so it misses [this loss](../../tests/open_bugs/operating/stale_notes_let_a_copy_erase_a_newer_result.py) |
+| `promises/ending.py`, the observer, and `Researcher` | The waiver for a deleted job's unsaved result is gone | [Progress notes](../saving/progress-notes.md) | As strict as before the waiver: all of `promises/` is the same as in b5007318. The simulator's note never goes stale, so it misses [this loss](../bugs/backups/a-stale-note-spoke-for-an-old-store.md) |
 | `let_leave`, `NarrowLink`, and `checkpoint_on_two_workers` | A node is told that it is turned away, a link can belong to one sender, and a set-up became a function | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit, seed or assertion changed. `let_leave` takes the revocation from the ledger, so it does not test how a node finds out: `test_peers.py` does |

@@ -59,3 +59,6 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 - Shortages after leaving a sick disk might set a run aside. From reading.
 - The simulator's `OtherStores.see_removal` may blame an order to erase that arrives after a swap of stores. Seen once, under a planted bug, and not traced to its end.
 - Warm gates round light rows once a bond has lost 4e-6, which may blur a rare branch. They can also charge an exact cut an amplitude of 2e-8.
+- With a long notice and a crawling link, runs may stand still for half of it. Leaders whose reads hang may still resign in turn for a candidate that is unfit to lead. From reading.
+- Joining a series can make a tolerance missed while the status says met. From reading.
+- A laid-out stage after an empty one with `start_bits` is refused, though 7a6028b3 ran it rightly. A primitive does not check a laid-out state against a circuit without a layout.

@@ -62,3 +62,23 @@ def test_the_next_keeper_reads_the_last_commit_of_its_store_and_takes_a_damaged_
     assert second.progress("blank", next(epochs)) is None
     (config.keys_dir / "progress-m1-ours").write_bytes(bytes(512))
     assert second.progress("ours", next(epochs)) is None
+
+
+def test_a_note_on_a_read_only_disk_speaks_for_no_store(tmp_path, monkeypatch):
+    config, epochs, really_open = (
+        etcd_config(tmp_path),
+        ((1, number) for number in count()),
+        folder_note.os.open,
+    )
+    (note := DurableFolderNote(config, "m1")).follow(
+        FileOrders((1, 0), 0, store_id="ours", progress=ProgressNote("1_a", 9, 0, 0))
+    )
+    eventually(lambda: note.progress("ours", next(epochs)))
+
+    def open_only_to_read(path, flags, *others, **named):
+        if flags & (folder_note.os.O_RDWR | folder_note.os.O_WRONLY) and "progress-" in str(path):
+            raise OSError("Read-only file system")
+        return really_open(path, flags, *others, **named)
+
+    monkeypatch.setattr(folder_note.os, "open", open_only_to_read)
+    assert note.progress("ours", next(epochs)) is None

@@ -86,9 +86,9 @@ class DurableFolderNote(FolderNote):
             return None
         if self._last_read[0] != (asked := (store_id, keeper_epoch)):
             note = None
-            with suppress(TimeoutError, msgspec.DecodeError):
-                text = self._disk.in_time(lambda: _text_of(self._progress_path(store_id)))
-                note = msgspec.json.decode(text, type=ProgressNote)
+            with suppress(OSError, UnicodeError, msgspec.DecodeError):
+                data = self._disk.in_time(lambda: _read_if_writable(self._progress_path(store_id)))
+                note = msgspec.json.decode(data, type=ProgressNote)
             self._last_read = asked, note
         return self._last_read[1]
 
@@ -132,6 +132,12 @@ class DurableFolderNote(FolderNote):
             self._disk.warn(error)
             with suppress(OSError):
                 path.unlink()  # An old note would speak for an old store.
+
+
+def _read_if_writable(path: Path) -> bytes:
+    """A note that can be neither renewed nor removed may be old, and would speak for an old store."""
+    with os.fdopen(os.open(path, os.O_RDWR), "rb") as file:
+        return file.read()
 
 
 def _text_of(path: Path) -> str:
