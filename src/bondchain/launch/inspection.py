@@ -28,9 +28,7 @@ from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
 from bondchain.schemas.status import Status
-from bondchain.service.assembling import Assembly
 from bondchain.service.endings import FinalPoint, PointTotals, read_totals
-from bondchain.service.verdicts import has_foreign_verdict, verdict_of, with_verdict
 
 
 def connect_to_folder(folder: Path, patience_s: float) -> Client:
@@ -87,11 +85,8 @@ def _stored_status(folder: Path, run: str) -> Status:
     found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
     if one_host.load_config(folder).one_file_system:
         found = on_one_file_system(found)
-    if has_foreign_verdict(found):
-        verdict = None
-        with suppress(BadInput, OSError):
-            verdict = verdict_of(Assembly(ledger, run), partial(open_saved_file, folder))
-        found = with_verdict(found, verdict)
+    if found.climb and found.climb.tolerance_met:
+        found = _with_todays_verdict(found, folder, ledger, run)
     frames = read_frames(read, ledger.main_run(run).id)
     if final_point := FinalPoint.of(ledger, run):
         return with_last_frame(found, final_point.complete(frames, partial(_totals_of_point, folder)))
@@ -104,6 +99,19 @@ def open_saved_file(folder: Path, name: str) -> IO[bytes]:
         with suppress(OSError):
             return cast(IO[bytes], CheckedFile((machine / name).open("rb"), name, on_damage=lambda: None))
     raise BadInput(f"{folder} has no sound copy of {name}.", "put back the folders of its machines.")
+
+
+def _with_todays_verdict(status: Status, folder: Path, ledger: Ledger, run: str) -> Status:
+    # These load the TLS libraries, which no other command needs.
+    from bondchain.service.assembling import Assembly
+    from bondchain.service.verdicts import has_foreign_verdict, verdict_of, with_verdict
+
+    if not has_foreign_verdict(status):
+        return status
+    verdict = None
+    with suppress(BadInput, OSError):
+        verdict = verdict_of(Assembly(ledger, run), partial(open_saved_file, folder))
+    return with_verdict(status, verdict)
 
 
 def _totals_of_point(folder: Path, name: str) -> PointTotals | None:
