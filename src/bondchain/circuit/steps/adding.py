@@ -25,7 +25,7 @@ def add_steps(
         return marks
     steps = GuessedSteps(gates, marks, events, wiring.measured_qubits)
     step_ends = steps.all_ends() if events else None
-    if options.every_layers:
+    if options.every_layers and options.every_layers > 0:  # Any other is refused with the request.
         steps.follow_marks(options.every_layers)
     if options.counts_layers:
         readable = np.delete(marks.barriers, events.hidden_barriers if events else ())
