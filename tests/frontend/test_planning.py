@@ -60,6 +60,14 @@ def test_a_job_that_no_host_could_hold_is_planned_from_small_states(tmp_path, mo
     assert plan.cap_binds_at_layer == 17 and "in the memory" in plan.warnings[0]
 
 
+def test_the_branches_of_a_large_density_matrix_count(tmp_path):
+    circuit, options = workload("lab", tmp_path, 60, 12), {"threads": 2, "nodes": 1, "precision": "double"}
+    plain = bondchain.plan(circuit, 64, **options)
+    large = bondchain.plan(circuit, 64, density_matrices=["6 12 18 24 30 36 42 52"], **options)
+    branches_bytes = 128 * 129 // 2 * 16 * 64**2  # Once seven qubits are open.
+    assert large.peak_bytes > large.least_bytes > branches_bytes > plain.least_bytes
+
+
 def test_a_start_state_and_a_bra_count(tmp_path):
     state = quietly(bondchain.run, workload("lab", tmp_path, 14, 8), 128, keep_state=True).state
     step = workload("ising", tmp_path, 14, 2)

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.mps.cost import speedup
 from bondchain.planning.hardware import Hardware, WorkTimes, gate_times, overlapped_s
@@ -25,6 +26,8 @@ from bondchain.results.members import DYNAMIC_GATE_S
 SITES_PER_TRAVERSAL = 8  # A reading crosses each stretch of 16 sites from both ends at once.
 OVERLAPPING_SHARE = 1 / 4  # Of the readings of a series, no more are under way at once.
 WALK_BYTES_PER_CORE = 2**26  # Many walks may begin, but few are far along at one time.
+# A walk that crosses some sites holds what it arrived with, and what it has on either side of one site.
+COPIES_PER_WALK, LEAST_COPIES_PER_WALK = 3, 2
 # A node retains old values (node/retained.py) worth a state for so many layers of the run, up to so many.
 LAYERS_PER_RETAINED, MOST_RETAINED = 24, 8
 
@@ -58,6 +61,8 @@ def cost_of_run(study: Study, cap: int, hardware: Hardware) -> RunCost:
         parts.append(WorkTimes(min(series.seconds, 2 * series.work_s / hardware.cores), series.work_s, 0.0))
     seconds, work_s, path_s = np.sum(parts, axis=0).tolist()
     footprint = footprint_of(study.program, study.request, study.bra.size_bytes)
+    walk_bytes = LEAST_COPIES_PER_WALK * study.reader.largest_walk_bytes(_widest_site(outlook))
+    footprint = replace(footprint, walk_bytes=walk_bytes)
     least = least_bytes(outlook, footprint)
     why = why_too_large(
         outlook, footprint, [hardware.memory_bytes / hardware.node_count] * hardware.node_count
@@ -87,6 +92,13 @@ def _reading_times(
     return WorkTimes(seconds, float(work_s.sum()) + fixed_s, float(path_s.sum()) + fixed_s / at_once)
 
 
+def _widest_site(outlook: Outlook) -> Extent:
+    dimensions = outlook.dimensions[-1]
+    return Extent(
+        int(dimensions.max()), int((2 * dimensions[:-1] * dimensions[1:] * outlook.fills[-1]).max())
+    )
+
+
 def _peak_bytes(study: Study, outlook: Outlook, footprint: Footprint, hardware: Hardware) -> float:
     """The sites, and the four things that a node holds beside them: see placement/memory.py."""
     states_bytes, reader = outlook.sizes_bytes.sum(axis=1), study.reader
@@ -102,8 +114,9 @@ def _peak_bytes(study: Study, outlook: Outlook, footprint: Footprint, hardware: 
         of_large_sites * 16 * entries * outlook.fills[-1],
         reader.memory_factor * outlook.sizes_bytes[-1],
     ).sum()
-    widest = Extent(int(dimensions.max()), int((entries * outlook.fills[-1]).max()))
+    widest = _widest_site(outlook)
     walks_bytes = min(reader.carried_bytes(widest), WALK_BYTES_PER_CORE * hardware.cores + sizes.max())
+    walks_bytes = max(walks_bytes, COPIES_PER_WALK * reader.largest_walk_bytes(widest))
 
     # Small sites go on while a checkpoint or the readings of a series hold their old values. Large ones wait.
     copy_bytes = sizes @ ~is_large

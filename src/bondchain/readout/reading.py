@@ -138,6 +138,10 @@ class Reader:
         """About the most that the walks of one reading carry at once."""
         return max(each.carried_bytes(widest) for each in self._finals)
 
+    def largest_walk_bytes(self, widest: Extent) -> int:
+        """What one walk alone may carry, however little room the walks are given."""
+        return max((walk.state_bytes(widest) for each in self._finals for walk in each.plan.walks), default=0)
+
     def run(self, step: Step, threads: int = 1) -> StepDone:
         """Run one step. It changes nothing, so it may be tried again. Its bits do not depend on `threads`."""
         began_s, layer = kernel.cpu_s(), step.piece.layer

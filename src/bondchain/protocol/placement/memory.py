@@ -85,6 +85,7 @@ class Footprint(Struct, frozen=True):
     of_small_sites: float = LEAST_FOOTPRINT
     kept_of_large_sites: float = 1.0  # By a reading, in sites of double precision. See `Reader.kept_bytes`.
     bra_bytes: int = 0  # In all. They are taken to lie along the chain as those of the sites do.
+    walk_bytes: int = 0  # What the largest walk needs on one node. Only a plan knows that.
 
     def mean(self, chain: ChainState) -> float:
         """Over all bytes of the chain.
@@ -120,7 +121,8 @@ def least_bytes(outlook: Outlook, footprint: Footprint) -> float:
     """What all nodes together cannot do without: the sites beside one gate, and beside the last reading."""
     sizes = outlook.sizes_bytes
     in_gates = (sizes.sum(axis=1) + LEAST_SITES_PER_GATE * sizes.max(axis=1)).max()
-    return float(max(in_gates, (1 + footprint.kept_of_large_sites) * sizes[-1].sum())) + footprint.bra_bytes
+    in_reading = (1 + footprint.kept_of_large_sites) * sizes[-1].sum() + footprint.walk_bytes
+    return float(max(in_gates, in_reading)) + footprint.bra_bytes
 
 
 def why_too_large(outlook: Outlook, footprint: Footprint, memories_bytes: Sequence[float]) -> str:
@@ -132,6 +134,8 @@ def why_too_large(outlook: Outlook, footprint: Footprint, memories_bytes: Sequen
         what = "the run will not fit in the memory"
     elif (2 + LEAST_SITES_PER_GATE) * outlook.sizes_bytes.max() > max(memories_bytes, default=0) > 0:
         what = "the run's largest gates will not fit in the memory of any one node"
+    elif footprint.walk_bytes > max(memories_bytes, default=0) > 0:
+        what = "the run's reading will not fit in the memory of any one node"
     else:
         return ""
     return (
