@@ -159,7 +159,9 @@ def test_an_observable_has_two_parts_only_if_it_is_not_hermitian():
     }
 
 
-@pytest.mark.parametrize("text", ["S+0 " * 40, " + ".join(["c99999"] * 100)], ids=["terms", "letters"])
+@pytest.mark.parametrize(
+    "text", [" + ".join(["n0 n1"] * 2**15 + ["n0"]), " + ".join(["c99999"] * 100)], ids=["terms", "letters"]
+)
 def test_a_short_text_cannot_unfold_without_bound(text):
     with pytest.raises(BadInput, match="the observables have more than"):
         parse_observable(text, 10**5)

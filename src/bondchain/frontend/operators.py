@@ -1,6 +1,8 @@
 """Qiskit's operators, written in the language of observables. Qiskit is imported only if one is given."""
 
+import math
 from collections.abc import Iterable, Mapping
+from itertools import product
 from typing import Any
 
 from bondchain.errors import BadInput
@@ -8,6 +10,11 @@ from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS
 from bondchain.readout.run_together import check_each_is_one
 
 _FIX = 'give a string such as "X10 Y11", a Pauli, a SparsePauliOp or a SparseObservable.'
+_AS_LADDERS = {"0": "S+{0} S-{0}", "1": "n{0}"}
+_AS_PAULIS = {
+    projector: [("", 0.5), (letter, sign * 0.5)]
+    for projector, letter, sign in (("+", "X", 1), ("-", "X", -1), ("r", "Y", 1), ("l", "Y", -1))
+}
 ROUNDING = 4e-16  # Of the largest weight, a constant's too. Any other may be off by as much.
 
 
@@ -39,8 +46,7 @@ def _text(operator: Any, qubit_count: int | None) -> str:
         )
     try:
         observable = SparseObservable(operator)
-        _check_projectors(observable)
-        terms = observable.as_paulis().simplify(0).to_sparse_list()
+        terms = _terms_of(observable)
     except TypeError:
         raise BadInput("an observable has weights that are not numbers.", "bind its parameters.") from None
     # Products of operators leave rounding errors in proportion to their large weights, also in small ones.
@@ -49,19 +55,37 @@ def _text(operator: Any, qubit_count: int | None) -> str:
     return " + ".join(_term(letters, qubits, weight, scale) for letters, qubits, weight in terms) or "0 I"
 
 
-def _check_projectors(observable: Any) -> None:
-    """A term with n projectors, such as |0><0|, is a sum of 2^n Pauli strings."""
-    counts = [sum(letter not in "XYZ" for letter in letters) for letters, _, _ in observable.to_sparse_list()]
-    if any(counts) and sum(1 << count for count in counts) > MAX_TERMS:
+def _terms_of(observable: Any) -> list[tuple[str, list[int], complex]]:
+    """Pauli strings, unless those are too many. Then the projectors on 0 and 1 stay as they are."""
+    terms = observable.to_sparse_list()
+    if _written_out_count(terms, kept="XYZ") <= max(MAX_TERMS, len(terms)):
+        return list(observable.as_paulis().simplify(0).to_sparse_list())
+    if _written_out_count(terms, kept="XYZ01") > MAX_TERMS:
         raise BadInput(
-            f"an observable's projectors stand for more than {MAX_TERMS:,} Pauli strings.",
-            "for the probability of a bit string, ask for its amplitude with bondchain.run(amplitudes=...); "
-            "for that of a part of one, take shots.",
+            f"an observable's projectors along X and Y stand for more than {MAX_TERMS:,} Pauli strings.",
+            "turn those qubits at the end of the circuit, and project them on 0 or 1.",
         )
+    found = []
+    for letters, qubits, weight in terms:
+        for parts in product(*(_AS_PAULIS.get(letter, [(letter, 1)]) for letter in letters)):
+            left = {qubit: letter for qubit, (letter, _) in zip(qubits, parts, strict=True) if letter}
+            found.append(("".join(left.values()), list(left), weight * math.prod(each for _, each in parts)))
+    return found
+
+
+def _written_out_count(terms: Any, kept: str) -> int:
+    """Each projector doubles the strings of its term."""
+    return sum(1 << sum(letter not in kept for letter in letters) for letters, _, _ in terms)
 
 
 def _term(letters: str, qubits: list[int], weight: complex, scale: float) -> str:
     is_real = abs(weight.imag) <= LEAST_IMAGINARY_SHARE * max(scale, abs(weight.real))
     weight = float(weight.real) if is_real else complex(weight)
-    string = " ".join(f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True)) or "I"
+    string = (
+        " ".join(
+            _AS_LADDERS.get(letter, letter + "{0}").format(qubit)
+            for letter, qubit in zip(letters, qubits, strict=True)
+        )
+        or "I"
+    )
     return string if weight == 1 else f"{weight!r} {string}"

@@ -31,6 +31,7 @@ from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout.branches import BranchMove, Crossing, cross_site
 from bondchain.readout.environment import OUTERMOST, Environment, product_cost_s
+from bondchain.readout.ladders import MATRICES, plain_products
 from bondchain.readout.point import Amplitude
 from bondchain.readout.request import Operator, PauliString
 from bondchain.readout.steps import LEFT, RIGHT, BraHalf, BraSite, Extent, Resting, Step, WalkState
@@ -39,12 +40,6 @@ from bondchain.readout.walks import Walk
 from bondchain.system.claims import claim
 
 BRANCHES_PER_WALK = 32  # Each walk starts at site 0, so fewer would repeat that part too often.
-_PAULIS: dict[str, list[list[complex]]] = {
-    "I": [[1, 0], [0, 1]],
-    "X": [[0, 1], [1, 0]],
-    "Y": [[0, -1j], [1j, 0]],
-    "Z": [[1, 0], [0, -1]],
-}
 
 Scaled = list[tuple[Environment, int]]  # A sum of environments, each times 2 to the power of its exponent.
 
@@ -80,7 +75,10 @@ class MatrixElements:
     """The walks for some operators, and how their findings add up."""
 
     def __init__(self, operators: dict[str, Operator], site_count: int) -> None:
-        self._operators = operators
+        self._operators = operators = {
+            name: [each for term in terms for each in plain_products(*term)]
+            for name, terms in operators.items()
+        }
         strings = {string for terms in operators.values() for _, string in terms if string}
         # The two directions run side by side until they meet. So the overlap is closed near the middle.
         ends = sorted({string[-1][0] for string in strings}) or [site_count // 2]
@@ -276,7 +274,7 @@ def _in_tiers(terms: Scaled) -> Scaled:
 @lru_cache(maxsize=4096)
 def _operator(letter: str, bra_axis: Axis, ket_axis: Axis) -> list[list[complex]]:
     """The user's Pauli matrix between the two stored bases, [bra, ket]. Rounding must not fill its zeros."""
-    (of_bra, of_ket), pauli = basis_matrices(np.array([bra_axis, ket_axis])).tolist(), _PAULIS[letter]
+    (of_bra, of_ket), pauli = basis_matrices(np.array([bra_axis, ket_axis])).tolist(), MATRICES[letter]
 
     def entry(bra: int, ket: int) -> complex:
         a, b, c, d = (

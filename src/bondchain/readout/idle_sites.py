@@ -20,13 +20,13 @@ _OF_IDLE_BOND = {
 
 
 def without_idle_sites(quantities: Quantities, places: Sequence[int]) -> Quantities:
-    """On such a site Z is 1, and X and Y are 0."""
+    """On such a site Z and |0><0| are 1, and all other letters are 0."""
     if not places:
         return quantities
     site_at = {place: site for site, place in enumerate(places)}
 
     def narrowed(weight: float, string: PauliString) -> tuple[float, PauliString]:
-        if any(letter != "Z" and place not in site_at for place, letter in string):
+        if any(letter not in "Zh" and place not in site_at for place, letter in string):
             return 0.0, ()
         return weight, tuple((site_at[place], letter) for place, letter in string if place in site_at)
 

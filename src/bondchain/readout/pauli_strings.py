@@ -32,7 +32,7 @@ from msgspec import UNSET, Struct
 from bondchain.mps.basis import USERS_AXIS, Axis, basis_rotations
 from bondchain.mps.contraction import IDENTITY, Contractions, Operand, weights_of
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.readout import environment
+from bondchain.readout import environment, ladders
 from bondchain.readout.environment import Environment
 from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_local, one_qubit_paulis
 from bondchain.readout.point import Correlations
@@ -53,6 +53,7 @@ class OpenString(Struct, frozen=True, eq=False):
     # If the first letter stands for X + iY: which of the two each closing belongs to.
     first_letters: str = ""
     direction: int = 1  # A site's place is its index times this.
+    is_whole: bool = False  # It is a product of ladder operators, and has one closing: see ladders.py.
 
     @property
     def first(self) -> int:
@@ -73,7 +74,11 @@ class PauliMeans:
     def __init__(self, quantities: Quantities, local: LocalReader) -> None:
         self._quantities, strings = quantities, quantities.pauli_strings()
         positions = {string: local.position_of(string) for string in strings if is_local(string)}
-        served = _in_either_direction(strings - positions.keys())
+        whole = sorted(filter(ladders.is_whole, strings))
+        served = _in_either_direction(strings.difference(positions, whole))
+        served |= {
+            OpenString(dict(each[:-1]), each[-1][:1], each[-1][1], is_whole=True): [each] for each in whole
+        }
         self._table_rows = {key: _open_strings_for_table(t) for key, t in quantities.correlations.items()}
         self.walks = _share_walks(
             [*served, *(row.string for rows in self._table_rows.values() for row in rows)]
@@ -251,7 +256,9 @@ class PauliWalk(Walk):
             if covered := range(max(start, each.first), min(stop, each.last + 1)):
                 own = sites[covered.start - start : covered.stop - start]
                 if covered.start == each.first:
-                    are_hermitian[at] = not (each.first_letters or _moves_charge_one_way(each, own[0]))
+                    are_hermitian[at] = not (
+                        each.is_whole or each.first_letters or _moves_charge_one_way(each, own[0])
+                    )
                 values, environments[at] = _follow(each, are_hermitian[at], environments[at], own, threads)
                 closed_at = np.array(each.closing_sites[each.closings_in(covered)], int) - start
                 found[at] = np.concatenate([found[at], values / norms[closed_at]])
@@ -316,8 +323,10 @@ def _follow(
         tensor, far_half = resting.site.tensor, resting.crossed[far].half
         if place == last and ends_in_one_letter:
             assert far_half and carried is not None
-            ending = close[far](far_half, tensor, _operator(letters[-1], resting.axis, far))
-            joins[place] = work.join(carried, ending)
+            ending = close[far](
+                far_half, tensor, _operator(letters[-1], resting.axis, far), is_hermitian=not string.is_whole
+            )
+            joins[place] = work.join(carried, ending, is_adjoint=not string.is_whole)
             break
         half: Operand
         if carried is None:
@@ -329,7 +338,7 @@ def _follow(
         if place < last:
             letter = string.letters.get(place)
             operator = _operator(letter, resting.axis, near) if letter else IDENTITY
-            if carried is None and not is_hermitian:
+            if carried is None and not is_hermitian and not string.is_whole:
                 first_letters = "XY" if string.first_letters else string.letters[place]
                 operator = _first_operator(first_letters, resting.axis, near)
             # It is rescaled as the traversal was here, so that the same norms serve.
@@ -338,6 +347,9 @@ def _follow(
 
     results = work.run(threads)
     densities = results.numbers[[joins[index] for index in closing_sites]]
+    onward = results.tensor(-1) if stop <= last else None
+    if string.is_whole:
+        return densities[:, 0, 0].real + 0.0, onward
     if not is_hermitian:
         densities = _hermitian_parts(densities, string.first_letters[closings])
     paulis = one_qubit_paulis(densities)
@@ -346,7 +358,7 @@ def _follow(
     values = paulis[np.arange(len(letters)), np.array([LETTERS.index(each) for each in letters], int)]
     if ends_in_one_letter:
         values[-1] = densities[-1, 0, 0].real + 0.0
-    return values, results.tensor(-1) if stop <= last else None
+    return values, onward
 
 
 def _hermitian_parts(densities: Array, first_letters: str) -> Array:
@@ -359,7 +371,7 @@ def _hermitian_parts(densities: Array, first_letters: str) -> Array:
 @lru_cache(maxsize=1024)
 def _operator(letter: str, axis: Axis, side: int) -> bytes:
     """For closing a half of this side."""
-    matrix = stored_pauli(letter, axis)
+    matrix = stored_pauli(letter, axis) if letter in "XYZ" else _stored_ladder(letter, axis)
     return weights_of(matrix if side == LEFT else matrix.T)
 
 
@@ -379,3 +391,10 @@ def stored_pauli(letter: str, axis: Axis) -> Array:
     terms = basis_rotations(np.array([axis]))[0, LETTERS.index(letter), 1:].tolist()
     x, y, z = (term if abs(term) > ROUNDING else 0.0 for term in terms)
     return np.array([[z, complex(x, -y)], [complex(x, y), -z]])
+
+
+def _stored_ladder(letter: str, axis: Axis) -> Array:
+    """It is half the sum of two Pauli matrices, or of one and the identity, each times a power of i."""
+    stored = {"I": np.eye(2)} | {each: stored_pauli(each, axis) for each in "XYZ"}
+    shares = {each: np.vdot(ladders.MATRICES[each], ladders.MATRICES[letter]) / 2 for each in stored}
+    return np.asarray(sum(shares[each] * matrix for each, matrix in stored.items()))

@@ -34,6 +34,7 @@ MAX_WEIGHT = 1e100  # Of one observable, in sum. Errors need its square, which m
 MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
 LETTER_BITS = {"X": 1, "Y": 2, "Z": 4}  # A set of Pauli letters is the sum of these.
+_STRING_BITS = LETTER_BITS | dict.fromkeys("nh", 4) | dict.fromkeys("+-j", 3)  # See ladders.py.
 ALL_LETTERS = "XYZ"
 LEAST_IMAGINARY_SHARE = 1e-12  # Of a string's weights. An imaginary part that is smaller is only rounding.
 SEED_BYTES = 6  # Of a seed that we choose. Readers of JSON that have only doubles keep it exactly.
@@ -41,7 +42,7 @@ SEED_BYTES = 6  # Of a seed that we choose. Readers of JSON that have only doubl
 CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f]|\r(?!\n)")
 
 T = TypeVar("T")
-Factor = tuple[int, str]  # A qubit, and "X", "Y" or "Z".
+Factor = tuple[int, str]  # A qubit, and "X", "Y" or "Z"; or a letter of a whole product: see ladders.py.
 PauliString = tuple[Factor, ...]  # In order of qubit. The identity is ().
 PauliSum = list[tuple[float, PauliString]]
 Operator = list[tuple[complex, PauliString]]  # If it is Hermitian, all its weights are floats.
@@ -274,7 +275,7 @@ def letters_of(term: Term) -> ConeLetters:
     if isinstance(term, Counted):
         letters = sum(LETTER_BITS[letter] for letter in term.letter)
         return tuple((qubit, letters) for qubit in sorted(term.qubits))
-    return tuple((qubit, LETTER_BITS[letter]) for qubit, letter in term)
+    return tuple((qubit, _STRING_BITS[letter]) for qubit, letter in term)
 
 
 def all_letters(terms: Iterable[ConeLetters]) -> ConeLetters:
@@ -430,11 +431,10 @@ def part_names(name: str) -> tuple[str, str]:
 def parse_operators(texts: tuple[str, ...], qubit_count: int) -> dict[str, Operator]:
     """By name. With none, Z on every qubit. Callers share the answer, and must not change it."""
     parsed: dict[str, Operator] = {}
-    room = _Room()
-    for text in texts or [f"Z{qubit}" for qubit in range(qubit_count)]:
-        _add_named(
-            parsed, observable_name(text), parse_observable(text.rpartition("=")[2], qubit_count, room)
-        )
+    texts = texts or tuple(f"Z{qubit}" for qubit in range(qubit_count))
+    sums = _parse_sums([text.rpartition("=")[2] for text in texts], qubit_count)
+    for text, terms in zip(texts, sums, strict=True):
+        _add_named(parsed, observable_name(text), terms)
     return parsed
 
 
@@ -460,19 +460,51 @@ def _add_named(parsed: dict[str, T], name: str, terms: T) -> None:
 class _Room:
     """How many terms and letters the observables may still have."""
 
-    def __init__(self) -> None:
-        self._terms, self._letters = MAX_TERMS, MAX_LETTERS
+    def __init__(self, keeps_products_whole: bool) -> None:
+        self._terms, self._letters, self.keeps_products_whole = MAX_TERMS, MAX_LETTERS, keeps_products_whole
+        self.has_products = False
+
+    @property
+    def is_exceeded(self) -> bool:
+        return min(self._terms, self._letters) < 0
 
     def take(self, term_count: int, letters_each: int) -> None:
         self._terms, self._letters = self._terms - term_count, self._letters - term_count * letters_each
-        if min(self._terms, self._letters) < 0:
+        if self.is_exceeded:
             limit = f"{MAX_TERMS:,} terms" if self._terms < 0 else f"{MAX_LETTERS:,} Pauli letters"
             raise BadInput(f"the observables have more than {limit}.", "ask for a correlation table.")
 
+    def written_out(self, product: list[Factor], highest_qubit: int) -> Operator:
+        """Writing a string out also takes time in proportion to its highest qubit."""
+        self.has_products, count = True, ladders.most_terms(product)
+        if self.keeps_products_whole:
+            count = min(count, 2**ladders.MOST_LOCAL_FACTORS)
+        self.take(count, ladders.most_letters(product) + highest_qubit // 256)
+        return ladders.whole_terms(product) if self.keeps_products_whole else ladders.pauli_terms(product)
 
-def parse_observable(text: str, qubit_count: int, room: _Room | None = None) -> Operator:
+
+def parse_observable(text: str, qubit_count: int) -> Operator:
     """Parse a weighted sum of products of Pauli matrices and ladder operators."""
-    name, terms, at, room = f"observable {_quote(text)}", Operator(), 0, room or _Room()
+    return _parse_sums([text], qubit_count)[0]
+
+
+def _parse_sums(texts: Sequence[str], qubit_count: int) -> list[Operator]:
+    """Products become Pauli strings if all of those fit, as they share work and cancel. Else they stay whole.
+
+    Stored results have probes and standard errors for just these strings, so the choice must not change.
+    """
+    room = _Room(keeps_products_whole=False)
+    try:
+        return [_parse_sum(text, qubit_count, room) for text in texts]
+    except BadInput:
+        if not (room.is_exceeded and room.has_products):
+            raise
+    room = _Room(keeps_products_whole=True)
+    return [_parse_sum(text, qubit_count, room) for text in texts]
+
+
+def _parse_sum(text: str, qubit_count: int, room: _Room) -> Operator:
+    name, terms, at = f"observable {_quote(text)}", Operator(), 0
     while at < len(text):
         term = _TERM.match(text, at)  # It needs a weight or a factor; and a sign, unless it is the first.
         if not term or not (term["weight"] or term["factors"]) or (at and not term["sign"]):
@@ -488,9 +520,7 @@ def parse_observable(text: str, qubit_count: int, room: _Room | None = None) -> 
         else:
             highest = max(qubit for qubit, _ in factors)
             _check_qubits(name, [highest], qubit_count)
-            # Writing a string out also takes time in proportion to its highest qubit.
-            room.take(ladders.most_terms(factors), ladders.most_letters(factors) + highest // 256)
-            terms += [(weight * factor, string) for factor, string in ladders.pauli_terms(factors)]
+            terms += [(weight * factor, string) for factor, string in room.written_out(factors, highest)]
         at = term.end()
     if not set(text) & set("IXYZScn"):
         raise BadInput(f"{name} has no Pauli letter.", _OBSERVABLE_FIX)
