@@ -74,6 +74,44 @@ It added P43 (1 frozen worker of a killed node) and P67 (1 revoked machine that 
 - P37: a `submit` command took 35 s, beginning 49 s after the last fault. That is like the known issue of a starved leader.
 - "Lenders were met at their work, but no result counts a lent part." The only lender met was drained before its offer, so perhaps none was lent.
 
+## Again, at commit 1bb6fe4f
+
+Another such model had under an hour, on five cores that its clusters shared. Again no confirmed data was lost, and no result was wrong.
+
+| Record | Cluster | Faults | What it has |
+|---|---|---|---|
+| The audit, seed 931 | etcd, racks, 5 nodes | 30 | 26,780 calls, 530 jobs, 384 results, 739 checkpoints, 71 restarts |
+| Commands, seed 941, in an altered copy that also recomputes, prioritises and fetches checkpoints | etcd, 3 racks, 5 nodes | 35, with jumping dates, lost racks, and notice beside sick disks | 143 jobs, 287 results, 176 kept states |
+| *Tight*: 700 or 1,200 qubits at cap 96, beside tiny jobs | etcd, 3 nodes of 384 MiB | Notice, drains, a kill, and full and hung disks | A status each second, of 4 runs. None ran to its end, so no bits were compared |
+| *Operator*: one scripted walk | etcd with racks; SQLite | As below | Values and Schmidt values of up to 4 results, fetched again after each step |
+
+The scripts of the last three were not kept. The table has the promises that were broken, or were checked for the first time.
+
+| Id | Cases | Verdict, and the parts that were not checked |
+|---|---|---|
+| P46, P37 | An idle leader's disk: 2 failing, 1 read-only | **Broken**: [it goes on leading][idle]. Under load its file keeper meets the error, so no load shows this |
+| P35 | Notice with slow links; Tight | **Broken** [while last copies move][rests], and for up to 53 s [by a load on a full disk][loads] |
+| P38 | 2 runs resumed during such a notice | **Broken**: [memory is blamed][blames] |
+| P8a | 2 lost racks in Operator, 2 in Commands | Held. A new run ended and all results were served |
+| P9b | 2 lost kept states; 65 accepted calls in Commands | Held. Another run's history did not change |
+| P46a | 1 healed disk | Held: it led again 4 s after the others were cut off from the nodes |
+| P47a | 1 restore on only one coordinator | Held. No copy was made while etcd ran |
+| P47b | 2 of 3 members without their disks | Held: it waited. No other etcd was tried |
+| P50 | 10 jumps of a machine's date, drawn from 5 s to 360 days either way | Held. No monotonic clock jumped |
+| P59 | 2 urgent runs against another owner's 1 | Held: 2 threads each. Room to grow was not checked |
+| P67a | 1 change of keys | Held for runs and a token. Expiry was not checked |
+| P73a | 1 wrong backup, then the right one | Held. No disks, marks or drains were mixed up |
+| P73b | 1 SQLite store without its log | Held: it did not lead. No store was full |
+| P86 | 1 missing kept state | Held. No other part was missing |
+| P94 | 17 checkpoints, of plain runs, ladders or climbs | Held: the reference went on to the same values and truncation error |
+| P101, P102 | 1 damaged backup; 3 restores | Held. No foreign, blank or later backup was tried |
+| P108 | 3 tiny jobs beside gates of 4 s on the only thread | Held: each ended within 0.5 s. Memory was ample |
+| P112 | 2 lost racks of 2 machines | A third copy was made. Repairs took 2.7 and 5.7 s, which a grace period of 3 s cannot tell from waiting for it |
+
+The audit had five breaches, and was not run again. Its seed draws a climb to caps above 400, and two of those had not ended in 400 s, though they got on.
+Four of its disks of 1 GiB filled meanwhile, and a drain still had 16 copies on each machine after 120 s. That drain also cost one restart, for "a very slow link".
+Later, 60 s of notice were too short for two of three machines, as the leader died. The last two were not traced.
+
 ## Not checked
 
 | Why | Id |
@@ -84,10 +122,14 @@ It added P43 (1 frozen worker of a killed node) and P67 (1 revoked machine that 
 | It needs hostile input, or a look inside a host | P62a, P62b, P62c, P63a, P63c, P63d, P63e, P64, P64a, P64b, P64c, P65, P90, P90a, P90b, P91, P91a, P92 |
 | It needs another release, Slurm, `--dir` or a browser | P15a, P33b, P69, P70, P70a, P70b, P71, P71a, P71b, P81, P83, P93 |
 | It needs more machines or time, or is about design | B10, B11, B12, B13, B14, P46b, P51a, P72, P113 |
-| A record could, but these had no such fault, call or check | P8a, P9b, P45a, P46a, P47a, P47b, P50, P59, P64d, P67a, P73a, P73b, P73c, P86, P94, P101, P102, P108, P112, P123 |
+| A record could, but these had no such fault, call or check | P45a, P64d, P73c, P123 |
 
 [list]: ../bugs/states/a-list-without-its-state-blamed-sound-nodes.md
 [reads]: ../bugs/disks/a-disk-whose-reads-hung-went-unnoticed.md
 [stray]: ../bugs/backups/a-deleted-sweep-stayed-on-the-disks.md
 [copies]: ../bugs/states/a-list-left-its-state-on-every-machine.md
 [status]: ../bugs/hangs-and-status/an-adopted-result-had-a-false-status.md
+[idle]: ../../tests/open_bugs/faults/idle_leader_keeps_its_failing_disk.py
+[rests]: ../../tests/open_bugs/faults/run_that_waits_for_last_copies_is_called_running.py
+[loads]: ../../tests/open_bugs/faults/run_that_cannot_load_is_called_running.py
+[blames]: ../../tests/open_bugs/faults/sound_node_is_blamed_while_last_copies_move.py
