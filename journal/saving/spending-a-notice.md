@@ -34,6 +34,6 @@ Those without a result were judged from the code.
 
 ## What is left
 
-- A hand-over [waits for last copies](../bugs/notice/handed-over-sites-crowded-out-last-copies.md), but one that has begun is not held back for files that become last copies later.
+- A hand-over [waits for last copies](../bugs/notice/handed-over-sites-crowded-out-last-copies.md), [even if it has begun](../bugs/notice/a-begun-hand-over-crowded-out-last-copies.md), and so may not end in time.
 - Drains and the repair of strays have time, and keep their rare races with nothing called off.
 - Rescued copies stay until their run or checkpoint is deleted. The next stop then need not copy them.

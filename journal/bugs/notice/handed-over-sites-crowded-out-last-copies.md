@@ -14,4 +14,4 @@
 
 **Cost.** A reboot's hand-over may begin up to 3 s later, and its runs rest meanwhile. If last copies take nearly all of the notice, the runs on that machine go back to their checkpoints.
 
-**Left.** Files that become last copies after the hand-over has begun share the link with what remains of it: `tests/open_bugs/saving/begun_hand_over_crowds_out_last_copies.py`. A link would need a window in bytes, which it could close.
+**Since.** A hand-over that has begun [is now stopped too](a-begun-hand-over-crowded-out-last-copies.md).

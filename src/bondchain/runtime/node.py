@@ -33,7 +33,7 @@ from bondchain.mps.loans import BadParcel
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.watch import Stopped
 from bondchain.protocol.bounds import MOST_BYTES
-from bondchain.protocol.effects import LogBug, Quit, Send, Tick
+from bondchain.protocol.effects import DropPackets, LogBug, Quit, Send, Tick
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
 from bondchain.protocol.node.node import Node
@@ -294,6 +294,8 @@ class NodeProcess:
                         if tracer:
                             tracer.passed(message)
                         to_flush.append(self._post(address, message))
+                    case DropPackets(address):
+                        self._peers.drop_packets(address)
                     case ComputeTask() if as_worker and own is None:
                         own = effect
                     case ComputeTask():

@@ -56,6 +56,21 @@ def test_a_large_site_gets_time_before_its_link_is_called_silent():
     assert (sender.unanswered_s(due_s - 1), sender.unanswered_s(due_s + 3)) == (0, 3)
 
 
+def test_a_held_link_sends_no_payload_and_is_not_silent_and_later_delivers_all():
+    sender, receiver = Link(), Link()
+    dropped = sender.send(payload(0), 0.0).payload
+    sender.is_held = True
+    assert sender.send(waiting := payload(1), 0.0) is None
+
+    def ask(now_s):
+        receiver.receive(sender.tick(now_s), now_s)
+        return [packet.payload for packet in sender.receive(receiver.tick(now_s), now_s)[1]]
+
+    assert ask(10.0) == [] and not sender.unanswered_s(10.0)
+    sender.is_held = False
+    assert ask(11.0) == [dropped, waiting]
+
+
 @given(
     st.lists(st.tuples(st.sampled_from(["send", "tick", "deliver", "double", "lose"]), st.integers(0, 99)))
 )

@@ -106,6 +106,30 @@ def test_a_peer_that_does_not_read_blocks_no_sender_and_later_gets_all_in_order(
     assert [contents(arrived.get(timeout=60)) for _ in sent[1:]] == [contents(each) for each in sent[1:]]
 
 
+def test_dropped_packets_never_arrive_and_hold_up_no_later_one():
+    arrived, may_read, has_ended = SimpleQueue(), threading.Event(), threading.Event()
+
+    def deliver(message: Envelope) -> None:
+        arrived.put(message.packet.transmission)
+        may_read.wait()
+
+    def serve(stream: Stream) -> None:
+        with suppress(OSError):
+            receive_messages(deliver, stream)
+        has_ended.set()
+
+    address, peers = listen(serve), Peers(SENDER)
+    peers.post(address, envelope(1, 2)).flush()
+    assert arrived.get(timeout=60) == 1
+    for transmission in 2, 3:  # Each is far more than the sockets hold.
+        peers.post(address, envelope(transmission, 1200)).flush()
+    peers.drop_packets(address)
+    peers.post(address, envelope(4, 2)).flush()
+    assert arrived.get(timeout=60) == 4
+    may_read.set()
+    assert has_ended.wait(60) and arrived.empty()
+
+
 def test_a_backlog_counts_as_moving_only_while_its_bytes_cross():
     streams, has_ended = SimpleQueue(), threading.Event()
 

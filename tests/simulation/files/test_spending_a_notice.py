@@ -159,6 +159,34 @@ def test_sites_are_handed_over_once_last_copies_have_arrived_or_cannot(copying_s
         assert runs[job].attempt == 1
 
 
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_a_begun_hand_over_makes_way_for_files_that_become_last_copies(is_suspended, monkeypatch):
+    """m2 has their other copies, and loses them, or gets notice too."""
+    with scene(machine_count=3, grace_s=300.0) as cluster:
+        cluster.world.run_for(5)
+        cluster.only_keep_files("n0")
+        command(cluster, Declare("m0", "draining"))
+        states = [file for file in finished_runs(cluster, 1) if "/checkpoint-" in file]
+        job = start_a_job(cluster, 40, checkpoint_every_s=1000)
+        command(cluster, Declare("m0", "serving"))
+        cluster.world.run_for(10)
+        assert states and all(sound_holders(cluster, file) == ["m1", "m2"] for file in states)
+        link = NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / 21, only_from="m1")
+        link.carry_packets_too(weight=20)
+        were_let_go, runs = give_notice(cluster, ["m1"], NOTICE_S), cluster.observer.ledger.runs
+        cluster.until(lambda: "n1" not in runs[job].plan.layout.by_node)
+        cluster.world.run_for(1)
+        take_from(cluster, "m0", states), take_from(cluster, "m2", states)
+        if is_suspended:
+            give_notice(cluster, ["m2"], 600.0)
+        cluster.until(lambda: were_let_go or all(sound_holders(cluster, file) != ["m1"] for file in states))
+        assert not were_let_go
+        link.bytes_per_s = 1e9
+        assert cluster.until(lambda: were_let_go) == {"m1": True}
+        cluster.world.run_for(15)
+        assert runs[job].attempt == 1
+
+
 def test_reading_the_copies_that_stay_takes_no_syncs():
     """With thousands of small files, those would use up the notice."""
     with scene(machine_count=2) as cluster:

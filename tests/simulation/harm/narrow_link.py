@@ -1,6 +1,8 @@
 """A link that all fetches of files share equally. Without it, the simulator copies any file in a moment."""
 
 from bondchain.protocol.files import FetchError, size_of
+from bondchain.protocol.messages import Envelope
+from bondchain.protocol.node.link import size_bytes
 from bondchain.protocol.tasks import FetchFile, TaskDone
 from tests.simulation.harness.processes import Process
 
@@ -12,6 +14,8 @@ class NarrowLink:
         """With `only_to` or `only_from`, it is the link of that one machine."""
         self.bytes_per_s = bytes_per_s
         self._left_bytes = {}  # By process and task.
+        self._network, self._sender = cluster.network, only_from
+        self._send = cluster.network.send
         do_task = Process._do_task
 
         def once_it_has_crossed(process, task):
@@ -36,11 +40,30 @@ class NarrowLink:
     def crossing_files(self):
         return {task.transfer.name for (_, task), left in self._left_bytes.items() if left > 0}
 
+    def carry_packets_too(self, weight):
+        """Those from its machine, as if so many times as large. All to one address count as one fetch."""
+
+        def send(source, address, message):
+            if source == self._sender and isinstance(message, Envelope):
+                left_bytes = weight * size_bytes(message.packet.payload) if message.packet.payload else 0
+                self._network.queues.setdefault((source, address), []).append([left_bytes, message])
+            else:
+                self._send(source, address, message)
+
+        self._network.send = send
+
     def _carry(self):
         while True:
             crossing = [key for key, left in self._left_bytes.items() if left > 0 and key[0].alive]
+            queues = self._network.queues.items()
+            own = {address: queue for (source, address), queue in queues if queue and source == self._sender}
+            share_bytes = self.bytes_per_s * STEP_S / max(1, len(crossing) + len(own))
+            for address, queue in own.items():
+                queue[0][0] -= share_bytes
+                while queue and queue[0][0] <= 0:
+                    self._send(self._sender, address, queue.pop(0)[1])
             for key in crossing:
-                self._left_bytes[key] -= self.bytes_per_s * STEP_S / len(crossing)
+                self._left_bytes[key] -= share_bytes
                 task = key[1]
                 task.watch.term_count = int(size_of(task.transfer.name) - max(0, self._left_bytes[key]))
             yield STEP_S

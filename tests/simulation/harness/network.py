@@ -41,6 +41,7 @@ class Network:
         self.deaf, self.mute = Counter(), Counter()
         self.closed_ports = set()  # The addresses of nodes that were killed with their supervisors.
         self.rejected = Counter()  # The addresses for which a firewall refuses calls.
+        self.queues = {}  # The packets that wait for a narrow link, by their machine and their address.
 
     def refuses(self, address):
         return address in self.closed_ports or self.rejected[address] > 0

@@ -8,7 +8,17 @@ from itertools import count
 from random import Random
 
 from bondchain.errors import OutOfMemory
-from bondchain.protocol.effects import CallRefused, Commit, Committed, Deposed, Elected, LogBug, Send, Tick
+from bondchain.protocol.effects import (
+    CallRefused,
+    Commit,
+    Committed,
+    Deposed,
+    DropPackets,
+    Elected,
+    LogBug,
+    Send,
+    Tick,
+)
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
@@ -108,6 +118,8 @@ class Process:
             if isinstance(effect, Send):
                 self.cluster.network.send(self.machine.name, effect.address, effect.message)
                 self._hear_of_refusal(effect.address)
+            elif isinstance(effect, DropPackets):
+                self.cluster.network.queues.pop((self.machine.name, effect.address), None)
             elif isinstance(effect, HoldWork):
                 self.after(READING_S, self.feed, TaskDone(effect, self._perform(effect)))
             elif isinstance(effect, Task) and not isinstance(effect, ComputeTask):

@@ -21,8 +21,8 @@ it: no other shard is fetched from there, and fetches that are no longer ordered
 run's own checkpoints make way for its next: an older one always, and the newest only once it has had half of
 the notice, and has shown that it cannot arrive. The first seconds show nothing, as races slow them.
 
-Sites wait for a reserved link too, and their runs stand still meanwhile (run/haste.py). A hand-over cannot be
-called off, so it also waits a moment for the staying machines to show that they have the saved shards.
+Sites wait for a reserved link too, even in the middle of a hand-over (run/haste.py, node/link.py). At first
+they also wait a moment for the staying machines to show that they have the saved shards.
 """
 
 import math

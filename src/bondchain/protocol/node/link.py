@@ -8,13 +8,17 @@ on its way. When the peer is quiet, an empty packet asks for that evidence.
 Only a *window* of payloads is on the wire at once, and the rest wait their turn. So a move of very many sites
 neither overflows a socket's queue, nor keeps either node from answering. Nothing here limits how much may
 wait: each site is in at most one link, once, and the walks of a reading take turns (readout/reading.py).
+
+While a machine under notice has last copies to send, its links are *held*: they carry only empty packets.
+Payloads that are still on their way are dropped, and are later sent again like any that were lost.
 """
 
-from collections import OrderedDict, defaultdict, deque
+import math
+from collections import OrderedDict, deque
 
 from msgspec import Struct
 
-from bondchain.protocol.effects import Send
+from bondchain.protocol.effects import DropPackets, Send
 from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S
@@ -25,6 +29,7 @@ ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small pac
 SHARERS, LEAST_BYTES_PER_S = 3, 5e4
 LARGE_PAYLOAD_BYTES = 2**24  # Even a sound link may take seconds over a few of these.
 WINDOW_PAYLOADS = 1024  # Encoding so many takes about one tick.
+DROP_AFTER_S = 0.5  # A small file holds a link for less, and is not worth the bytes that would be lost.
 
 
 class _Unacknowledged(Struct):
@@ -43,13 +48,14 @@ class Link:
         self._unacknowledged: OrderedDict[int, _Unacknowledged] = OrderedDict()
         self._unsent: deque[Payload] = deque()  # The last few of those `sent`, while the window is full.
         self._transmission = self._echo = 0  # Our newest, and the peer's.
+        self._echoed = 0  # The newest of ours that the peer has seen.
         self.slowest_bytes_per_s = SLOWEST_BYTES_PER_S  # At this speed it is never called silent.
-        self._owes_reply = False
+        self.is_held = self._owes_reply = False
         self._answered_s = self._asked_s = 0.0
 
     @property
     def settled(self) -> bool:
-        return not self._unacknowledged
+        return not (self._unacknowledged or self._unsent)
 
     @property
     def unacknowledged_bytes(self) -> int:
@@ -66,11 +72,15 @@ class Link:
             self._answered_s = now_s
         self.sent += 1
         self._unsent.append(payload)
-        return self._transmit_next() if len(self._unacknowledged) < WINDOW_PAYLOADS else None
+        return self._transmit_next() if self._may_transmit_next() else None
 
     def receive(self, packet: Packet, now_s: float) -> tuple[Payload | None, list[Packet]]:
         """Return the packet's payload if it is new, and the packets that must be sent now."""
         self._echo = max(self._echo, packet.transmission)
+        if packet.echo > self._echoed:
+            self._echoed = packet.echo
+            if self.is_held:  # The peer has nothing to acknowledge, so it is enough that it hears us.
+                self._answered_s = now_s
         self._owes_reply |= packet.wants_reply
         is_new = packet.number > self.received and packet.number not in self._also_received
         if is_new:
@@ -85,11 +95,11 @@ class Link:
             if number <= packet.received or number in also_received:
                 del self._unacknowledged[number]
                 self._answered_s = now_s
-            elif waiting.transmission < min(packet.echo, newest):
+            elif waiting.transmission < min(packet.echo, newest) and not self.is_held:
                 due.append(self._transmit(number))
             else:
                 break  # The peer had seen nothing later than this.
-        while self._unsent and len(self._unacknowledged) < WINDOW_PAYLOADS:
+        while self._unsent and self._may_transmit_next():
             due.append(self._transmit_next())
         return (packet.payload if is_new else None), due
 
@@ -105,6 +115,9 @@ class Link:
         if self.settled or now_s - self._answered_s < ASK_AFTER_S:
             return 0.0
         return max(0.0, now_s - self._answered_s - self.unacknowledged_bytes / self.slowest_bytes_per_s)
+
+    def _may_transmit_next(self) -> bool:
+        return not self.is_held and len(self._unacknowledged) < WINDOW_PAYLOADS
 
     def _transmit_next(self) -> Packet:
         number = self.sent - len(self._unsent) + 1
@@ -132,7 +145,8 @@ class Links:
         self._attempt, self._clock = attempt, attempt.node.clock
         # A node can leave an attempt and join it again. The version at which it joined tells the two apart.
         self._own_end = attempt.node.name, attempt.plan.participants[attempt.node.name].joined
-        self.by_peer: dict[tuple[str, int], Link] = defaultdict(Link)
+        self.by_peer: dict[tuple[str, int], Link] = {}
+        self._are_held, self._drop_at_s = False, math.inf
 
     @property
     def are_settled(self) -> bool:
@@ -165,6 +179,13 @@ class Links:
         for peer in [peer for peer in self.by_peer if not self._takes_part(*peer)]:
             del self.by_peer[peer]
 
+    def hold(self, are_held: bool) -> None:
+        if are_held != self._are_held:
+            self._are_held = are_held
+            self._drop_at_s = self._clock.now_s + DROP_AFTER_S if are_held else math.inf
+            for link in self.by_peer.values():
+                link.is_held = are_held
+
     def note_move(self) -> None:
         """The sites that a new layout gives to other nodes have just been sent off."""
         for link in self.by_peer.values():
@@ -172,7 +193,7 @@ class Links:
 
     def send(self, name: str, payload: Payload) -> None:
         peer = name, self._attempt.plan.participants[name].joined
-        if packet := self.by_peer[peer].send(payload, self._clock.now_s):
+        if packet := self._link_to(peer).send(payload, self._clock.now_s):
             self._post(peer, packet)
 
     def open(self, envelope: Envelope) -> Payload | None:
@@ -184,12 +205,14 @@ class Links:
             return None  # From before a restart: that history no longer exists.
         if not self._takes_part(*peer):
             return None  # The sender has left the attempt, and we had acknowledged all its payloads by then.
-        payload, due = self.by_peer[peer].receive(envelope.packet, self._clock.now_s)
+        payload, due = self._link_to(peer).receive(envelope.packet, self._clock.now_s)
         for packet in due:
             self._post(peer, packet)
         return payload
 
     def tick(self) -> None:
+        if self._clock.now_s >= self._drop_at_s:
+            self._drop_what_is_on_its_way()
         measured, slowest = self._attempt.node.link, SLOWEST_BYTES_PER_S
         if measured and measured.bytes_per_s < slowest:
             slowest = max(LEAST_BYTES_PER_S, measured.bytes_per_s / SHARERS)
@@ -197,6 +220,18 @@ class Links:
             link.slowest_bytes_per_s = slowest
             if packet := link.tick(self._clock.now_s):
                 self._post(peer, packet)
+
+    def _drop_what_is_on_its_way(self) -> None:
+        self._drop_at_s, participants = math.inf, self._attempt.plan.participants
+        for (name, _), link in self.by_peer.items():
+            if link.unacknowledged_bytes:
+                self._attempt.node.effects.append(DropPackets(participants[name].address))
+
+    def _link_to(self, peer: tuple[str, int]) -> Link:
+        if (link := self.by_peer.get(peer)) is None:
+            link = self.by_peer[peer] = Link()
+            link.is_held = self._are_held
+        return link
 
     def _takes_part(self, name: str, joined: int) -> bool:
         participant = self._attempt.plan.participants.get(name)

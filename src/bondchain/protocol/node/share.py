@@ -51,6 +51,7 @@ class RunShare:
 
     def follow(self, assignment: Assignment) -> None:
         self.assignment, plan = assignment, assignment.plan
+        self.links.hold(self._node.name in assignment.held_senders)
         if plan is not None and plan.version > self.attempt.plan.version:
             has_new_layout = plan.epoch > self.attempt.plan.epoch
             self.attempt.plan = plan

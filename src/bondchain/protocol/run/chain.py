@@ -168,11 +168,15 @@ class RunController(Controller):
             hurried=hurried,
             saved_layer=restart_point(saved).layer,
             must_rest=self._must_rest(run),
+            held_senders=self._held_senders(run),
         )
+
+    def _held_senders(self, run: Run) -> tuple[str, ...]:
+        return haste.held_senders(run.plan, self.progress, self._roster) if run.plan else ()
 
     def _must_rest(self, run: Run) -> bool:
         plan = run.plan if self.state is RunState.RUNNING else None
-        return plan is not None and haste.must_sites_wait(plan, self.progress, self._roster)
+        return plan is not None and any(name in plan.layout.by_node for name in self._held_senders(run))
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:

@@ -43,11 +43,17 @@ def held_up_leavers(plan: AttemptPlan, reports: Reports, roster: Roster) -> list
     ]
 
 
-def must_sites_wait(plan: AttemptPlan, progress: Progress, roster: Roster) -> bool:
-    """For a leaver's last copies. No cut moves then, and no gate begins, as gates use the link too."""
-    machines = roster.machines
-    owners = filter(None, (machines.get(who.machine) for who in roster.identities(plan.layout.by_node)))
-    return any(each.is_leaving and progress.held_bytes > each.room_for_sites_bytes for each in owners)
+def held_senders(plan: AttemptPlan, progress: Progress, roster: Roster) -> tuple[str, ...]:
+    """The participants that must leave their machines' links to last copies.
+
+    While one of them owns sites, the run rests: no cut moves, and no gate begins.
+    """
+    return tuple(
+        who.name
+        for who in roster.identities(plan.participants)
+        if (machine := roster.machines.get(who.machine)) and machine.is_leaving
+        if progress.held_bytes > machine.room_for_sites_bytes
+    )
 
 
 def can_leavers_wait(names: list[str], layer: int, progress: Progress, roster: Roster) -> bool:

@@ -38,6 +38,7 @@ from bondchain.runtime.net.stream import (
     HandshakeError,
     Stream,
     Trust,
+    abort,
     call,
     delivery,
     has_hung_up,
@@ -264,10 +265,20 @@ class Peer:
         self._is_closed = True
         self._has_work.set()
 
+    def abort(self) -> None:
+        """Close it, and lose all that has not been delivered."""
+        self._is_due = lambda _: False
+        with suppress(OSError):  # Another thread may close it at any moment.
+            if stream := self._stream:
+                abort(stream.socket)
+        self.close()
+
     def _run(self) -> None:
         pause_s = SHORTEST_PAUSE_S
-        while self._has_work.wait() and not self._is_closed:
+        while self._has_work.wait():
             self._has_work.clear()
+            if self._is_closed:
+                break
             error = self._connect_and_send()
             if isinstance(error, ConnectionRefusedError):
                 self._tell(CallRefused(self._address))
@@ -385,6 +396,11 @@ class Peers:
             peer.receiver = message.receiver
         peer.queue.append((message, self._writer.pieces(message)))
         return peer
+
+    def drop_packets(self, address: str) -> None:
+        """Later ones go over a new stream."""
+        if peer := self._peers.pop((address, "packets"), None):
+            peer.abort()
 
     def moving_backlogs(self) -> set[str]:
         """The nodes to which packets are crawling: protocol/run/slow_links.py says who wants to know."""

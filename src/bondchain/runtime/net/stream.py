@@ -242,6 +242,12 @@ def was_closed_by_peer(connection: socket.socket) -> bool:
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT
 
 
+def abort(connection: socket.socket) -> None:
+    """Wake whoever writes to it, and have closing it discard the bytes that it still holds."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.shutdown(socket.SHUT_RDWR)
+
+
 def delivery(connection: socket.socket) -> tuple[int, int]:
     """How many of our bytes the other side's host has acknowledged, and how many more the socket holds."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_BYTES_ACKED.stop)
