@@ -2,11 +2,12 @@
 
 import threading
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import Mock, call
 
 import pytest
 
 from bondchain.protocol.effects import Send, Tick
+from bondchain.protocol.tasks import FindRoom
 from bondchain.runtime.net import peers
 from bondchain.runtime.node import NodeProcess
 from tests.runtime.net.test_peers import ORDERS, SENDER, envelope
@@ -39,6 +40,19 @@ def test_no_memory_to_write_a_message_only_ends_its_stream(monkeypatch):
     peer._unsent.append(memoryview(b"the rest of a message"))
     peer.flush()
     assert stream.socket.close.called
+
+
+def test_room_for_sites_stays_reserved_until_they_have_come(process):
+    process._kept_bytes, process._node.promised_bytes, process._budget.reserve = 0, 70, lambda size: size
+    process._release_unpromised = partial(NodeProcess._release_unpromised, process)
+    process._feed, process._node.handle.return_value = process.feed, []
+    process._wishes.get.side_effect = [FindRoom(("a-0", 1), 100, memory_bytes=100), EOFError]
+    with pytest.raises(EOFError):
+        NodeProcess._find_room_for_wishes(process)
+    assert process._budget.release.call_args_list == [call(30)]
+    process._node.promised_bytes = 0
+    process.feed(Tick(0.0)), process.feed(Tick(1.0))
+    assert process._budget.release.call_args_list == [call(30), call(70)]
 
 
 @pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)

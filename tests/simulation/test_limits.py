@@ -30,6 +30,12 @@ def test_faults_change_only_the_speed_when_payloads_wait_for_a_links_window(seed
         simulate(seed)
 
 
+@pytest.mark.parametrize("seed", SEEDS[:20])
+def test_faults_change_only_the_speed_when_payloads_wait_for_room(seed):
+    with limits.constants_set_to({"UNASKED_PAYLOAD_BYTES": seed % 2 * 500, "WISH_BYTES": seed % 3 * 500}):
+        simulate(seed)
+
+
 @pytest.mark.parametrize("seed", SEEDS[:30])
 def test_faults_change_only_the_speed_when_a_node_handles_one_site_at_a_time(seed, monkeypatch):
     """Only the loop still gives out two, since a gate with a task of its own needs both of its sites."""

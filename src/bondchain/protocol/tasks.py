@@ -50,6 +50,13 @@ class TaskDone(Struct):
     took_s: float = 0.0
 
 
+class FindRoom(Task):
+    """Reserve its memory, and keep that for as long as the node has promised it: see node/intake.py."""
+
+    peer: tuple[str, int]  # Its name, and the version at which it joined.
+    wish_bytes: int
+
+
 # Computing.
 
 

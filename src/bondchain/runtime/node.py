@@ -4,6 +4,7 @@
     a thread for a peer   gives it that peer's packets
     the workers           do its compute tasks: one on each core, and more for runs beside long gates
     the disk threads      do its other tasks
+    one more thread       waits for the memory that arriving sites need
 
 Whichever thread has an event takes the lock, hands the event to the node, and carries out the effects. So a
 worker that finishes a gate sends its sites and picks up the next gate itself, and wakes nobody.
@@ -40,6 +41,7 @@ from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import (
     ComputeTask,
     FetchFile,
+    FindRoom,
     HoldWork,
     LoadSites,
     ReadBegunBatch,
@@ -138,6 +140,8 @@ class NodeProcess:
         self._awaiting_memory: set[Task] = set()
         self._disk_threads = Threads(DISK_THREADS, "disk")
         self._holding_thread = Threads(1, "holding")  # All the disk's threads may hang.
+        self._wishes: SimpleQueue[FindRoom] = SimpleQueue()
+        self._kept_bytes = 0  # Reserved for payloads that have yet to come.
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         identity = self._node.identity
@@ -155,6 +159,7 @@ class NodeProcess:
         watch_thread_starts()
         with single_threaded():
             self._workers = [start_thread(f"worker {k}", self._work) for k in range(identity.threads)]
+            start_thread("room", self._find_room_for_wishes)
             self._listener.start(services, count_partners=self._count_partners)
             while True:
                 self._feed(self._next_tick())
@@ -302,6 +307,8 @@ class NodeProcess:
                         self._tasks.put(effect)
                     case HoldWork():
                         self._holding_thread.submit(crash_on_error(self._do_task), effect)
+                    case FindRoom() if not effect.is_slight:
+                        self._wishes.put(effect)
                     case Task():
                         self._disk_threads.submit(crash_on_error(self._do_task), effect)
                     case LogBug(run, error):
@@ -310,6 +317,7 @@ class NodeProcess:
                         log.error("a task hangs; leaving, to be started afresh")
                         self._recorder.erase()  # This is no crash, and the task may only be slow.
                         os._exit(1)
+            self._release_unpromised()
             if tracer:
                 tracer.waiting(*self._node.waiting())
                 tracer.worked(since, "deciding")
@@ -327,6 +335,25 @@ class NodeProcess:
             if isinstance(message, Envelope) and (share := self._node.run_shares.get(message.run)):
                 share.fail(error)
             return None
+
+    def _find_room_for_wishes(self) -> None:
+        while True:
+            task = self._wishes.get()
+            try:
+                reserved_bytes = self._budget.reserve(task.memory_bytes)
+            except (MemoryError, OSError) as error:
+                self._feed(TaskDone(task, error))
+                continue
+            self._feed(TaskDone(task, None))
+            with self._lock:
+                self._kept_bytes += reserved_bytes
+                self._release_unpromised()
+
+    def _release_unpromised(self) -> None:
+        """The payloads have come, or their attempt is over. The caller holds the lock."""
+        if self._kept_bytes and (spare_bytes := self._kept_bytes - self._node.promised_bytes) > 0:
+            self._kept_bytes -= spare_bytes
+            self._budget.release(spare_bytes)
 
     def _work(self) -> None:
         """A worker holds a core of the pool (mps/kernel/pool.c) for as long as it has tasks."""

@@ -104,6 +104,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.RunControl():
             _run_control(task)
             return tasks.Advanced([], Spent())
+        case tasks.FindRoom():
+            pass
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteWork():

@@ -1,11 +1,12 @@
 import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.messages import SiteBatch, TrackedSite
-from bondchain.protocol.node.link import ASK_AFTER_S, SLOWEST_BYTES_PER_S, Link
+from bondchain.protocol.node.link import ASK_AFTER_S, SLOWEST_BYTES_PER_S, UNASKED_PAYLOAD_BYTES, Link
 from bondchain.runtime.net.peers import QUEUED_PACKETS
 
 
@@ -52,6 +53,8 @@ def test_a_large_site_gets_time_before_its_link_is_called_silent():
     sender, tensor = Link(), np.zeros((500, 2, 500), complex)
     assert sender.unanswered_s(50.0) == 0
     sender.send(SiteBatch([TrackedSite(Site(0, BlockTensor.from_dense(tensor), np.ones(500)))]), 50.0)
+    assert sender.unanswered_s(53.0) == 3  # Only its wish for room is on the wire.
+    sender.receive(Link().grant(tensor.nbytes), 50.0)
     due_s = 50.0 + tensor.nbytes / SLOWEST_BYTES_PER_S
     assert (sender.unanswered_s(due_s - 1), sender.unanswered_s(due_s + 3)) == (0, 3)
 
@@ -69,6 +72,19 @@ def test_a_held_link_sends_no_payload_and_is_not_silent_and_later_delivers_all()
     assert ask(10.0) == [] and not sender.unanswered_s(10.0)
     sender.is_held = False
     assert ask(11.0) == [dropped, waiting]
+
+
+@pytest.mark.parametrize("bond", [100, 500])
+def test_a_large_move_goes_only_as_far_as_its_receiver_has_granted(bond):
+    sender, receiver, tensor = Link(), Link(), np.zeros((bond, 2, bond), complex)
+    large = SiteBatch([TrackedSite(Site(0, BlockTensor.from_dense(tensor), np.ones(bond)))])
+    wire = [packet for _ in range(200) if (packet := sender.send(large, 0.0))]
+    arrived_bytes = granted_bytes = 0
+    while wire:
+        arrived_bytes += sum(tensor.nbytes for packet in wire if receiver.receive(packet, 0.0)[0])
+        assert arrived_bytes <= granted_bytes + UNASKED_PAYLOAD_BYTES and not receiver.awaited_bytes
+        wire = sender.receive(receiver.grant(granted_bytes := receiver.peers_wish_bytes), 0.0)[1]
+    assert arrived_bytes == 200 * tensor.nbytes and sender.settled
 
 
 @given(

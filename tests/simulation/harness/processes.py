@@ -27,7 +27,15 @@ from bondchain.protocol.messages import Identity
 from bondchain.protocol.names import draw_tag
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.permits import permit_for
-from bondchain.protocol.tasks import ComputeTask, DeleteFolder, HoldWork, RecordDrain, Task, TaskDone
+from bondchain.protocol.tasks import (
+    ComputeTask,
+    DeleteFolder,
+    FindRoom,
+    HoldWork,
+    RecordDrain,
+    Task,
+    TaskDone,
+)
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
@@ -120,7 +128,7 @@ class Process:
                 self._hear_of_refusal(effect.address)
             elif isinstance(effect, DropPackets):
                 self.cluster.network.queues.pop((self.machine.name, effect.address), None)
-            elif isinstance(effect, HoldWork):
+            elif isinstance(effect, HoldWork | FindRoom):
                 self.after(READING_S, self.feed, TaskDone(effect, self._perform(effect)))
             elif isinstance(effect, Task) and not isinstance(effect, ComputeTask):
                 self.machine.tasks[effect] = self

@@ -19,6 +19,7 @@ to a site, at a cut and elsewhere.
        ├─ Control       control.py      after a failure, shows that the machine can compute
        ├─ WorkClock     work_clock.py   times the work that has been done since a checkpoint
        ├─ Links         link.py         deliver to other nodes exactly once. packets.py checks a guest's
+       ├─ Intake        intake.py       finds memory for what other nodes wish to send
        └─ NodeSites     sites.py        decides where each site stops, and where it goes next
           ├─ GateQueue  gates.py        makes the tasks that apply gates
           ├─ Readings   readings.py     makes the tasks that read the state

@@ -9,11 +9,15 @@ Only a *window* of payloads is on the wire at once, and the rest wait their turn
 neither overflows a socket's queue, nor keeps either node from answering. Nothing here limits how much may
 wait: each site is in at most one link, once, and the walks of a reading take turns (readout/reading.py).
 
+Beyond a few megabytes, a payload also waits until the peer has room for it. Packets carry their sender's
+*wish* for room, and the answer is a *grant* (intake.py). So nothing large enters a link that does not answer.
+
 While a machine under notice has last copies to send, its links are *held*: they carry only empty packets.
 Payloads that are still on their way are dropped, and are later sent again like any that were lost.
 """
 
 import math
+from bisect import bisect_right
 from collections import OrderedDict, deque
 
 from msgspec import Struct
@@ -29,11 +33,14 @@ ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small pac
 SHARERS, LEAST_BYTES_PER_S = 3, 5e4
 LARGE_PAYLOAD_BYTES = 2**24  # Even a sound link may take seconds over a few of these.
 WINDOW_PAYLOADS = 1024  # Encoding so many takes about one tick.
+UNASKED_PAYLOAD_BYTES = 2**22  # So many may go beyond the grant. They come out of the peer's reserve.
+WISH_BYTES = 2**24  # Room is asked for so many of the bytes that wait, or else for one payload.
 DROP_AFTER_S = 0.5  # A small file holds a link for less, and is not worth the bytes that would be lost.
 
 
 class _Unacknowledged(Struct):
     payload: Payload
+    size_bytes: int
     transmission: int = 0  # The last that carried it.
 
 
@@ -47,6 +54,10 @@ class Link:
         # By number, in the order of their last transmissions.
         self._unacknowledged: OrderedDict[int, _Unacknowledged] = OrderedDict()
         self._unsent: deque[Payload] = deque()  # The last few of those `sent`, while the window is full.
+        # These count the bytes of all payloads so far. First ours, up to the end of each that is unsent,
+        self._ends_bytes: deque[int] = deque()
+        self._transmitted_bytes = self._wish_bytes = self._peers_grant_bytes = 0
+        self.peers_wish_bytes = self._granted_bytes = self._arrived_bytes = 0  # and then the peer's.
         self._transmission = self._echo = 0  # Our newest, and the peer's.
         self._echoed = 0  # The newest of ours that the peer has seen.
         self.slowest_bytes_per_s = SLOWEST_BYTES_PER_S  # At this speed it is never called silent.
@@ -59,7 +70,24 @@ class Link:
 
     @property
     def unacknowledged_bytes(self) -> int:
-        return sum(size_bytes(waiting.payload) for waiting in self._unacknowledged.values())
+        return sum(waiting.size_bytes for waiting in self._unacknowledged.values())
+
+    @property
+    def unsent_bytes(self) -> int:
+        return self._ends_bytes[-1] - self._transmitted_bytes if self._unsent else 0
+
+    @property
+    def ungranted_bytes(self) -> int:
+        return self.peers_wish_bytes - self._granted_bytes
+
+    @property
+    def awaited_bytes(self) -> int:
+        """Those that were granted to the peer, and have yet to come."""
+        return max(0, self._granted_bytes - self._arrived_bytes)
+
+    def grant(self, wish_bytes: int) -> Packet:
+        self._granted_bytes = wish_bytes
+        return self._packet(0, wants_reply=False)
 
     def has_delivered(self, count: int) -> bool:
         """Has the peer acknowledged the first so many payloads?"""
@@ -67,23 +95,27 @@ class Link:
         return are_all_on_the_wire and all(number > count for number in self._unacknowledged)
 
     def send(self, payload: Payload, now_s: float) -> Packet | None:
-        """None if the payload must wait for room in the window."""
+        """If the payload must wait, this gives a packet that asks for room, or None."""
         if self.settled:
             self._answered_s = now_s
         self.sent += 1
+        self._ends_bytes.append(self._transmitted_bytes + self.unsent_bytes + size_bytes(payload))
         self._unsent.append(payload)
-        return self._transmit_next() if self._may_transmit_next() else None
+        return self._transmit_next() if self._may_transmit_next() else self._ask_for_room()
 
     def receive(self, packet: Packet, now_s: float) -> tuple[Payload | None, list[Packet]]:
         """Return the packet's payload if it is new, and the packets that must be sent now."""
         self._echo = max(self._echo, packet.transmission)
         if packet.echo > self._echoed:
             self._echoed = packet.echo
-            if self.is_held:  # The peer has nothing to acknowledge, so it is enough that it hears us.
+            if self.is_held or not self._unacknowledged:  # Then it is enough that the peer hears us.
                 self._answered_s = now_s
+        self.peers_wish_bytes = max(self.peers_wish_bytes, packet.wish_bytes)
+        self._peers_grant_bytes = max(self._peers_grant_bytes, packet.granted_bytes)
         self._owes_reply |= packet.wants_reply
         is_new = packet.number > self.received and packet.number not in self._also_received
         if is_new:
+            self._arrived_bytes += packet.payload_bytes
             self._also_received.add(packet.number)
             while self.received + 1 in self._also_received:
                 self.received += 1
@@ -101,14 +133,16 @@ class Link:
                 break  # The peer had seen nothing later than this.
         while self._unsent and self._may_transmit_next():
             due.append(self._transmit_next())
+        if question := self._ask_for_room():
+            due.append(question)
         return (packet.payload if is_new else None), due
 
     def tick(self, now_s: float) -> Packet | None:
         """An empty packet, if the peer has been quiet for too long or is waiting for our acknowledgement."""
         if not self.settled and now_s - max(self._answered_s, self._asked_s) >= ASK_AFTER_S:
             self._asked_s = now_s
-            return self._packet(0, None, wants_reply=True)
-        return self._packet(0, None, wants_reply=False) if self._owes_reply else None
+            return self._packet(0, wants_reply=True)
+        return self._packet(0, wants_reply=False) if self._owes_reply else None
 
     def unanswered_s(self, now_s: float) -> float:
         """For how long the peer has acknowledged nothing, beyond the time that the bytes may need."""
@@ -116,26 +150,55 @@ class Link:
             return 0.0
         return max(0.0, now_s - self._answered_s - self.unacknowledged_bytes / self.slowest_bytes_per_s)
 
+    def is_large_and_in_time(self, now_s: float) -> bool:
+        """Has it many bytes left to deliver, and has it waited no longer than those may need?"""
+        left_bytes = self.unacknowledged_bytes + self.unsent_bytes
+        return left_bytes >= max(LARGE_PAYLOAD_BYTES, (now_s - self._answered_s) * self.slowest_bytes_per_s)
+
     def _may_transmit_next(self) -> bool:
-        return not self.is_held and len(self._unacknowledged) < WINDOW_PAYLOADS
+        return not (self.is_held or self._lacks_room()) and len(self._unacknowledged) < WINDOW_PAYLOADS
+
+    def _lacks_room(self) -> bool:
+        return bool(self._unsent) and self._ends_bytes[0] > self._peers_grant_bytes + UNASKED_PAYLOAD_BYTES
+
+    def _ask_for_room(self) -> Packet | None:
+        is_due = self._lacks_room() and not self.is_held and self._wish_bytes < self._ends_bytes[0]
+        return self._packet(0, wants_reply=True) if is_due else None
 
     def _transmit_next(self) -> Packet:
         number = self.sent - len(self._unsent) + 1
-        self._unacknowledged[number] = _Unacknowledged(self._unsent.popleft())
+        start_bytes, self._transmitted_bytes = self._transmitted_bytes, self._ends_bytes.popleft()
+        waiting = _Unacknowledged(self._unsent.popleft(), self._transmitted_bytes - start_bytes)
+        self._unacknowledged[number] = waiting
         return self._transmit(number)
 
     def _transmit(self, number: int) -> Packet:
         self._unacknowledged.move_to_end(number)
         waiting = self._unacknowledged[number]
-        packet = self._packet(number, waiting.payload, wants_reply=True)
+        packet = self._packet(number, wants_reply=True)
         waiting.transmission = packet.transmission
         return packet
 
-    def _packet(self, number: int, payload: Payload | None, wants_reply: bool) -> Packet:
+    def _packet(self, number: int, wants_reply: bool) -> Packet:
+        """With the number 0, it is empty."""
         self._transmission += 1
         self._owes_reply = False
-        also = tuple(self._also_received)
-        return Packet(self._transmission, number, payload, wants_reply, self.received, also, self._echo)
+        if self._unsent and not self.is_held:
+            count = bisect_right(self._ends_bytes, self._transmitted_bytes + WISH_BYTES)
+            self._wish_bytes = self._ends_bytes[max(0, count - 1)]
+        waiting = self._unacknowledged.get(number)
+        return Packet(
+            self._transmission,
+            number,
+            waiting.payload if waiting else None,
+            wants_reply,
+            self.received,
+            tuple(self._also_received),
+            self._echo,
+            payload_bytes=waiting.size_bytes if waiting else 0,
+            wish_bytes=max(self._wish_bytes, self._transmitted_bytes),
+            granted_bytes=self._granted_bytes,
+        )
 
 
 class Links:
@@ -157,10 +220,7 @@ class Links:
         """Are large payloads crossing, and in good time? That is work, although no node may compute."""
         moving, now_s = self._attempt.node.moving_backlogs, self._clock.now_s
         return any(
-            peer in moving
-            and link.unacknowledged_bytes >= LARGE_PAYLOAD_BYTES
-            and not link.unanswered_s(now_s)
-            for (peer, _), link in self.by_peer.items()
+            peer in moving and link.is_large_and_in_time(now_s) for (peer, _), link in self.by_peer.items()
         )
 
     @property
@@ -195,6 +255,10 @@ class Links:
         peer = name, self._attempt.plan.participants[name].joined
         if packet := self._link_to(peer).send(payload, self._clock.now_s):
             self._post(peer, packet)
+
+    def grant(self, peer: tuple[str, int], wish_bytes: int) -> None:
+        if link := self.by_peer.get(peer):
+            self._post(peer, link.grant(wish_bytes))
 
     def open(self, envelope: Envelope) -> Payload | None:
         """The envelope's payload, if it has one that is new and meant for us."""

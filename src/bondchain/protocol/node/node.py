@@ -130,6 +130,11 @@ class Node:
         return bool(self.run_shares or self.orders.lendings)
 
     @property
+    def promised_bytes(self) -> int:
+        """The memory that must stay reserved for payloads on their way here."""
+        return sum(share.intake.promised_bytes for share in self.run_shares.values() if share.sites)
+
+    @property
     def is_relieved(self) -> bool:
         return (self.orders.may_leave or self.identity.guest) and not self.run_shares
 
@@ -417,7 +422,8 @@ class Node:
         self._pace.tick(now_s - before_s, computing)
         self._lender.tick(not tick.awaiting_memory.isdisjoint(self._lender.running))
         self._borrower.tick()
-        self._tasks.tick(used_cpu_s > 0, tick.awaiting_memory)
+        do_tasks_await_sites = bool(tick.awaiting_memory and self.promised_bytes)
+        self._tasks.tick(used_cpu_s > 0 or do_tasks_await_sites, tick.awaiting_memory)
         for share in self.run_shares.values():
             self._guarded(share, share.tick)
             if share.failure:

@@ -21,11 +21,12 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext, NodeContext
 from bondchain.protocol.node.control import Control
+from bondchain.protocol.node.intake import Intake
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.packets import check_payload
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.node.work_clock import WorkClock
-from bondchain.protocol.tasks import ComputeTask, Loaded, LoadSites, RunControl, Task
+from bondchain.protocol.tasks import ComputeTask, FindRoom, Loaded, LoadSites, RunControl, Task
 
 RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
 RECIPES_MEMORY_SHARE = 1 / 8  # Of the node's memory, for a run's decoded recipes.
@@ -41,6 +42,7 @@ class RunShare:
         self.attempt = AttemptContext(node, assignment.run, assignment.inputs, assignment.plan)
         self.joined = assignment.plan.participants[node.name].joined
         self.control, self.links = Control(self.attempt), Links(self.attempt)
+        self.intake = Intake(self.attempt, self.links)
         self.sites: NodeSites | None = None  # Only while it is computing.
         self.failure: Failure | None = None
         self.stepped_s = -math.inf  # When a task that is under way was last seen to get on.
@@ -73,6 +75,7 @@ class RunShare:
             if self.attempt.plan.participants[envelope.sender].guest:
                 check_payload(payload, self.sites.program)
             self.sites.receive(payload)
+        self.intake.see_wish((envelope.sender, envelope.sender_joined))
 
     def tick(self) -> None:
         is_busy, has_gates = (self.sites.is_busy, bool(self.sites.gates)) if self.sites else (False, False)
@@ -100,6 +103,10 @@ class RunShare:
                 self._node.has_news = True
             case LoadSites(), OSError():  # A file is missing or damaged, and the file keeper will bring it.
                 self._load_at_s = self._node.clock.now_s + RETRY_LOAD_S
+            case FindRoom(), Exception() as error if not self.intake.can_bear_refusal(task):
+                self.fail(error)
+            case FindRoom(), _:
+                self.intake.finish(task, is_found=result is None)
             case ComputeTask(), Stopped() if self.sites:
                 self.sites.take_back(task)
             case _, Exception() as error if task.place:  # A write has no place, and may fail without harm.
@@ -111,8 +118,8 @@ class RunShare:
                 self.sites.finish(task, result)
 
     def may_do_with_less(self, task: Task, refusal: OutOfMemory) -> bool:
-        """Was the memory that the task declared only a guess? Then no other run should give way for it."""
-        return False
+        """Was the task's memory only a guess, or can it wait? Then no other run should give way for it."""
+        return isinstance(task, FindRoom) and self.intake.can_bear_refusal(task)
 
     @property
     def has_guests(self) -> bool:

@@ -62,10 +62,10 @@ class TasksUnderWay:
     def of(self, share: RunShare) -> Iterator[Task]:
         return (task for task, entry in self._entries.items() if entry.share is share)
 
-    def tick(self, has_used_a_core: bool, awaiting_memory: Collection[Task]) -> None:
+    def tick(self, is_node_working: bool, awaiting_memory: Collection[Task]) -> None:
         """A task that waits for memory is as healthy as the node's other tasks, which hold that memory."""
         now_s = self._clock.now_s
-        if has_used_a_core:
+        if is_node_working:
             self._worked_s = now_s
         for task, entry in self._entries.items():
             if (term_count := task.watch.term_count) != entry.term_count:
