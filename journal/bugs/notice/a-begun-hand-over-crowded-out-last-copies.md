@@ -8,10 +8,12 @@
 
 **Fix.** Orders name the participants whose links are *held*, in any state of the run. A held link sends only empty packets, so its peer still hears it. After half a second, the node resets each connection that still has payloads under way. The link later sends those again, as it would any lost ones.
 
+**A wrong guess.** At first, a run that was being suspended was held for as long as any last copy moved. With long gates, that would cost its checkpoint where there is time for both.
+
 **Not chosen.** Both were judged from the code.
 - A window of bytes that can be closed. It must let one site through, and one site may take the whole notice. Its right size depends on a speed that may just have changed, and it would slow every move.
 - Priority in the sender. The files and the sites may leave from different processes, and a socket may hold megabytes already.
 
 **Test.** `test_a_begun_hand_over_makes_way_for_files_that_become_last_copies`, in `tests/simulation/files/test_spending_a_notice.py`. It fails without the hold, and also with the hold alone. The first case passes on real processes.
 
-**Cost.** Nothing without a notice. A site that had half crossed is sent again. If last copies take the rest of the notice, even a hand-over that was nearly done is lost, and its run goes back to its checkpoint. A run that is being suspended may reach its checkpoint's layer only after the last copies have crossed.
+**Cost.** Nothing without a notice. A site that had half crossed is sent again. If last copies take the rest of the notice, even a hand-over that was nearly done is lost, and its run goes back to its checkpoint. A run that is being suspended sends no site for the 3 s in which the last copies' pace is measured, nor later while they need over four fifths of the time left.

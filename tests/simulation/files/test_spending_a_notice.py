@@ -219,6 +219,17 @@ def test_a_begun_hand_over_makes_way_for_files_that_become_last_copies(is_suspen
         assert runs[job].attempt == 1
 
 
+def test_a_run_reaches_its_last_checkpoint_beside_last_copies_that_have_time_to_spare(monkeypatch):
+    """With long gates, it could not make up for a wait."""
+    with scene(machine_count=3) as cluster:
+        job, states = states_on_m1_alone(cluster)
+        NarrowLink(cluster, monkeypatch, sum(map(size_of, states)) / 30, only_from="m1")
+        give_notice(cluster, ["m1", "m2"], 120.0)
+        savers = [cluster.processes[name].core.run_shares[job].sites.saver for name in ("n1", "n2")]
+        cluster.until(lambda: sum(each.snapshot.given_count for each in savers if each.snapshot) == 40)
+        assert any(sound_holders(cluster, file) == ["m1"] for file in states)
+
+
 def test_reading_the_copies_that_stay_takes_no_syncs():
     """With thousands of small files, those would use up the notice."""
     with scene(machine_count=2) as cluster:

@@ -55,6 +55,7 @@ class KnownMachine(Struct):
     may_leave: bool = False
     is_link_reserved: bool = False
     admitted_runs: frozenset[str] = frozenset()  # Their shards may cross it all the same.
+    has_time_to_spare: bool = False  # At their present pace, its last copies arrive well within its notice.
     room_for_sites_bytes: float = math.inf
     called_off: tuple[str, ...] = ()
     drain_to_record: str = ""  # See leader/drains.py, for this and the next.

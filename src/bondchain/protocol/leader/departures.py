@@ -48,6 +48,9 @@ LONGEST_GAP_S = 1.0  # Between two arrivals of bytes. Any longer was a stall, an
 HOPELESS_FACTOR = 2  # Last copies cannot arrive if so many times their best pace would not bring them.
 SLIGHT_S = 0.5  # Sites that take no longer over a reserved link, all together, need not wait for it.
 DOUBT_S, DOUBT_SHARE = SILENT_AFTER_S + 0.5, 0.2  # Of the notice. Both bound the wait for staying copies.
+# Last copies have time to spare if they need only this share of the notice that is left, less this margin.
+AMPLE_SHARE, AMPLE_MARGIN_S = 0.8, 2.0
+RECOUNT_EVERY_S = 1.0  # The bytes of all last copies. There may be very many.
 CALL_OFF_AFTER_S = 1.0  # A small file reserves a link for less, and is not worth the bytes that others lose.
 
 
@@ -62,10 +65,16 @@ class Departure:
         self._arrived_bytes, self._arrived_s = 0, 0.0  # With the time at which that last changed.
         self._moved_for_s = self._best_bytes_per_s = 0.0
         self._is_rank_hopeless = self._are_restart_points_hopeless = False
+        self._due_bytes, self._counted_s = 0, -math.inf  # What `_arrived_bytes` will be in the end.
 
     @property
     def is_link_reserved(self) -> bool:
         return self._rank is not None and self._rank <= Rank.RESTART_POINT and self.evacuation.do_ranks_wait
+
+    def has_time_to_spare(self, nodes: list[str]) -> bool:
+        ample_s = AMPLE_SHARE * self._roster.notice_left_s(nodes) - AMPLE_MARGIN_S
+        is_measured = self._best_bytes_per_s > 0 and self.evacuation.is_current
+        return is_measured and self._due_bytes - self._arrived_bytes < self._rate.per_s * ample_s
 
     def admitted_runs(self, nodes: list[str]) -> frozenset[str]:
         """Those whose new shards could cross in the time that is left, if none of the last copies can."""
@@ -139,6 +148,11 @@ class Departure:
             self._moved_for_s += min(now_s - self._arrived_s, LONGEST_GAP_S)
             self._arrived_bytes, self._arrived_s = arrived_bytes, now_s
         self._rate.add(now_s, arrived_bytes)
+        if now_s - self._counted_s >= RECOUNT_EVERY_S:
+            unlisted_bytes = sum(
+                need.size_bytes for need in evacuation.needs.values() if not need.listed_count
+            )
+            self._due_bytes, self._counted_s = evacuation.rescued_bytes + unlisted_bytes, now_s
         evacuation.do_ranks_wait = now_s - max(self._rank_since_s, self._arrived_s) < RATE_WINDOW_S
         if self._rate.span_s >= RATE_WINDOW_S / 2:
             self._best_bytes_per_s = max(self._best_bytes_per_s, self._rate.per_s)
@@ -192,6 +206,7 @@ class Departures:
         for name, departure in self.by_machine.items():
             machines[name].may_leave = departure.tick(staying, leaving[name], is_any_unsafe, count)
             machines[name].is_link_reserved = departure.is_link_reserved
+            machines[name].has_time_to_spare = departure.has_time_to_spare(leaving[name])
             machines[name].admitted_runs = departure.admitted_runs(leaving[name])
             machines[name].room_for_sites_bytes = departure.room_for_sites_bytes(leaving[name])
             if computing:  # Otherwise the runs' last checkpoints are saved soonest by all disks.

@@ -172,7 +172,8 @@ class RunController(Controller):
         )
 
     def _held_senders(self, run: Run) -> tuple[str, ...]:
-        return haste.held_senders(run.plan, self.progress, self._roster) if run.plan else ()
+        is_suspending = self.state is RunState.SUSPENDING
+        return haste.held_senders(run.plan, self.progress, self._roster, is_suspending) if run.plan else ()
 
     def _must_rest(self, run: Run) -> bool:
         plan = run.plan if self.state is RunState.RUNNING else None

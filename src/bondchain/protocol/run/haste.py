@@ -43,16 +43,20 @@ def held_up_leavers(plan: AttemptPlan, reports: Reports, roster: Roster) -> list
     ]
 
 
-def held_senders(plan: AttemptPlan, progress: Progress, roster: Roster) -> tuple[str, ...]:
+def held_senders(
+    plan: AttemptPlan, progress: Progress, roster: Roster, is_suspending: bool
+) -> tuple[str, ...]:
     """The participants that must leave their machines' links to last copies.
 
-    While one of them owns sites, the run rests: no cut moves, and no gate begins.
+    While one of them owns sites, the run rests: no cut moves, and no gate begins. But a run that is being
+    suspended may need most of the notice for its last gates, so it goes on while the copies can spare that.
     """
     return tuple(
         who.name
         for who in roster.identities(plan.participants)
         if (machine := roster.machines.get(who.machine)) and machine.is_leaving
         if progress.held_bytes > machine.room_for_sites_bytes
+        if not (is_suspending and machine.has_time_to_spare)
     )
 
 
