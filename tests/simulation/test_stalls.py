@@ -106,15 +106,7 @@ def test_sites_so_large_that_their_silence_is_excused_also_show_that_the_workers
         assert cluster.run.restart_count == 1
 
 
-@pytest.mark.parametrize(
-    "worker_count",
-    [
-        pytest.param(
-            2, marks=pytest.mark.xfail(raises=AssertionError, reason="two workers never count as apart")
-        ),
-        4,
-    ],
-)
+@pytest.mark.parametrize("worker_count", [2, 4])
 def test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken(monkeypatch, worker_count):
     monkeypatch.setattr(Link, "unanswered_s", lambda *_: 0.0)
     with scene(moves_per_s=0.3, machine_count=1 + worker_count, grace_s=GRACE_S) as cluster:
@@ -123,6 +115,32 @@ def test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken(monk
         cluster.until(lambda: cluster.run and cluster.run.restart_count)
         cluster.until(lambda: cluster.run.restart_count > 1 or cluster.run.phase == "done")
         assert cluster.run.restart_count == 1
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_two_workers_are_apart_only_until_their_link_works_or_a_third_joins(is_mended):
+    with scene(machine_count=3, grace_s=GRACE_S) as cluster:
+        cuts = cut_the_workers_apart(cluster)
+        cluster.submit(qubit_count=20, depth=1000, checkpoint_every_s=1000)
+        links = cluster.leader().core.roster.links
+        cluster.until(lambda: links.are_workers_apart)
+        for cut in cuts if is_mended else ():
+            cluster.network.mend(*cut)
+        if not is_mended:
+            cluster.add_machine()
+        cluster.until(lambda: not links.are_workers_apart, within_s=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no machine relays sites")
+def test_a_state_that_fits_no_one_machine_goes_on_while_the_workers_are_apart(monkeypatch):
+    def all_workers(*arguments):
+        return arguments[-1].as_workers(["n1", "n2"])
+
+    monkeypatch.setattr("bondchain.protocol.run.chain.with_enough_memory", all_workers)
+    with scene(machine_count=3, grace_s=GRACE_S) as cluster:
+        cut_the_workers_apart(cluster)
+        cluster.submit(qubit_count=20, depth=20)
+        cluster.until(lambda: cluster.run and cluster.run.phase == "done", within_s=6 * GRACE_S)
 
 
 def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere():

@@ -28,8 +28,7 @@ The flaw is older, but the fix has made its window three times as wide. We kept 
 A link is now forgotten once sites or a copy cross it again. And if an attempt that began while the workers were apart still meets a broken link, its suspect is avoided anyway.
 The test of that showed that the two ends of the chain's last link tied as suspects, so the one with no working link is now chosen.
 
-**What is open.** No fix was tried for this. With only two workers, they never count as apart, and a large state was still moved across their broken link once more.
-`test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken` in `tests/simulation/test_stalls.py` passes with four workers, and is expected to fail with two.
+**Only two workers** needed [a further fix](two-workers-never-counted-as-apart.md).
 
 **What was no bug.** A machine that is cut off is avoided only for a while, and is then given sites again. If it is still cut off, the run is rolled back to its newest checkpoint once more.
 On real processes, with a grace period of 4 s, that came twice in a cut of 130 s, and checkpoints went on in between. Mending the link cost no rollback.

@@ -3,13 +3,14 @@
 One broken link, or one machine that is cut off, is dealt with by avoiding a machine. If most links are
 broken, as behind a wrong firewall rule, that would cost every run an attempt for each machine. So the leader
 pools what all runs have seen. The workers are *apart* if the broken links touch most of the busy machines,
-and no one machine explains them all. Each run then keeps to one machine, and files go by way of the leader's.
+and no one machine explains them all. So are a cluster's only two, while their link is broken. Each run then
+keeps to one machine, and files go by way of the leader's.
 
 A link is forgotten once sites or a copy have crossed it again. While the workers are apart, few runs try one.
 But second copies do, and so tell whether it is still broken.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from bondchain.protocol.cluster.backoff import Backoff, Why
 
@@ -20,11 +21,17 @@ WAITS_REMEMBERED = 4  # A link that took long to find is kept so many times that
 
 
 class BrokenLinks:
-    def __init__(self, backoff: Backoff, grace_s: float) -> None:
-        self._backoff, self._grace_s = backoff, grace_s
+    def __init__(self, backoff: Backoff, grace_s: float, working_machines: Callable[[], set[str]]) -> None:
+        self._backoff, self._grace_s, self._working_machines = backoff, grace_s, working_machines
 
     @property
     def are_workers_apart(self) -> bool:
+        if self._are_most_links_broken:
+            return True
+        return bool(links := self._links()) and self._working_machines() in links
+
+    @property
+    def _are_most_links_broken(self) -> bool:
         return self._backoff.holds("", Why.WORKERS_APART)
 
     def see_broken(
@@ -40,8 +47,8 @@ class BrokenLinks:
             self._keep_apart()
 
     def see_working(self, one: str, other: str) -> None:
-        """While the workers are apart, one link that works says too little: a rack's own links may."""
-        if not self.are_workers_apart:
+        """While most are broken, one link that works says too little: a rack's own links may."""
+        if not self._are_most_links_broken:
             self._backoff.remove(_link(one, other), Why.LINK_BROKEN)
 
     def see_copy(self, source: str, target: str, has_arrived: bool) -> None:
@@ -51,7 +58,9 @@ class BrokenLinks:
         """
         if has_arrived:
             self.see_working(source, target)
-        if source == target or not self.are_workers_apart:
+        elif self.are_workers_apart and {source, target} == self._working_machines():
+            self._add(source, target)
+        if source == target or not self._are_most_links_broken:
             return
         if not has_arrived:
             self._add(source, target)

@@ -78,7 +78,7 @@ class Roster:
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self.largest_node_bytes = 0  # Of those, likewise.
         self.backoff = Backoff(clock)
-        self.links = BrokenLinks(self.backoff, grace_s)
+        self.links = BrokenLinks(self.backoff, grace_s, self._working_machines)
         self.parties: dict[str, str] = {}  # By run, of those that are kept apart: see placement/parties.py.
         self.planned: dict[str, set[str]] = {}  # By node, while there are such: the runs whose plans name it.
         self._arithmetics: tuple[float, set[str]] = -1.0, set()  # With the time at which they were found.
@@ -299,6 +299,9 @@ class Roster:
         return min(
             (each.notice_left_s for each in reports if each.notice_left_s is not None), default=math.inf
         )
+
+    def _working_machines(self) -> set[str]:
+        return {node.identity.machine for node in self._able_nodes()}
 
     def _able_nodes(self) -> list[KnownNode]:
         return [
