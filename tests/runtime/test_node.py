@@ -43,7 +43,8 @@ def test_no_memory_to_write_a_message_only_ends_its_stream(monkeypatch):
 
 
 def test_room_for_sites_stays_reserved_until_they_have_come(process):
-    process._kept_bytes, process._node.promised_bytes, process._budget.reserve = 0, 70, lambda size: size
+    process._kept_bytes, process._node.promised_bytes = 0, 70
+    process._budget.reserve_first.return_value = 100
     process._release_unpromised = partial(NodeProcess._release_unpromised, process)
     process._feed, process._node.handle.return_value = process.feed, []
     process._wishes.get.side_effect = [FindRoom(("a-0", 1), 100, memory_bytes=100), EOFError]

@@ -204,3 +204,22 @@ def test_a_task_that_can_do_with_less_gets_what_there_is(limited_budget):
     limited_budget.release(600 * MIB - RESERVE_BYTES)
     with pytest.raises(OutOfMemory, match="needs 550 MiB"):
         limited_budget.reserve(900 * MIB, least_bytes=550 * MIB)
+
+
+def test_arriving_sites_get_memory_ahead_of_a_task_that_waits(monkeypatch):
+    monkeypatch.setattr(memory, "room_bytes", lambda **_: 100 * MIB)
+    budget = Budget(2**40)
+    budget.reserve(90 * MIB)
+    (gate := Thread(target=budget.reserve, args=[90 * MIB], daemon=True)).start()
+    while not budget._next_in_line.locked():
+        gate.join(0.01)
+    budget.release(budget.reserve_first(10 * MIB))
+    (site := Thread(target=budget.reserve_first, args=[20 * MIB], daemon=True)).start()
+    while site.is_alive() and not budget._is_overtaken:
+        site.join(0.01)
+    budget.release(90 * MIB)
+    site.join(60)
+    assert gate.is_alive() and not site.is_alive()
+    budget.release(20 * MIB)
+    gate.join(60)
+    assert not gate.is_alive()

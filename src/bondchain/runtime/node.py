@@ -340,7 +340,7 @@ class NodeProcess:
         while True:
             task = self._wishes.get()
             try:
-                reserved_bytes = self._budget.reserve(task.memory_bytes)
+                reserved_bytes = self._budget.reserve_first(task.memory_bytes)
             except (MemoryError, OSError) as error:
                 self._feed(TaskDone(task, error))
                 continue

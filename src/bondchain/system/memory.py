@@ -183,6 +183,7 @@ class Budget:
         self._low_below_bytes = 0  # After a refusal, the node is low on memory until it can have this much.
         self._next_in_line = threading.Lock()  # Or small tasks could keep a large one waiting for ever.
         self._released = threading.Condition()
+        self._is_overtaken = False  # The line is, while `reserve_first` waits.
 
     def reserve(self, needed_bytes: int, least_bytes: int | None = None) -> int:
         """Wait until the task fits beside the others, and return the bytes that it must release.
@@ -191,19 +192,37 @@ class Budget:
         raises OutOfMemory.
         """
         with self._next_in_line, self._released:
-            while not self._take_if_it_fits(needed_bytes):
-                if not self._reserved_bytes:
-                    room = self._make_room(needed_bytes if least_bytes is None else least_bytes)
-                    self._renew_allowance(needed_bytes := min(needed_bytes, room), room)
-                    self._take(needed_bytes)
-                    break
+            while self._is_overtaken or (taken := self._take_in_turn(needed_bytes, least_bytes)) is None:
                 self._released.wait()
-            return needed_bytes
+            return taken
+
+    def reserve_first(self, needed_bytes: int) -> int:
+        """The same, but ahead of all tasks that wait. It is for arriving sites, and for one thread only."""
+        with self._released:
+            self._is_overtaken = True
+            try:
+                while (taken := self._take_in_turn(needed_bytes, None)) is None:
+                    self._released.wait()
+                return taken
+            finally:
+                self._is_overtaken = False
+                self._released.notify_all()
+
+    def _take_in_turn(self, needed_bytes: int, least_bytes: int | None) -> int | None:
+        """None if others must release theirs first."""
+        if not self._take_if_it_fits(needed_bytes):
+            if self._reserved_bytes:
+                return None
+            room = self._make_room(needed_bytes if least_bytes is None else least_bytes)
+            self._renew_allowance(needed_bytes := min(needed_bytes, room), room)
+            self._take(needed_bytes)
+        return needed_bytes
 
     def reserve_at_once(self, needed_bytes: int) -> bool:
         """Reserve all these bytes if that takes no waiting, and overtakes no task that waits."""
         with self._released:
-            return not self._next_in_line.locked() and self._take_if_it_fits(needed_bytes)
+            does_any_wait = self._is_overtaken or self._next_in_line.locked()
+            return not does_any_wait and self._take_if_it_fits(needed_bytes)
 
     def _take_if_it_fits(self, needed_bytes: int) -> bool:
         if time.monotonic() - self._measured_s > UNCHECKED_S:
@@ -245,7 +264,7 @@ class Budget:
     def release(self, reserved_bytes: int) -> None:
         with self._released:
             self._reserved_bytes -= reserved_bytes
-            self._released.notify()
+            self._released.notify_all()
 
     def limit_bytes(self) -> int:
         """What this node may use. Limits can be set at any time, so this can change."""

@@ -49,6 +49,23 @@ def test_no_site_reaches_a_full_node_and_a_short_wait_costs_no_attempt():
         assert cluster.run.attempt == 1
 
 
+def test_sites_may_wait_for_as_long_as_another_runs_gate_holds_the_memory():
+    with run_whose_sites_are_all_large() as cluster:
+        feed, waiting = (node := cluster.processes["n1"]).feed, []
+
+        def hold_back_room(event):
+            is_room = isinstance(event, TaskDone) and isinstance(event.task, FindRoom)
+            (waiting.append if is_room else feed)(event)
+
+        node.feed = hold_back_room
+        cluster.world.run_for(5 * GRACE_S)
+        assert waiting and cluster.run.attempt == 1
+        node.feed = feed
+        for event in waiting:
+            feed(event)
+        cluster.finish()
+
+
 def test_full_nodes_do_not_wait_for_each_other_for_ever():
     with run_whose_sites_are_all_large() as cluster:
         for node in cluster.living(NodeProcess):

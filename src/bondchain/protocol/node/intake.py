@@ -1,6 +1,6 @@
 """Finding memory for what other nodes wish to send, before their links let it go (link.py).
 
-A wish waits for memory as a task does. What it gets is *promised*: no task can take it before the payloads
+A wish gets memory ahead of all tasks. What it gets is *promised*: no task can take it before the payloads
 have come, and they need nothing more in order to come. If a wish does not even fit with no task under way,
 only sites that leave can help. Two full nodes could wait for each other's for ever, so after a few seconds
 the run gives way, as it would if a task did not fit.
@@ -54,6 +54,10 @@ class Intake:
         is_emptying = any(link.unacknowledged_bytes for link in self._links.by_peer.values())
         since_s = min(refused.get(peer, math.inf), self._clock.now_s)
         refused[peer] = since_s if does_peer_wait and not is_emptying else math.inf
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._sought)
 
     @property
     def promised_bytes(self) -> int:

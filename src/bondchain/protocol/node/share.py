@@ -154,6 +154,7 @@ class RunShare:
             return report
         report.loaded, report.horizon, report.surprise = True, sites.horizon, self._site_table.surprise
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy or self.links.are_carrying
+        report.busy |= self.intake.is_waiting  # Perhaps for another run's long gate, as a task might.
         report.empty = sites.is_empty and self.links.are_settled
         report.reading_done = sites.readings.done_share
         if len(report.sites):
