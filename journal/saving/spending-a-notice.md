@@ -11,7 +11,7 @@ Reports have the notice that is left, and each fetch's bytes and pace. Orders ca
 
 | Order | Last copies of | The next checkpoint waits for them |
 |---|---|---|
-| 1 | Circuits, results, kept states and the checkpoints of runs that rest | While any byte has arrived in 6 s. If they cannot arrive, it [shares the link](../bugs/notice/hopeless-last-copies-took-the-whole-notice.md) |
+| 1 | Circuits, results, kept states and the checkpoints of runs that rest | While any byte has arrived in 6 s |
 | 2 | The newest checkpoint of a run under way | Likewise, unless [half of the notice has shown](../bugs/notice/a-confirmed-checkpoint-was-called-hopeless-too-soon.md) that they cannot arrive |
 | 3 | Older checkpoints, and then unconfirmed ones | No |
 

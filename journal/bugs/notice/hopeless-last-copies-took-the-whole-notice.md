@@ -1,5 +1,7 @@
 # Last copies that could not arrive took the whole notice
 
+**The fix below was tried, and undone.** It saved only very small jobs. And if the link later became over twice as fast, it could lose a saved file that would have arrived. Saved data comes before work that can be done again, so the bug is open.
+
 This is fixed only in part.
 
 **Found by** a model, while it fixed [the order in which a notice is spent](../../saving/spending-a-notice.md).

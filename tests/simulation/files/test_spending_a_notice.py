@@ -8,7 +8,7 @@ from bondchain.protocol.ledger import files_of
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
-from tests.simulation.files.test_last_copies import finished_runs, sound_holders, submit
+from tests.simulation.files.test_last_copies import finished_runs, sound_holders
 from tests.simulation.files.test_notice import give_notice
 from tests.simulation.harm.narrow_link import NarrowLink
 from tests.simulation.harness.people import Researcher
@@ -49,38 +49,6 @@ def test_kept_states_come_before_the_last_checkpoint_when_all_workers_stop(
         cluster.until(lambda: len(were_let_go) == 2, within_s=notice_s + 1)
         assert states and all(sound_holders(cluster, file) == ["m0"] for file in states)
         assert bool(cluster.observer.ledger.saved[job].manifests) == has_time_for_both
-
-
-@pytest.mark.parametrize(("copying_s", "does_recover"), [(26, False), (45, False), (80, False), (80, True)])
-def test_a_small_running_job_is_saved_only_beside_last_copies_that_cannot_arrive(
-    copying_s, does_recover, monkeypatch
-):
-    with scene(machine_count=3, grace_s=300.0) as cluster:
-        cluster.world.run_for(5)
-        cluster.only_keep_files("n0")
-        command(cluster, Declare("m0", "draining"))
-        ledger, kept = (
-            cluster.observer.ledger,
-            submit(cluster, Workload(200, brickwork(200, 4), Request()), True),
-        )
-        cluster.until(lambda: ledger.job(kept).phase == "done")
-        files, job = (
-            files_of(ledger.saved[kept].manifests[:1]),
-            start_a_job(cluster, 4, checkpoint_every_s=1000),
-        )
-        command(cluster, Declare("m0", "serving"))
-        cluster.world.run_for(2)
-        link = NarrowLink(
-            cluster, monkeypatch, sum(map(size_of, files)) / (80 if does_recover else copying_s)
-        )
-        were_let_go = give_notice(cluster, ["m1", "m2"], NOTICE_S)
-        cluster.world.run_for(20)
-        link.bytes_per_s *= 9 if does_recover else 1
-        cluster.until(lambda: len(were_let_go) == 2)
-        if does_recover or copying_s < NOTICE_S:
-            assert all(sound_holders(cluster, file) == ["m0"] for file in files)
-        else:
-            assert ledger.saved[job].manifests
 
 
 @pytest.mark.parametrize("is_hopeless", [False, True])

@@ -54,7 +54,6 @@ class KnownMachine(Struct):
     is_leaving: bool = False  # See leader/departures.py, for this and the next four.
     may_leave: bool = False
     is_link_reserved: bool = False
-    admitted_runs: frozenset[str] = frozenset()  # Their shards may cross it all the same.
     has_time_to_spare: bool = False  # At their present pace, its last copies arrive well within its notice.
     room_for_sites_bytes: float = math.inf
     called_off: tuple[str, ...] = ()
@@ -136,13 +135,9 @@ class Machines(dict[str, KnownMachine]):
         """Are the machine's files known right now?"""
         return machine in self and self[machine].is_listed
 
-    def is_link_reserved(self, machine: str, against_run: str = "") -> bool:
+    def is_link_reserved(self, machine: str) -> bool:
         """For last copies. No other shard is then fetched from it."""
-        return (
-            machine in self
-            and self[machine].is_link_reserved
-            and against_run not in self[machine].admitted_runs
-        )
+        return machine in self and self[machine].is_link_reserved
 
     def is_guest(self, machine: str) -> bool:
         return machine in self and self[machine].guest

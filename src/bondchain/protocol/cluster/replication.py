@@ -18,7 +18,7 @@ from bondchain.protocol.cluster.racks import Ring, able_outside, share_a_rack, s
 from bondchain.protocol.cluster.room import DiskRoom
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import holder_of, saves_elsewhere
-from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, run_of, size_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.permits import permit_for
@@ -67,7 +67,7 @@ class Replicator:
         if original and is_at_hand and original not in sources:
             sources.append(original)
         if roster.machines.are_last_copies_moving and self._must_give_way(name):
-            is_reserved = partial(roster.machines.is_link_reserved, against_run=run_of(name))
+            is_reserved = roster.machines.is_link_reserved
             sources = [each for each in sources if each.machine == machine or not is_reserved(each.machine)]
         if sources:
             source = self._choose_source(name, machine, sources)

@@ -20,8 +20,6 @@ comes before work that can be computed again. So a machine's link is *reserved* 
 it: no other shard is fetched from there, and fetches that are no longer ordered are called off. Only a
 run's own checkpoints make way for its next: an older one always, and the newest only once it has had half of
 the notice, and has shown that it cannot arrive. The first seconds show nothing, as races slow them.
-Other last copies are never called off. But once they have shown the same, they share the link with those last
-checkpoints that can still arrive, whose runs are *admitted*.
 
 Sites wait for a reserved link too, even in the middle of a hand-over (run/haste.py, node/link.py). At first
 they also wait a moment for the staying machines to show that they have the saved shards.
@@ -38,7 +36,7 @@ from bondchain.protocol.cluster.receivers import Receivers, fetch_of
 from bondchain.protocol.cluster.rescues import Rescues
 from bondchain.protocol.cluster.room import keeper_report
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.files import CheckpointName, Transfer, folder_of, size_of
+from bondchain.protocol.files import Transfer, run_of
 from bondchain.protocol.ledger import Ledger
 from bondchain.system.rate import MovingRate
 
@@ -75,16 +73,6 @@ class Departure:
         ample_s = AMPLE_SHARE * self._roster.notice_left_s(nodes) - AMPLE_MARGIN_S
         is_measured = self._best_bytes_per_s > 0 and self.evacuation.is_current
         return is_measured and self._due_bytes - self._arrived_bytes < self._rate.per_s * ample_s
-
-    def admitted_runs(self, nodes: list[str]) -> frozenset[str]:
-        """Those whose new shards could cross in the time that is left, if none of the last copies can."""
-        roster, unsaved_bytes = self._roster, Counter[str]()
-        for name in nodes if self._is_rank_hopeless else ():
-            for run, share in roster.nodes[name].runs.items():
-                files = [each.file for each in share.shards] + [each.file for each in share.begun]
-                unsaved_bytes[run] += sum(map(size_of, files))
-        most_bytes = self._most_bytes(roster.notice_left_s(nodes))
-        return frozenset(run for run, size_bytes in unsaved_bytes.items() if 0 < size_bytes <= most_bytes)
 
     def room_for_sites_bytes(self, nodes: list[str]) -> float:
         """How much each run may hand over just now."""
@@ -129,9 +117,6 @@ class Departure:
         has_spare_time = roster.clock.now_s - self._idle_since_s < SPARE_TIME_S
         return not any(has_spare_time or not need.safe_count for need in needs)
 
-    def _most_bytes(self, notice_left_s: float) -> float:
-        return HOPELESS_FACTOR * self._best_bytes_per_s * notice_left_s
-
     def _measure(self, notice_left_s: float) -> None:
         evacuation, now_s = self.evacuation, self._roster.clock.now_s
         if evacuation.moving_rank != self._rank:
@@ -139,11 +124,11 @@ class Departure:
             self._rate, self._moved_for_s, self._best_bytes_per_s = MovingRate(RATE_WINDOW_S), 0.0, 0.0
         received_bytes, lacking_bytes = Counter[Need](), Counter[str]()
         for need, target, _ in evacuation.transfers:
-            if not need.listed_count and (need.rank == self._rank or need.rank <= Rank.RESTART_POINT):
+            if not need.listed_count and need.rank == self._rank:
                 fetch = fetch_of(self._roster, target, need.file)
                 received_bytes[need] = max(received_bytes[need], fetch.received_bytes if fetch else 0)
         for need, size_bytes in received_bytes.items():
-            lacking_bytes[_whole_of(need.file)] += need.size_bytes - size_bytes
+            lacking_bytes[run_of(need.file)] += need.size_bytes - size_bytes
         if (arrived_bytes := evacuation.rescued_bytes + received_bytes.total()) != self._arrived_bytes:
             self._moved_for_s += min(now_s - self._arrived_s, LONGEST_GAP_S)
             self._arrived_bytes, self._arrived_s = arrived_bytes, now_s
@@ -157,16 +142,10 @@ class Departure:
         if self._rate.span_s >= RATE_WINDOW_S / 2:
             self._best_bytes_per_s = max(self._best_bytes_per_s, self._rate.per_s)
         is_measured = self._best_bytes_per_s > 0 and self._moved_for_s >= notice_left_s
-        most_bytes = self._most_bytes(notice_left_s)
+        most_bytes = HOPELESS_FACTOR * self._best_bytes_per_s * notice_left_s
         self._is_rank_hopeless = is_measured and min(lacking_bytes.values(), default=0) > most_bytes
         if self._rank == Rank.RESTART_POINT and is_measured:
             self._are_restart_points_hopeless = self._is_rank_hopeless
-
-
-def _whole_of(file: str) -> str:
-    """A shard is of use only with the rest of its checkpoint. Any other file may be by itself."""
-    is_shard = file.endswith(".npz") and CheckpointName.parse(folder_of(file))
-    return folder_of(file) if is_shard else file
 
 
 class Departures:
@@ -207,7 +186,6 @@ class Departures:
             machines[name].may_leave = departure.tick(staying, leaving[name], is_any_unsafe, count)
             machines[name].is_link_reserved = departure.is_link_reserved
             machines[name].has_time_to_spare = departure.has_time_to_spare(leaving[name])
-            machines[name].admitted_runs = departure.admitted_runs(leaving[name])
             machines[name].room_for_sites_bytes = departure.room_for_sites_bytes(leaving[name])
             if computing:  # Otherwise the runs' last checkpoints are saved soonest by all disks.
                 roster.backoff.add(name, Why.LEAVING, SILENT_AFTER_S)
