@@ -50,6 +50,7 @@ Plain etcd is back as soon as any majority is. We are not:
 | One member restarts, on any disk, or is replaced by an empty machine of the same name | No outage beyond an election |
 | All lose power and all return, one on any disk | Back by itself |
 | One is gone for good, and another restarts over 30 s later with its disk | Back by itself |
+| One dies while another is joining | [Back by itself](../bugs/store/a-second-death-stopped-the-store.md) |
 | The quorum is lost, and a voter has not returned | Waits, naming it. Start it, if need be empty, or `accept_loss` |
 | One of the last two voters is lost for good | Waits for an empty machine of that name, or for [`accept_loss`](../bugs/store/accept-loss-did-not-bring-the-store-back.md) |
 | As many disks are emptied as a write had copies | Waits for `accept_loss`, which says what may be lost |

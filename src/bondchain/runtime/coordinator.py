@@ -140,6 +140,7 @@ class CoordinatorProcess:
             from bondchain.runtime.store.etcd import member as etcd_member
 
             self.member = etcd_member.EtcdMember(config, name, self._own_status)
+            self.member.learn_bound()  # So once we answer anybody, the store can bear another's failure.
         self.disk_root = machine.data_dir
         self.file_system = file_system_of(config, machine)
         self.disk = ImpatientDisk(self.file_system, partial(fetch_file, trust))

@@ -429,3 +429,82 @@ def test_those_who_ask_during_a_reading_of_the_disk_share_the_next(
         finally:
             may_end.set()
         assert [each.result().disk for each in reports] == [1, 2, 2, 2, 2]
+
+
+def hold_up_joining(monkeypatch: pytest.MonkeyPatch, step: str) -> threading.Event:
+    """No member gets beyond this step. The event tells that one has come to it."""
+    call, is_reached = EtcdClient.call, threading.Event()
+
+    def refuse(client: EtcdClient, path: str, *arguments: Any, **options: Any) -> Any:
+        if path == f"cluster/member/{step}":
+            is_reached.set()
+            raise StoreError("not yet")
+        return call(client, path, *arguments, **options)
+
+    monkeypatch.setattr(EtcdClient, "call", refuse)
+    return is_reached
+
+
+@pytest.mark.parametrize("step", ["remove", "add", "promote"])
+def test_the_store_goes_on_if_one_dies_while_another_joins(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch, step: str
+) -> None:
+    cluster.back_up("c1")
+    cluster.write(late=CONFIRMED)
+    cluster.kill("c1")
+    cluster.spoil("c1", "old")
+    is_joining = hold_up_joining(monkeypatch, step)
+    cluster.start("c1")
+    eventually(is_joining.is_set)
+    cluster.write(later=CONFIRMED)
+    cluster.kill("c2")
+    monkeypatch.undo()
+    cluster.wait_until_serving()
+    cluster.write(last=CONFIRMED)
+    cluster.start("c2")
+    cluster.wait_until_serving()
+    for name in cluster.names:
+        assert cluster.contents(name).keys() == {"early", "late", "later", "last"}
+
+
+def test_a_member_that_was_only_paused_while_another_joined_follows_the_others(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster.kill("c1")
+    with monkeypatch.context() as patch:
+        is_joining = hold_up_joining(patch, "promote")
+        cluster.start("c1")
+        eventually(is_joining.is_set)
+        monkeypatch.setattr(cluster.members["c2"], "_report", Mock(side_effect=FileNotFoundError))
+        cluster.signal("c2", signal.SIGSTOP)
+    cluster.wait_until_serving("c0", "c1")
+    cluster.write(late=CONFIRMED)
+    monkeypatch.undo()
+    cluster.signal("c2", signal.SIGCONT)
+    assert cluster.contents("c2").keys() == {"early", "late"}
+    eventually(lambda: cluster.voter_count() == 3)
+
+
+def test_the_one_that_died_does_not_restart_with_an_old_disk_of_the_founder(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(EtcdMember, "unseat_after_s", 1.0)
+    cluster.kill("c1")
+    eventually(lambda: cluster.voter_count() == 2)
+    cluster.write(before=CONFIRMED)
+    cluster.back_up("c0")  # By this disk and by that of c2, only those two vote.
+    is_joining = hold_up_joining(monkeypatch, "add")
+    cluster.start("c1")
+    eventually(is_joining.is_set)
+    cluster.kill("c2")
+    monkeypatch.undo()
+    cluster.wait_until_serving()
+    cluster.write(late=CONFIRMED)
+    cluster.kill("c0", "c1")
+    cluster.spoil("c0", "old")
+    cluster.start("c0", "c2")
+    cluster.wait_until_saying("c2", "waiting for c1,")
+    assert_no_answer(cluster)
+    cluster.start("c1")
+    cluster.wait_until_serving()
+    assert cluster.contents()["late"] == CONFIRMED

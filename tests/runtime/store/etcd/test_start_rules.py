@@ -117,3 +117,36 @@ def test_copies_of_one_members_disk_are_not_started_as_several_members(given_up:
     for name in NAMES:
         decision = decide(name, NAMES, reports, given_up)
         assert decision.step is StartStep.WAIT and "copies of one member's" in decision.reason
+
+
+def leaderless(i: int, last_index: int, voters: set[int]) -> EtcdReport:
+    log = replace(disk(i, last_index, voters), returned=frozenset({"c1"}))
+    return EtcdReport(f"c{i}", EtcdPhase.LEADERLESS, log)
+
+
+RETURNING = replace(stopped(1), bound=(2, 30))
+
+
+def test_two_go_on_without_the_third_only_with_a_log_that_reaches_a_recent_bound() -> None:
+    assert steps(leaderless(0, 30, {0, 2}), RETURNING) == ["wait", "back"]
+    assert steps(leaderless(0, 29, {0, 2}), RETURNING) == ["wait", "wait"]
+    assert steps(leaderless(0, 3000, {0, 2}), RETURNING) == ["wait", "wait"]
+    assert steps(leaderless(0, 30, {0, 2}), stopped(1)) == ["wait", "wait"]
+    assert steps(stopped(0, leaderless(0, 30, {0, 2}).disk), RETURNING) == ["wait", "wait"]
+
+
+def test_of_two_that_are_cut_off_from_each_other_only_one_founds_the_store_anew() -> None:
+    backer = replace(RETURNING, backs="c0")
+    assert steps(leaderless(0, 30, {0, 2}), backer) == ["found anew", "wait"]
+    assert steps(leaderless(2, 31, {0, 2}), backer) == ["wait", "wait"]
+
+
+def test_of_five_all_four_must_back_the_longest_log() -> None:
+    names, voters = [f"c{i}" for i in range(5)], {0, 2, 3, 4}
+    founder = leaderless(0, 31, voters)
+    others = [RETURNING, leaderless(2, 30, voters), replace(stopped(3, disk(3, 9, voters)), bound=(2, 20))]
+    assert {decide(each.name, names, [founder, *others]).step for each in others} == {StartStep.BACK}
+    backers = [replace(each, backs="c0") for each in others]
+    assert decide("c0", names, [founder, *backers]).step is StartStep.FOUND_ANEW
+    assert decide("c0", names, [founder, *backers[:2], others[2]]).step is StartStep.WAIT
+    assert decide("c0", names, [founder, *backers[:2]]).step is StartStep.WAIT

@@ -7,6 +7,7 @@ have had this format since etcd 2. They hold protocol buffers, of which we read 
     entry         1 kind, 2 term, 3 index, 4 data          hard state   1 term, 3 commit index
     change        2 kind, 3 member id                      membership   1 voters, 2 learners
     snapshot      file: 1 checksum, 2 data, in which 2 is its metadata: 1 membership, 2 index, 3 term
+    an ordinary entry's data: 5 a request to delete, in which 1 is the key
 
 Only `leave_only_voter` changes anything.
 """
@@ -33,8 +34,11 @@ _FOUNDING_TERM = 1  # Holds only the list of founders. The first election makes 
 _TAIL_ENTRIES = 1000  # Minutes of an idle store, and fewer than lie between two snapshots.
 _CHECKSUM_BYTES = 2  # For each of those. A whole report must fit into one frame.
 _PIECE_BYTES = 2**22  # Of a file of 64 MB. The next is read only if frames go on there.
+# Guards leave word in the log by deleting a key that never exists: one of these, and a coordinator's name.
+IS_BACK, IS_GONE = b"member-is-back/", b"member-is-gone/"
 _MALFORMED = (ValueError, IndexError, TypeError)
 
+LogPosition = tuple[int, int]  # A term and an index.
 _Protobuf = defaultdict[int, list[Any]]  # The values of each field number.
 
 
@@ -55,6 +59,11 @@ class LogState(Struct, frozen=True):
     latest_voters: frozenset[int]  # As of last_index.
     applied_index: int = 0  # Its database has the entries up to this one: see database.py.
     tail: bytes = b""  # Checksums of the entry at commit_index, and of some before it, newest first.
+    returned: frozenset[str] = frozenset()  # Who has said that it is back, since that tail began.
+
+    def is_recent(self, position: LogPosition) -> bool:
+        """So recent that it is in the tail of the other voters' logs too."""
+        return position[1] > self.last_index - _TAIL_ENTRIES // 2
 
     def contradicts(self, other: "LogState") -> bool:
         """Have they committed different entries at one index? Members of one store never do."""
@@ -66,6 +75,10 @@ class LogState(Struct, frozen=True):
     def progress(self) -> tuple[int, int, int]:
         """Raft's order: of a set of logs that holds a confirmed write, the greatest holds it."""
         return self.last_term, self.last_index, self.commit_index
+
+    @property
+    def end(self) -> LogPosition:
+        return self.last_term, self.last_index
 
     @property
     def has_history(self) -> bool:
@@ -192,6 +205,9 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
                 changes.append(_MembershipChange(last_index, last_term, _one(change, 2), _one(change, 3)))
 
     committed = [change for change in changes if change.at_index <= commit_index]
+    is_back: dict[str, bool] = {}
+    frames = _noting_returns(_frames_backwards(logs), is_back)
+    tail = b"".join(islice(_committed_checksums(frames, commit_index, snapshot), _TAIL_ENTRIES))
     return LogState(
         member_id=member_id,
         term=term,
@@ -201,14 +217,30 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
         committed_voters=_voters(membership, committed),
         latest_voters=_voters(membership, changes),
         applied_index=applied_index,
-        tail=b"".join(islice(_committed_checksums(logs, commit_index, snapshot), _TAIL_ENTRIES)),
+        tail=tail,
+        returned=frozenset(name for name in is_back if is_back[name]),
     )
 
 
-def _committed_checksums(logs: list[Path], index: int, snapshot: _Protobuf) -> Iterator[bytes]:
+def _noting_returns(frames_backwards: Iterator[bytes], is_back: dict[str, bool]) -> Iterator[bytes]:
+    """Passes the frames on, and notes the last word that they have of each coordinator."""
+    for frame in frames_backwards:
+        for word in (each for each in (IS_BACK, IS_GONE) if each in frame):
+            with suppress(*_MALFORMED):
+                key = frame
+                for field in 3, 4, 5, 1:
+                    key = _one(_decode(key), field, b"")
+                if key[: len(word)] == word:
+                    is_back.setdefault(key[len(word) :].decode(), word == IS_BACK)
+        yield frame
+
+
+def _committed_checksums(
+    frames_backwards: Iterator[bytes], index: int, snapshot: _Protobuf
+) -> Iterator[bytes]:
     """Of the entries from `index` backwards, as far as they are surely those that were committed."""
     commit_index = index
-    for frame, previous_frame in pairwise(_frames_backwards(logs)):
+    for frame, previous_frame in pairwise(frames_backwards):
         try:
             kind, entry = _verified(previous_frame, frame)
         except _MALFORMED:

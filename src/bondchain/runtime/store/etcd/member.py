@@ -19,12 +19,26 @@ from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
-from bondchain.runtime.store.etcd.log import LogState, leave_only_voter, read_disk
+from bondchain.runtime.store.etcd.log import (
+    IS_BACK,
+    IS_GONE,
+    LogPosition,
+    LogState,
+    leave_only_voter,
+    read_disk,
+)
 from bondchain.runtime.store.etcd.origin import OriginNote, last_logged_progress, origin_of
 from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.process import EtcdProcess
 from bondchain.runtime.store.etcd.room import measure
-from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartDecision, StartStep, decide
+from bondchain.runtime.store.etcd.start_rules import (
+    EtcdPhase,
+    EtcdReport,
+    StartDecision,
+    StartStep,
+    choose_founder,
+    decide,
+)
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
 from bondchain.runtime.store.store import DamagedValue, StoreError
@@ -39,6 +53,8 @@ _TICK_S = 0.2
 _SERVING_TICK_S = 0.5
 _ELECTION_S = 3.0  # Without a leader for longer than this, ask the others what is wrong.
 _SERVE_WITHIN_S = 300.0  # Others wait for a member that is starting, so one that is stuck must make way.
+_BOUND_WITHIN_S = 1.0  # For each member that is asked. A coordinator that starts waits for this.
+_BOUND_EVERY_S = 2.0
 _DAMAGED_FOR_S = 30.0  # Then try the disk again: it may only have been full.
 _OVERRIDE_FOR_S = 120.0
 _TIDY_EVERY_S = 5.0
@@ -80,10 +96,14 @@ class EtcdMember:
 
         self._phase = EtcdPhase.STOPPED
         self._override: tuple[list[str], float] | None = None  # Who is given up, and until when.
+        # The next three are for rule 6. They must never be kept on the disk, which may be put back.
+        self._bound: LogPosition | None = None
+        self._backs = ""
+        self._may_vote = False  # Whether etcd may have had a vote since it was last started.
         self._crash_count = 0  # In a row, without having served.
         self._damaged_until = 0.0  # Or 0, if this disk has never been found damaged.
         self._was_full = False  # The disk, when etcd last ended.
-        self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = 0.0
+        self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = self._next_bound_at = 0.0
         self._compact_to = 0  # The revision at the last tidying.
         self._reading_lock = threading.Lock()
         self._last_reading: tuple[float, LogState | None] = 0.0, None  # When it began, and what it found.
@@ -123,6 +143,20 @@ class EtcdMember:
                 client.close()
             self._own_store.close()
 
+    def learn_bound(self) -> None:
+        """Rule 6, until we have a vote. A new entry comes after all that this member has ever confirmed."""
+        self._next_bound_at = time.monotonic() + _BOUND_EVERY_S
+        for client in (self._clients[other.name] for other in self._others):
+            with suppress(StoreError):
+                _leave_word(client, IS_BACK, self._me.name, needs_quorum=False, timeout_s=_BOUND_WITHIN_S)
+                if status := _status(client):
+                    self._bound, self._backs = (int(status["raftTerm"]), int(status["raftIndex"])), ""
+                    return
+
+    def _keep_bound_recent(self) -> None:
+        if self._phase is EtcdPhase.LEARNING and time.monotonic() >= self._next_bound_at:
+            self.learn_bound()
+
     # Talking with the other guards.
 
     def _answer(self, question: Question) -> Answer:
@@ -133,7 +167,8 @@ class EtcdMember:
         return Answer(self._me.name, self._coordinator_status(), report)
 
     def _report(self) -> EtcdReport:
-        name, phase = self._me.name, self._phase
+        # In this order, so that whoever is told of our backing also gets the last bound and log.
+        backs, bound, name, phase = self._backs, self._bound, self._me.name, self._phase
         if phase is EtcdPhase.SERVING:
             return EtcdReport(name, phase)
         try:
@@ -141,7 +176,7 @@ class EtcdMember:
         except FileNotFoundError:
             raise  # Its files are changing: better no report than a wrong one.
         except OSError:
-            return EtcdReport(name, phase, damaged=True, origin=self._origin.read())
+            return EtcdReport(name, phase, damaged=True, origin=self._origin.read(), bound=bound, backs=backs)
         seats = {}
         if phase is not EtcdPhase.STOPPED:
             with suppress(StoreError):
@@ -149,7 +184,7 @@ class EtcdMember:
                 seats = {self._name_of(member): member["id"] for member in members}
         is_damaged = time.monotonic() < self._damaged_until
         is_full = is_damaged and self._was_full
-        return EtcdReport(name, phase, disk, is_damaged, seats, self._origin.read(), is_full)
+        return EtcdReport(name, phase, disk, is_damaged, seats, self._origin.read(), is_full, bound, backs)
 
     def _read_disk(self) -> LogState | None:
         """Those who ask during one reading share the next, so that slow ones cannot pile up."""
@@ -177,6 +212,8 @@ class EtcdMember:
 
     def _start_if_allowed(self) -> None:
         decision, reports = self._consult(aloud=False)
+        if (self._backs or not self._bound) and any(each.phase is EtcdPhase.SERVING for each in reports):
+            self.learn_bound()
         if decision.step is StartStep.JOIN and self._has_what_the_others_lack(reports[0]):
             self._say(
                 "its disk holds runs that the others' store lacks. If they have a blank or an older "
@@ -200,6 +237,8 @@ class EtcdMember:
                 self._start(EtcdPhase.RESUMING, None)
             case StartStep.FOUND_ANEW:
                 self._found_anew(reports)
+            case StartStep.BACK:
+                self._back(reports)
 
     def _has_what_the_others_lack(self, own: EtcdReport) -> bool:
         """Rule 5. A store that never had a job may go. Without a note, only the log's length can tell."""
@@ -225,15 +264,34 @@ class EtcdMember:
             return count > origin_of(store).counts.get(term, 0)
 
     def _found_anew(self, reports: list[EtcdReport]) -> None:
-        """Rule 4. The next decision finds us the only voter, and starts us."""
-        self._stop("founds the store anew from its own log")
-        last_term = max(each.disk.term for each in reports if each.disk)
+        """Rules 4 and 6. Our phase stays as it is meanwhile, lest the others start a quorum without us."""
+        self._etcd.stop()
+        before, now = reports[0].disk, self._read_disk()
+        if not before or not now or now.end != before.end:
+            self._stop("has heard from a leader after all")  # So the reports are out of date.
+            return
+        self._say("founds the store anew from its own log")
+        last_term = max(now.term, *(each.disk.term for each in reports if each.disk))
         leave_only_voter(self._etcd.data_dir, last_term + 1)
+        if all(each.backs == self._me.name for each in reports[1:]):
+            self._start(EtcdPhase.RESUMING, [self._me.name])
+        else:  # Others may still run. The next decisions stop them, and then start us.
+            self._phase = EtcdPhase.STOPPED
+
+    def _back(self, reports: list[EtcdReport]) -> None:
+        """Rule 6. It holds until a quorum has taken another write from us, or until we start."""
+        founder, has_served = choose_founder(reports), self._phase is EtcdPhase.LEADERLESS
+        assert founder is not None
+        self._stop(f"lets {founder.name} found the store anew")
+        if has_served and (disk := self._read_disk()):
+            self._bound = disk.end
+        self._backs = founder.name
 
     def _join(self, reports: list[EtcdReport]) -> None:
         """Rule 1. etcd admits one learner at a time, so we wait for one that lives, and remove any other."""
         call = self._others_client.call
         call("kv/range", {"key": b"any"})  # Do not offer our seat to a quorum that has just ended.
+        self.learn_bound()
         members = call("cluster/member/list", {})["members"]
         learning = {report.name for report in reports if report.phase is EtcdPhase.LEARNING}
         for learner in [self._name_of(member) for member in members if member.get("isLearner")]:
@@ -266,6 +324,9 @@ class EtcdMember:
         self._etcd.erase_disk(keep_copy=keep_copy)
 
     def _start(self, phase: EtcdPhase, member_names: list[str] | None) -> None:
+        self._may_vote = phase is not EtcdPhase.LEARNING
+        if self._may_vote or self._backs:
+            self._bound, self._backs = None, ""
         self._etcd.start(member_names)
         self._origin.begin()
         self._phase = phase
@@ -287,12 +348,11 @@ class EtcdMember:
         if is_new and time.monotonic() > self._started_at + _SERVE_WITHIN_S:
             self._stop("could not catch up, and starts over")
             return
+        self._keep_bound_recent()
         status = _status(self._own_client)
         if "leader" not in status:
             self._watch_without_leader()
-        elif status.get("isLearner") and self._holds_up_a_restart():
-            self._stop("has no vote, and the voters have lost their quorum")
-        else:
+        elif not (status.get("isLearner") and self._makes_way_for_a_restart()):
             self._watch_with_leader(status)
 
     def _watch_without_leader(self) -> None:
@@ -303,8 +363,12 @@ class EtcdMember:
             return
         decision, reports = self._consult()
         # Consulting can take seconds. A member that was merely slow to start may have a leader by now.
-        if decision.step is StartStep.STOP and "leader" not in _status(self._own_client):
+        if decision.step is StartStep.WAIT or "leader" in _status(self._own_client):
+            return
+        if decision.step is StartStep.STOP:
             self._stop("has no vote and no leader")
+        elif decision.step is StartStep.BACK:
+            self._back(reports)
         elif decision.step is StartStep.FOUND_ANEW:
             self._found_anew(reports)
 
@@ -314,6 +378,7 @@ class EtcdMember:
             self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
             self._stop("found damaged values on its disk")
         elif status.get("isLearner"):
+            self._may_vote = True
             # etcd refuses this until the learner has caught up.
             self._others_client.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
         elif self._override and not self._has_unseated(self._override[0]):
@@ -329,7 +394,7 @@ class EtcdMember:
             with suppress(StoreError):  # A store that is full must still be tidied.
                 self._origin.update(self._own_store, self._own_client)
             self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
-            self._was_full = False
+            self._was_full, self._bound = False, None
             self._say("serving")
             if self._led_at >= self._next_tidy_at:
                 self._next_tidy_at = self._led_at + _TIDY_EVERY_S
@@ -348,6 +413,8 @@ class EtcdMember:
     def _has_unseated(self, given_up: list[str]) -> bool:
         """Until our own disk shows that they have no vote, the next restart would wait for them again."""
         call, kept_ids = self._own_client.call, set()
+        for name in given_up:
+            _leave_word(self._own_client, IS_GONE, name)
         for member in call("cluster/member/list", {})["members"]:
             if self._name_of(member) in given_up and not _status(self._clients[self._name_of(member)]):
                 call("cluster/member/remove", {"ID": member["ID"]})
@@ -357,12 +424,19 @@ class EtcdMember:
         disk = read_disk(self._etcd.data_dir)
         return disk is not None and disk.committed_voters | disk.latest_voters <= kept_ids
 
-    def _holds_up_a_restart(self) -> bool:
+    def _makes_way_for_a_restart(self) -> bool:
         """A learner calls no elections, so it goes on naming a leader that is long gone. Ask the others."""
-        is_lingering = time.monotonic() > self._started_at + _ELECTION_S
-        return is_lingering and self._consult(aloud=False)[0].step is StartStep.STOP
+        if time.monotonic() > self._started_at + _ELECTION_S:
+            decision, reports = self._consult(aloud=False)
+            if decision.step is StartStep.STOP:
+                self._stop("has no vote, and the voters have lost their quorum")
+            elif decision.step is StartStep.BACK:
+                self._back(reports)
+        return self._phase is EtcdPhase.STOPPED
 
     def _note_exit(self, exit_code: int) -> None:
+        if self._may_vote:
+            self._bound = None
         has_crashed = exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM)
         if self._phase is EtcdPhase.RESUMING and has_crashed:
             self._crash_count += 1
@@ -376,8 +450,8 @@ class EtcdMember:
         """Damage that etcd cannot see would spread to each learner that copies this disk."""
         with closing(EtcdStore(self._config, [self._me])) as store:
             try:
-                for _ in store.pages("", stale=True):
-                    pass  # Reading a value checks it.
+                for _ in store.pages("", stale=True):  # Reading a value checks it.
+                    self._keep_bound_recent()
                 store.check_keys()
             except StoreError as error:
                 if isinstance(error, DamagedValue) or isinstance(error.__cause__, DamagedValue):
@@ -416,6 +490,7 @@ class EtcdMember:
         for name, since in self._silent_since.items():
             if leaves_a_majority and time.monotonic() - since > self.unseat_after_s:
                 log.warning("The etcd member of %s is silent, and loses its vote until it returns", name)
+                _leave_word(self._own_client, IS_GONE, name)
                 self._own_client.call("cluster/member/remove", {"ID": voters[name]})
                 return
 
@@ -436,6 +511,10 @@ def _status(client: EtcdClient) -> dict[str, Any]:
         return dict(client.call("maintenance/status", {}, needs_quorum=False, timeout_s=1))
     except StoreError:
         return {}
+
+
+def _leave_word(client: EtcdClient, word: bytes, name: str, **options: Any) -> None:
+    client.call("kv/deleterange", {"key": word + name.encode()}, **options)
 
 
 def _leads(status: dict[str, Any]) -> bool:

@@ -15,6 +15,12 @@ so every member that starts is a suspect. (Its *seat* is its place in etcd's lis
    ahead of the longest log (database.py).
 5. Disks of different stores are never started together, and none is given up by rule 1 for a store that lacks
    what it has (origin.py). Only the operator can tell which store is the right one.
+6. Rule 1 leaves a member without a vote for a while. If one other fails just then, the rest go on without it,
+   provided that each knows its *bound*: a place in the log beyond which it has confirmed nothing. No disk can
+   tell that. Either it has run ever since it served, or a quorum has taken a write from its guard since it
+   stopped. A confirmed write is on two disks, so a log that reaches all their bounds lacks none. They stop
+   and *back* the member that has this log, and no other, and that one founds the store anew.
+   That write names the member, so the one that failed will wait for it by rule 2, though it had no vote.
 """
 
 from collections.abc import Collection, Iterable
@@ -24,7 +30,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from bondchain.runtime.store.etcd.log import LogState
+from bondchain.runtime.store.etcd.log import LogPosition, LogState
 from bondchain.runtime.store.etcd.origin import StoreOrigin
 
 _OVERRIDE_HINT = "an operator can accept the loss"
@@ -49,6 +55,8 @@ class EtcdReport(Struct, frozen=True):
     seats: dict[str, int] = {}  # The member id of each name, as far as its running etcd knows.
     origin: StoreOrigin | None = None  # As noted on its disk. Left out while serving.
     is_full: bool = False  # It counts as damaged, but etcd may only have lacked room.
+    bound: LogPosition | None = None  # Rule 6. That of a leaderless member is the end of its log.
+    backs: str = ""  # Rule 6: the member that may found the store anew.
 
 
 class StartStep(Enum):
@@ -57,7 +65,8 @@ class StartStep(Enum):
     RESUME = "resume"  # Rule 2, on its own disk.
     FILL_SEAT = "fill seat"  # Rule 2, on a blank disk in a seat whose disk was lost.
     FOUND = "found"  # Rule 3.
-    FOUND_ANEW = "found anew"  # Rule 4.
+    FOUND_ANEW = "found anew"  # Rules 4 and 6.
+    BACK = "back"  # Rule 6.
     STOP = "stop"
 
 
@@ -94,7 +103,11 @@ def decide(
     # A member that had lost its vote holds no write that the voters lack, so nobody waits for it.
     voters_ever = {voter for disk in disks for voter in disk.committed_voters | disk.latest_voters}
     all_voters_reported = len(voters_ever) > 1 and voters_ever <= {disk.member_id for disk in disks}
-    if absent and not all_voters_reported:
+    may_have_got_a_vote = any(absent & disk.returned for disk in disks)
+    if absent and (may_have_got_a_vote or not all_voters_reported):
+        is_one_missing = len(reports) == len(names) - 1 > 1
+        if is_one_missing and (decision := _go_on_without_one(mine, reports)):
+            return decision
         voter_count = len(max(disks, key=lambda disk: disk.progress).latest_voters) if disks else 0
         if voter_count > len(names):
             reason = (
@@ -110,15 +123,68 @@ def decide(
     return decision
 
 
+def choose_founder(reports: Iterable[EtcdReport]) -> EtcdReport | None:
+    """Rule 6: the longest log among the members that have run ever since they served."""
+    logs = [
+        (each.disk.end, each.name, each)
+        for each in reports
+        if each.disk and each.phase is EtcdPhase.LEADERLESS
+    ]
+    return max(logs)[-1] if logs else None
+
+
+def _go_on_without_one(mine: EtcdReport, reports: Collection[EtcdReport]) -> StartDecision | None:
+    """Rule 6. None if it does not apply."""
+    if not (founder := choose_founder(reports)) or not (log := founder.disk):
+        return None
+    voters, quorum = _voters_and_quorum(log)
+    running = [each for each in reports if each.phase is not EtcdPhase.STOPPED]
+    electors = [each.name for each in running if each.disk and each.disk.member_id in voters]
+    if founder.name not in electors or len(electors) >= quorum:
+        return None
+    served = [each.name for each in reports if each.phase is EtcdPhase.LEADERLESS]
+    if _why_not_one_store((each for each in reports if each.origin and each.origin.last_job), served):
+        return None
+    others = [each for each in reports if each is not founder]
+    if not all(each.backs in ("", founder.name) and _has_all_confirmed_by(each, log) for each in others):
+        return None
+    if not all(_is_awaited(each, log) for each in others):
+        return None
+    if mine is founder:
+        step = StartStep.FOUND_ANEW if all(each.backs for each in others) else StartStep.WAIT
+    else:
+        step = StartStep.WAIT if mine.backs else StartStep.BACK
+    return StartDecision(step, f"no quorum yet: {founder.name} founds the store anew from its log")
+
+
+def _has_all_confirmed_by(member: EtcdReport, log: LogState) -> bool:
+    disk = member.disk
+    if member.phase is EtcdPhase.LEADERLESS:
+        return disk is not None and disk.end <= log.end and not disk.contradicts(log)
+    if disk and disk.member_id in log.committed_voters | log.latest_voters and disk.end > log.end:
+        return False  # It may have got its vote since it learnt its bound.
+    return member.bound is not None and member.bound <= log.end
+
+
+def _is_awaited(member: EtcdReport, log: LogState) -> bool:
+    """By the one that is left out. Or that one could later restart with an old disk of the founder's."""
+    if member.disk and member.disk.member_id in _voters_and_quorum(log)[0]:
+        return True
+    return member.name in log.returned and member.bound is not None and log.is_recent(member.bound)
+
+
+def _voters_and_quorum(log: LogState) -> tuple[frozenset[int], int]:
+    """A change of membership at the end of the log may or may not be in force, so this satisfies both."""
+    return log.committed_voters & log.latest_voters, len(log.committed_voters | log.latest_voters) // 2 + 1
+
+
 def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) -> StartDecision:
     """Rule 2, once all have reported. A member is *fit* if it has a vote and a disk that etcd can run on."""
     disks = {report.name: report.disk for report in reports if report.disk}
     if not disks:
         return _wait("no member's disk can be read")
     longest = max(disks.values(), key=lambda disk: disk.progress)
-    # A change of membership at the end of the log may or may not be in force, so satisfy both.
-    voters = longest.committed_voters & longest.latest_voters
-    quorum = len(longest.committed_voters | longest.latest_voters) // 2 + 1
+    voters, quorum = _voters_and_quorum(longest)
     damaged = {report.name for report in reports if report.damaged}
     running = {report.name for report in reports if report.phase is not EtcdPhase.STOPPED}
     fit = [name for name, disk in disks.items() if disk.member_id in voters and name not in damaged]
