@@ -3,6 +3,7 @@
     store.py        the store itself
     client.py       calls to etcd
     room.py         how full it is
+    full_disk.py    going on when its disk is full
     padding.py      bounding its memory
     doorkeeper.py   bounding its connections
     founding.py     founding a store from a backup

@@ -18,6 +18,7 @@ from bondchain.config.cluster import Config
 from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import StreamListener, Trust
+from bondchain.runtime.store.etcd import full_disk
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
 from bondchain.runtime.store.etcd.log import (
     IS_BACK,
@@ -60,6 +61,7 @@ _OVERRIDE_FOR_S = 120.0
 _TIDY_EVERY_S = 5.0
 _CHECK_EVERY_S = 600.0
 _LOG_FILES_BYTES = 128 * 2**20  # etcd sets aside two files for its log.
+_ROOM_AGAIN_BYTES = 2**22
 _SET_ASIDE = (
     "The etcd member of %s has logged a commit that the others' store lacks, so its disk is kept as %s. "
     "If the others serve a backup, that is the newer store. Otherwise it can be removed"
@@ -103,6 +105,7 @@ class EtcdMember:
         self._crash_count = 0  # In a row, without having served.
         self._damaged_until = 0.0  # Or 0, if this disk has never been found damaged.
         self._was_full = False  # The disk, when etcd last ended.
+        self._noted_full: bool | None = None  # What the store has been told of it since etcd started.
         self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = self._next_bound_at = 0.0
         self._compact_to = 0  # The revision at the last tidying.
         self._reading_lock = threading.Lock()
@@ -220,6 +223,9 @@ class EtcdMember:
                 f"store, stop them and put theirs back. To give this one up, move {self._etcd.data_dir} away"
             )
             return
+        if decision.step is StartStep.JOIN and reports[0].disk and full_disk.is_full(self._me.data_dir):
+            self._say("keeps its data, as its disk is full and might take no fresh copy. Make room there")
+            return
         self._say(decision.reason)
         match decision.step:
             case StartStep.JOIN:
@@ -329,7 +335,7 @@ class EtcdMember:
             self._bound, self._backs = None, ""
         self._etcd.start(member_names)
         self._origin.begin()
-        self._phase = phase
+        self._phase, self._noted_full = phase, None
         self._started_at = self._led_at = self._next_check_at = time.monotonic()
         self._silent_since.clear()
 
@@ -393,6 +399,7 @@ class EtcdMember:
             self.voters = tuple(sorted(voters))
             with suppress(StoreError):  # A store that is full must still be tidied.
                 self._origin.update(self._own_store, self._own_client)
+            self._watch_disk(status)
             self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
             self._was_full, self._bound = False, None
             self._say("serving")
@@ -403,6 +410,22 @@ class EtcdMember:
                 self._unseat_silent_voter(voters)
             else:
                 self._silent_since.clear()
+            if self._can_take_snapshots_again():
+                self._stop("has room again, and starts over with its usual settings")
+
+    def _watch_disk(self, status: dict[str, Any]) -> None:
+        full_disk.hold_room_for_database(self._etcd.data_dir, int(status["dbSize"]))
+        if (is_full := full_disk.is_full(self._me.data_dir)) != self._noted_full:
+            with suppress(StoreError):
+                self._own_store.note_disk(self._me.name, is_full=is_full)
+                self._noted_full = is_full
+
+    def _can_take_snapshots_again(self) -> bool:
+        """That takes a restart, which might wait for any voter that is missing."""
+        if not self._etcd.puts_off_snapshots or full_disk.is_full(self._me.data_dir, _ROOM_AGAIN_BYTES):
+            return False
+        statuses = [_status(client) for name, client in self._clients.items() if name in self.voters]
+        return len(statuses) > 1 and all(statuses)
 
     def _revoke_all_tokens(self) -> None:
         """The writes whose loss the operator has accepted may have revoked any of them."""
@@ -467,7 +490,8 @@ class EtcdMember:
         compact_to, self._compact_to = self._compact_to, int(status["header"]["revision"])
         used_bytes = int(status["dbSizeInUse"])
         is_mostly_unused = int(status["dbSize"]) - used_bytes > max(used_bytes, self.defragment_from_bytes)
-        if is_mostly_unused or measure(self._own_client).needs_defragmenting:
+        has_room_for_a_copy = not full_disk.is_full(self._me.data_dir)
+        if has_room_for_a_copy and (is_mostly_unused or measure(self._own_client).needs_defragmenting):
             call("maintenance/defragment", {}, needs_quorum=False, timeout_s=60)
         if not _leads(status):
             return

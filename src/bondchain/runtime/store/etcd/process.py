@@ -15,6 +15,7 @@ from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import listen
 from bondchain.runtime.store.etcd.client import client_url, peer_url
 from bondchain.runtime.store.etcd.doorkeeper import with_doorkeeper
+from bondchain.runtime.store.etcd.full_disk import is_full, reuse_spare_log
 from bondchain.runtime.store.folder import move_aside
 from bondchain.system import children, files
 from bondchain.system.files import make_folder
@@ -23,7 +24,9 @@ GO_SETTINGS = {
     "GOMAXPROCS": "4",  # The other cores are for gates.
     "GOGC": "30",  # Collect once the heap has grown by this percentage. By default it may double.
 }
-
+# Entries between two snapshots. They stay in memory, and a guard reads them all for each report. The second
+# number is for a full disk: it is over an hour of an idle store.
+_SNAPSHOT_EVERY, _RARE_SNAPSHOT_EVERY = 2000, 50_000
 
 _FIX = "install etcd 3.4.23 or a later 3.4 (Debian: apt install etcd-server), or 3.5.6 or a later 3.5."
 # By series: the first release that we run, and the first with no bug that we know to lie on our paths.
@@ -75,6 +78,7 @@ class EtcdProcess:
         self._config, self._me = config, me
         self._program, self.warning = find_etcd()
         self._child: subprocess.Popen[bytes] | None = None
+        self.puts_off_snapshots = False  # It was started on a full disk.
 
     @property
     def pid(self) -> int | None:
@@ -86,6 +90,8 @@ class EtcdProcess:
 
     def start(self, member_names: Iterable[str] | None = None) -> None:
         """With a blank disk, etcd enters the store that has these members, or without any, founds one."""
+        self.puts_off_snapshots = is_full(self._me.data_dir)
+        reuse_spare_log(self.data_dir)
         self._start(self._settings(member_names))
 
     def start_alone(self, token: str) -> None:
@@ -166,7 +172,7 @@ class EtcdProcess:
             # The next two are above etcd's advice, which is 10 MiB and 8 GiB. room.py stays below 7.5 GiB.
             "max-request-bytes": 32 * 2**20,
             "quota-backend-bytes": 10 * 2**30,  # Above the 8 GiB at which earlier releases could get stuck.
-            "snapshot-count": 2000,  # Until the next snapshot, every commit stays in memory.
+            "snapshot-count": _RARE_SNAPSHOT_EVERY if self.puts_off_snapshots else _SNAPSHOT_EVERY,
             "max-wals": 2,
             "logger": "zap",
             "log-level": "warn",

@@ -7,6 +7,7 @@
                twice, or after a later one, changes nothing.
     founding   a random name for this store, which the guards go by: see origin.py.
     note/NAME  each coordinator's reachability, which it alone writes.
+    full/NAME  is there while the disk of that coordinator's member is full.
     backup     is there while a backup reads an old revision, which the guards then do not compact.
     data/...   the callers' keys, with values compressed and checksummed.
 
@@ -49,7 +50,8 @@ from bondchain.runtime.store.store import (
 )
 
 _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
-_FOUNDING, _BACKUP = b"founding", b"backup"
+_FOUNDING, _BACKUP, _FULL = b"founding", b"backup", b"full/"
+_DISKS_ARE_FULL = "the store is full, as the disks of {} are. Make room there"
 _BACKUP_LAPSES_S = 60  # After its last page, so that a backup which was killed holds nothing up for long.
 _KEEPS_CENSUS = b"census"
 _TOKEN_BYTES = 16
@@ -146,7 +148,7 @@ class EtcdStore:
 
         A store that is founded anew has one voter at first. Nobody leads it until a commit reaches two disks.
         """
-        self._fewest_voters = fewest_voters
+        self._fewest_voters, self._coordinator_count = fewest_voters, len(config.coordinators)
         self._client = EtcdClient(config, members)
         self._lease_lock = threading.Lock()
         self._lease = _LeaseWatch(config.lease_s)
@@ -331,7 +333,16 @@ class EtcdStore:
         return revision
 
     def room(self) -> StoreRoom:
+        """While most disks are full, the room that full_disk.py holds is kept for people's commands."""
+        noted = self._transact([{"request_range": {"key": _FULL, "range_end": _FULL + b"\xff"}}]).found(0)
+        names = [each.key.removeprefix(_FULL).decode(errors="replace") for each in noted.kvs]
+        if 2 * len(names) > self._coordinator_count:
+            return StoreRoom(_DISKS_ARE_FULL.format(", ".join(names)), stops_runs=True)
         return self._gauge.room()
+
+    def note_disk(self, name: str, *, is_full: bool) -> None:
+        key = _FULL + name.encode()
+        self._transact([_put(key, b"") if is_full else _delete(key)])
 
     def close(self) -> None:
         self.resign()
