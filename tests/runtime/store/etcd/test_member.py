@@ -21,6 +21,7 @@ from bondchain.config import keys
 from bondchain.errors import BadInput
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.store.etcd import member as etcd_member
+from bondchain.runtime.store.etcd import store as etcd_store
 from bondchain.runtime.store.etcd.client import EtcdClient, tls_context
 from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.process import EtcdProcess
@@ -508,3 +509,21 @@ def test_the_one_that_died_does_not_restart_with_an_old_disk_of_the_founder(
     cluster.start("c1")
     cluster.wait_until_serving()
     assert cluster.contents()["late"] == CONFIRMED
+
+
+def test_a_member_is_taken_back_however_long_its_values_take_to_check(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster.write(**{f"key{number}": b"" for number in range(200)})
+    unpack = etcd_store._unpack
+
+    def unpack_slowly(entry: Any) -> tuple[str, bytes]:
+        time.sleep(0.05)
+        return unpack(entry)
+
+    monkeypatch.setattr(etcd_member, "_SERVE_WITHIN_S", 8.0)
+    monkeypatch.setattr(etcd_store, "_MOST_PAGE_KEYS", 16)
+    monkeypatch.setattr(etcd_store, "_unpack", unpack_slowly)
+    cluster.kill("c0")
+    cluster.start("c0")
+    cluster.wait_until_serving()

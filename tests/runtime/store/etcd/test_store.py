@@ -1,5 +1,6 @@
 """What only etcd does. The promises of both stores are in tests/runtime/store/test_store.py."""
 
+import json
 import random
 import signal
 from collections.abc import Iterator
@@ -233,3 +234,24 @@ def test_the_store_is_crowded_before_it_refuses_everybody(monkeypatch: pytest.Mo
 
     assert room_at(5.9) == StoreRoom() and room_at(6.1) == StoreRoom(is_crowded=True)
     assert room_at(6.6).is_crowded and room_at(6.6).shortage
+
+
+def test_reading_in_pages_does_not_make_etcd_walk_all_later_keys_for_each(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    keys = [f"history/r{run}/{event:04}" for run in range(1000) for event in range(6)]
+    keys += ["", "h", "history/r1", "history/r5\U0010ffff", "history/r5\U0010ffff/1", "timeline/é"]
+    cluster.write(**dict.fromkeys(keys, b""))
+    post, walked_counts = EtcdClient._post, []
+
+    def counting(client: EtcdClient, *arguments: Any) -> bytes:
+        answer = post(client, *arguments)
+        if client is store._client:
+            walked_counts.append(int(json.loads(answer).get("count", 0)))
+        return answer
+
+    with closing(cluster.store()) as store:
+        monkeypatch.setattr(etcd_store, "_MOST_PAGE_KEYS", 16)
+        monkeypatch.setattr(EtcdClient, "_post", counting)
+        assert [key for page in store.pages("") for key in page] == sorted(keys)
+    assert sum(walked_counts) < 30 * len(keys)

@@ -53,13 +53,15 @@ log = logging.getLogger(__name__)
 _TICK_S = 0.2
 _SERVING_TICK_S = 0.5
 _ELECTION_S = 3.0  # Without a leader for longer than this, ask the others what is wrong.
-_SERVE_WITHIN_S = 300.0  # Others wait for a member that is starting, so one that is stuck must make way.
+# Of its last progress. Others wait for a member that is starting, so one that is stuck must make way.
+_SERVE_WITHIN_S = 300.0
 _BOUND_WITHIN_S = 1.0  # For each member that is asked. A coordinator that starts waits for this.
 _BOUND_EVERY_S = 2.0
 _DAMAGED_FOR_S = 30.0  # Then try the disk again: it may only have been full.
 _OVERRIDE_FOR_S = 120.0
 _TIDY_EVERY_S = 5.0
 _CHECK_EVERY_S = 600.0
+_CHECK_FOR_S = 2.0  # At a time, so that the guard goes on watching its member.
 _LOG_FILES_BYTES = 128 * 2**20  # etcd sets aside two files for its log.
 _ROOM_AGAIN_BYTES = 2**22
 _SET_ASIDE = (
@@ -107,6 +109,9 @@ class EtcdMember:
         self._was_full = False  # The disk, when etcd last ended.
         self._noted_full: bool | None = None  # What the store has been told of it since etcd started.
         self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = self._next_bound_at = 0.0
+        self._progressed_at = 0.0  # When etcd started, or last got more of its copy, or had more checked.
+        self._received_bytes = 0
+        self._check_from = ""  # The key at which the check of the values goes on.
         self._compact_to = 0  # The revision at the last tidying.
         self._reading_lock = threading.Lock()
         self._last_reading: tuple[float, LogState | None] = 0.0, None  # When it began, and what it found.
@@ -336,7 +341,8 @@ class EtcdMember:
         self._etcd.start(member_names)
         self._origin.begin()
         self._phase, self._noted_full = phase, None
-        self._started_at = self._led_at = self._next_check_at = time.monotonic()
+        self._started_at = self._led_at = self._next_check_at = self._progressed_at = time.monotonic()
+        self._check_from, self._received_bytes = "", 0
         self._silent_since.clear()
 
     def _stop(self, reason: str) -> None:
@@ -350,8 +356,7 @@ class EtcdMember:
         if (exit_code := self._etcd.exit_code()) is not None:
             self._note_exit(exit_code)
             return
-        is_new = self._phase in (EtcdPhase.LEARNING, EtcdPhase.RESUMING)
-        if is_new and time.monotonic() > self._started_at + _SERVE_WITHIN_S:
+        if self._is_new and self._is_stuck():
             self._stop("could not catch up, and starts over")
             return
         self._keep_bound_recent()
@@ -360,6 +365,15 @@ class EtcdMember:
             self._watch_without_leader()
         elif not (status.get("isLearner") and self._makes_way_for_a_restart()):
             self._watch_with_leader(status)
+
+    @property
+    def _is_new(self) -> bool:
+        return self._phase in (EtcdPhase.LEARNING, EtcdPhase.RESUMING)
+
+    def _is_stuck(self) -> bool:
+        if (received_bytes := self._etcd.received_bytes()) > self._received_bytes:
+            self._received_bytes, self._progressed_at = received_bytes, time.monotonic()
+        return time.monotonic() > self._progressed_at + _SERVE_WITHIN_S
 
     def _watch_without_leader(self) -> None:
         if self._phase is EtcdPhase.SERVING:
@@ -383,6 +397,8 @@ class EtcdMember:
         if self._led_at >= self._next_check_at and not self._values_are_intact():
             self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
             self._stop("found damaged values on its disk")
+        elif self._is_new and self._check_from:
+            self._say("checks the values on its disk")
         elif status.get("isLearner"):
             self._may_vote = True
             # etcd refuses this until the learner has caught up.
@@ -470,17 +486,23 @@ class EtcdMember:
         self._stop(f"etcd ended with code {exit_code}{cause}: see {self._etcd.log_path}")
 
     def _values_are_intact(self) -> bool:
-        """Damage that etcd cannot see would spread to each learner that copies this disk."""
+        """Damage that etcd cannot see would spread to each learner that copies this disk.
+
+        One call may check only a part, and then leaves `_check_from` set.
+        """
+        until_s = time.monotonic() + _CHECK_FOR_S
         with closing(EtcdStore(self._config, [self._me])) as store:
             try:
-                for _ in store.pages("", stale=True):  # Reading a value checks it.
-                    self._keep_bound_recent()
+                for page in store.pages("", stale=True, start=self._check_from):  # Reading a value checks it.
+                    self._check_from, self._progressed_at = next(reversed(page)) + "\0", time.monotonic()
+                    if self._progressed_at > until_s:
+                        return True
                 store.check_keys()
             except StoreError as error:
                 if isinstance(error, DamagedValue) or isinstance(error.__cause__, DamagedValue):
                     return False
                 raise
-        self._next_check_at = time.monotonic() + _CHECK_EVERY_S
+        self._check_from, self._next_check_at = "", time.monotonic() + _CHECK_EVERY_S
         return True
 
     def _tidy(self, status: dict[str, Any]) -> None:

@@ -88,6 +88,10 @@ class EtcdProcess:
     def exit_code(self) -> int | None:
         return self._child.poll() if self._child else 0
 
+    def received_bytes(self) -> int:
+        """Of the copy of the database that the leader is sending, if it is."""
+        return max((path.stat().st_size for path in self.data_dir.glob("member/snap/tmp*")), default=0)
+
     def start(self, member_names: Iterable[str] | None = None) -> None:
         """With a blank disk, etcd enters the store that has these members, or without any, founds one."""
         self.puts_off_snapshots = is_full(self._me.data_dir)

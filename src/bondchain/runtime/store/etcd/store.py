@@ -25,8 +25,9 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -60,6 +61,7 @@ _SLOWEST_KEYS_PER_S = 2000  # Likewise. etcd takes longer over a key than over i
 _COMPRESS_FROM_BYTES = 512
 _FEWEST_PAGE_KEYS, _MOST_PAGE_KEYS = 16, 4096
 _PAGE_BYTES = 2**23
+_MOST_WALKED_PAGES = 16  # Walking a key costs etcd far less than sending it.
 _GROUP_KEYS = 1000
 _READ_PATIENCE = {"slow_after_s": 1.5, "timeout_s": 15.0}
 # Other refusals, as for want of space, may come after an earlier copy of the request has gone through.
@@ -86,6 +88,11 @@ class _RangeReply(msgspec.Struct):
     header: _ReplyHeader | None = None
     kvs: list[_KeyValue] = []
     count: int = 0
+
+
+class _KeyPage(NamedTuple):
+    values: dict[str, bytes]
+    walked_count: int  # All keys of the range, also those beyond the limit.
 
 
 class _OperationReply(msgspec.Struct):
@@ -210,7 +217,7 @@ class EtcdStore:
         return str(name)
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
-        return self._read_span(prefix, _end_of(prefix), limit, stale)
+        return self._read_span(prefix, _end_of(prefix), limit, stale).values
 
     def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
         return self.read_keys_with_revision(keys)[1]
@@ -219,9 +226,9 @@ class EtcdStore:
         answer = self._read([{"key": _DATA + key.encode()} for key in keys], stale=True)
         return answer.header.revision, answer.values
 
-    def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
+    def pages(self, prefix: str, *, stale: bool = False, start: str = "") -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
-        return _paged(prefix, lambda start, limit: self._read_span(start, _end_of(prefix), limit, stale))
+        return _paged(prefix, max(prefix, start), partial(self._read_span, stale=stale))
 
     @contextmanager
     def snapshot(self) -> Iterator[StoreSnapshot]:
@@ -232,14 +239,16 @@ class EtcdStore:
             _check_none_has_strayed(now.found(1 + index))
         stale_key = None if now.entry(0).value == _KEEPS_CENSUS else CENSUS_KEY
 
-        def read_page(start: str, limit: int) -> dict[str, bytes]:
+        def read_page(start: str, end: str, limit: int) -> _KeyPage:
             nonlocal held_s
             if time.monotonic() > held_s + _BACKUP_LAPSES_S / 6:
                 self._hold_off_compaction()
                 held_s = time.monotonic()
-            return self._read_span(start, _end_of(""), limit, stale=False, revision=now.header.revision)
+            return self._read_span(start, end, limit, stale=False, revision=now.header.revision)
 
-        entries = (entry for page in _paged("", read_page) for entry in page.items() if entry[0] != stale_key)
+        entries = (
+            entry for page in _paged("", "", read_page) for entry in page.items() if entry[0] != stale_key
+        )
         yield StoreSnapshot(now.header.revision, entries)
 
     def _hold_off_compaction(self) -> None:
@@ -356,21 +365,20 @@ class EtcdStore:
         if header and header.revision < (term := self._term or 0):
             raise StoreError(f"a member has answered from revision {header.revision}, before term {term}")
 
-    def _read_span(
-        self, start: str, end: str, limit: int, stale: bool, revision: int = 0
-    ) -> dict[str, bytes]:
+    def _read_span(self, start: str, end: str, limit: int, stale: bool, revision: int = 0) -> _KeyPage:
         """This is no transaction, because a member that is still a learner would refuse one."""
 
-        def parse(raw: bytes) -> dict[str, bytes]:
+        def parse(raw: bytes) -> _KeyPage:
             answer = msgspec.json.decode(raw, type=_RangeReply, strict=False)
             if not stale:
                 self._check_is_current(answer.header)
-            return dict(map(_unpack, answer.kvs))
+            return _KeyPage(dict(map(_unpack, answer.kvs)), answer.count)
 
         request = _span(start, end) | {"limit": limit, "serializable": stale, "revision": revision}
-        return dict(
-            self._client.call("kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE)
+        page: _KeyPage = self._client.call(
+            "kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE
         )
+        return page
 
     def _read(self, ranges: list[_Json], stale: bool = False) -> _TxnReply:
         """Read ranges of the callers' keys at one revision. If a member's copy is damaged, ask another."""
@@ -416,14 +424,30 @@ class EtcdStore:
         return answer
 
 
-def _paged(start: str, read_page: Callable[[str, int], dict[str, bytes]]) -> Iterator[dict[str, bytes]]:
-    """`read_page` is given the first key and the most keys that are wanted."""
-    limit = _FEWEST_PAGE_KEYS
-    while page := read_page(start, limit):
-        yield page
-        start = next(reversed(page)) + "\0"
-        fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
-        limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
+def _paged(
+    prefix: str, start: str, read_page: Callable[[str, str, int], _KeyPage]
+) -> Iterator[dict[str, bytes]]:
+    """`read_page` is given the start and end of a range, and the most keys that are wanted.
+
+    etcd walks all keys of a range, however few are wanted. So where they are many, we ask only for those that
+    begin as the last page's did, and drop one character of that *stem* whenever they run out.
+    """
+    limit, stem = _FEWEST_PAGE_KEYS, prefix
+    while True:
+        page, walked_count = read_page(start, max(start, _end_of(stem)), limit)
+        if page:
+            yield page
+        if len(page) >= limit:
+            start = next(reversed(page)) + "\0"
+            if walked_count > _MOST_WALKED_PAGES * _MOST_PAGE_KEYS:
+                stem = os.path.commonprefix([next(iter(page)), start])  # noqa: RUF071 - keys are no paths
+        elif stem == prefix:
+            return
+        else:
+            start, stem = max(start, _end_of(stem)), stem[:-1]
+        if page:
+            fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
+            limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
 
 
 def _check_none_has_strayed(outside: _RangeReply) -> None:
