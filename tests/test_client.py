@@ -101,16 +101,22 @@ def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp
     assert refused.returncode == 2 and "has a quorum" in refused.stderr
 
 
-@pytest.mark.xfail(raises=Unreachable, reason="journal/bugs/operating/a-lone-coordinator-gives-no-status.md")
 def test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status(cluster, tmp_path):
+    kept, revoked = cluster.user(operator=True), cluster.user("former", operator=True)
+    cluster.operator.revoke("former")
     cluster.operator.wait(run := cluster.operator.submit(bell(tmp_path), submission()))
     leader = cluster.leader()
+    database = cluster.config.coordinator(leader).data_dir / "etcd/member/snap/db"
+    eventually(lambda: run.encode() in database.read_bytes())  # It lags etcd's log by a moment.
     for name in "c0", "c1", "c2":
         cluster.signal(name, signal.SIGKILL)
         cluster.groups[name].wait()
     cluster.start(leader, "coordinator", "--name", leader)
     eventually(lambda: "no quorum" in "".join(each.store for each in cluster.operator.coordinators()))
     assert Client.as_operator(cluster.config, patience_s=5).status(run).stale
+    assert kept.client.status(run).stale
+    url = cluster.config.api_url(cluster.config.coordinator(leader))
+    assert revoked.http.get(f"{url}/runs/{run}", params={"stale": True}).is_error
 
 
 def test_beyond_loopback_there_is_tls_and_the_client_checks_it(tmp_path):

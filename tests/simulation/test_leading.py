@@ -62,6 +62,21 @@ def test_a_follower_that_hears_no_node_calls_no_running_run_paused():
         assert (cluster.status().state, told.state) == ("running", "running")
 
 
+@pytest.mark.xfail(
+    reason="it cannot tell that from the death of all others", strict=True, raises=AssertionError
+)
+def test_nor_does_one_that_hears_no_coordinator_either():
+    with scene(coordinator_count=3) as cluster:
+        cluster.submit(**LONG_RUN)
+        cluster.until(lambda: is_running(cluster))
+        follower = next(name for name in cluster.coordinator_names if name != cluster.leader().name)
+        cut_off(cluster, follower, ["deaf"])
+        cluster.world.run_for(5)
+        roster, hearsay = cluster.processes[follower].core.roster, Hearsay("no other coordinator answers")
+        told = job_status(cluster.observer.ledger, "r1", roster, {}, hearsay)
+        assert cluster.status().state == "running" and told.state != "paused"
+
+
 @pytest.mark.parametrize("is_deaf", [False, True])
 def test_but_it_tells_in_time_of_a_node_that_is_really_silent(is_deaf):
     with scene(coordinator_count=3) as cluster:

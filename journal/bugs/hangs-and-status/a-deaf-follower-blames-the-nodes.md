@@ -14,3 +14,14 @@ knows to be off. A follower that is cut off from both the nodes and the store ha
 **Test.** `tests/simulation/test_leading.py`, "hears no node" and "really silent"; `tests/runtime/test_coordinator.py`, "hears no node".
 
 **Cost.** Such a follower tells of a real pause half a second later, and counts gates only as checkpoints are saved.
+
+**Still open: one that hears nobody.** It sees the same whether it is cut off while the run goes on, or all other machines have lost power. So any answer is wrong in one of the two cases. We weighed these, and built none:
+
+| Answer | What it breaks |
+|---|---|
+| `paused`, with the names of those who do not answer, as now | P33a, if it is cut off |
+| `running`, as its copy of the ledger has it | It calls a run running whose machines are all off, for as long as they are |
+| None, so that the client asks another | P48, if there is no other |
+| A new state, `unknown` | Clients that know the six documented states |
+
+"hears no coordinator either" in `tests/simulation/test_leading.py` is expected to fail.

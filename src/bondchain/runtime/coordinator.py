@@ -53,7 +53,7 @@ from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
-from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
+from bondchain.protocol.messages import Message, Orders, ProgressNote, Report, SequenceNumber
 from bondchain.protocol.names import draw_tag
 from bondchain.protocol.restoration import last_restoration
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
@@ -82,6 +82,7 @@ from bondchain.system.threads import Threads
 
 if TYPE_CHECKING:
     from bondchain.runtime.store.etcd.member import EtcdMember
+    from bondchain.runtime.store.etcd.resting_copy import RestingCopy
 
 RENEW_EVERY_S = 0.2
 SHORTEST_TICK_S = 0.004
@@ -138,9 +139,12 @@ class CoordinatorProcess:
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
             from bondchain.runtime.store.etcd import member as etcd_member
+            from bondchain.runtime.store.etcd.store import EtcdStore
 
             self.member = etcd_member.EtcdMember(config, name, self._own_status)
             self.member.learn_bound()  # So once we answer anybody, the store can bear another's failure.
+            assert isinstance(self.store, EtcdStore)
+            self.store.stand_in = self._checked_resting_copy
         self.disk_root = machine.data_dir
         self.file_system = file_system_of(config, machine)
         self.disk = ImpatientDisk(self.file_system, partial(fetch_file, trust))
@@ -375,7 +379,9 @@ class CoordinatorProcess:
     def _post(self, address: str, message: Message) -> Peer | None:
         """A message that cannot be encoded is lost, as any may be."""
         if isinstance(message, Orders):
-            message = replace(message, term_proof=self._proof(message.sequence_number[0]))
+            term_name, count = self._cache.ledger.progress
+            progress = ProgressNote(term_name, count, 0, 0) if count else None
+            message = replace(message, term_proof=self._proof(message.sequence_number[0]), progress=progress)
         try:
             return self._peers.post(address, message)
         except Exception:
@@ -428,6 +434,12 @@ class CoordinatorProcess:
                 self._resign(reason)
                 time.sleep(2 * self.config.lease_s)  # Let another take the lease.
                 held_term = None
+
+    def _checked_resting_copy(self) -> "RestingCopy | None":
+        if not (copy := self.member.resting_copy if self.member else None):
+            return None
+        reports = [node.report for node in self.roster.nodes.copy().values() if not node.identity.guest]
+        return copy if copy.has_all([each.progress for each in reports if each.progress]) else None
 
     def _note_trouble(self, error: StoreError) -> None:
         if not self.store_trouble:

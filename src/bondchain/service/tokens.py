@@ -17,6 +17,7 @@ The store itself may be an old copy. So a token is also refused if runtime/revoc
 import math
 import secrets
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import chain
 
@@ -75,9 +76,9 @@ class Tokens:
         if min(unconfirmed_s, time.monotonic() - self._started_s) > TRUST_WITNESSES_FOR_S:
             return False
         raw = process.store.read(Ledger.CLUSTER_KEY, stale=True).get(Ledger.CLUSTER_KEY)
-        own_count = msgspec.msgpack.decode(raw, type=Cluster).revocation_count if raw else 0
+        cluster = msgspec.msgpack.decode(raw, type=Cluster) if raw else Cluster()
         with process.lock:
-            roster, witnesses = process.roster, self._witnesses()
+            roster, witnesses = process.roster, self._witnesses(cluster.workers)
             # A node that has had no orders since it started may have forgotten a count.
             heard = {
                 node.identity.machine
@@ -85,17 +86,17 @@ class Tokens:
                 if roster.responsive(name) and node.report.echo != (0, 0)
             }
             has_listened = roster.clock.now_s > SILENT_AFTER_S
-            is_behind = roster.heard_revocation_count > own_count
+            is_behind = roster.heard_revocation_count > cluster.revocation_count
         return (
             has_listened and not is_behind and (not witnesses or 2 * len(heard & witnesses) > len(witnesses))
         )
 
-    def _witnesses(self) -> set[str]:
-        """Hold the lock."""
+    def _witnesses(self, workers: Iterable[str] = ()) -> set[str]:
+        """Hold the lock. `workers` are from our copy of the store, as we may not have read the ledger yet."""
         config, roster, ledger = self._process.config, self._process.roster, self._process.known_ledger
         names = {each.name for each in config.machines if not each.guest} | set(+ledger.copy_counts.copy())
         names |= {name for name, each in roster.machines.items() if not each.guest}
-        names |= set(ledger.cluster.workers)
+        names |= {*ledger.cluster.workers, *workers}
         names -= {each.machine for each in config.coordinators}
         return names - {
             name for name, state in ledger.cluster.machines.items() if state in ("gone", "revoked")

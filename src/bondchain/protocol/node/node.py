@@ -492,6 +492,7 @@ class Node:
             stuck_places=tuple(task.place for task in stuck if task.place),
             moving_backlogs=tick.moving_backlogs,
             revocation_count=self.orders.revocation_count,
+            progress=self.orders.progress,
             runs_that_lack_files=self._keeper.runs_that_lack_files if self._keeper else (),
             are_fetches_stalled=bool(self._keeper and self._keeper.are_fetches_stalled),
             fetches=self._keeper.fetches() if self._keeper else (),

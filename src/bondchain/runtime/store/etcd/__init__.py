@@ -13,7 +13,8 @@
     origin.py       which store a member's disk holds
     survey.py       how coordinators and their guards ask each other
     log.py          reading the log on a member's disk, and founding the store anew from it
-    database.py     how much of that log its database has
+    database.py     how much of that log its database has, and its records
+    resting_copy.py stale reads from that database, while the member may not start
 
 It may import runtime/store/store.py, net/, and whatever runtime/ may.
 """

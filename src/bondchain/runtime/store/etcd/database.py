@@ -1,4 +1,4 @@
-"""Reads up to which entry of the log an etcd member has applied to its database.
+"""Reads up to which entry of the log an etcd member has applied to its database, and the records there.
 
 A folder that is copied while etcd runs can have a database that is ahead of its log. etcd does not notice.
 It skips as many new entries as it believes to have applied, and so holds other values than the other members.
@@ -9,13 +9,21 @@ tree holds the *buckets*, each a tree of its own or, if it is small, a page insi
 
 import os
 import struct
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 _PAGE_HEADER_BYTES = _ELEMENT_BYTES = _BUCKET_HEADER_BYTES = 16
 _BRANCH = 1  # A flag of a page.
-_MOST_LEVELS = 4  # These trees have a dozen keys.
+_MOST_LEVELS = 8  # Enough for any tree, and a damaged one may go in circles.
+_REVISION_BYTES = 17  # The key of a record. That of a deletion has one more.
+_MOST_RECORD_BYTES = 2**26  # Twice the largest request.
+
+
+class DatabasePlace(NamedTuple):
+    at: int
+    size_bytes: int
 
 
 def read_applied_index(data_dir: Path) -> int:
@@ -38,34 +46,62 @@ def fit_to_log(data_dir: Path, last_index: int, has_snapshot: bool) -> None:
         os.fsync(file.fileno())
 
 
+def records(data_dir: Path) -> Iterator[tuple[DatabasePlace, bytes, bool]]:
+    """Each change that a stopped member keeps, oldest first, and whether it is a deletion."""
+    with _path(data_dir).open("rb") as file:
+        for revision, place in _bucket(file, b"key"):
+            yield place, _read(file, place), len(revision) > _REVISION_BYTES
+
+
+def read_record(data_dir: Path, place: DatabasePlace) -> bytes:
+    with _path(data_dir).open("rb") as file:
+        return _read(file, place)
+
+
 def _path(data_dir: Path) -> Path:
     return data_dir / "member" / "snap" / "db"
 
 
 def _place_of_index(file: BinaryIO) -> int:
+    return _find(_bucket(file, b"meta"), b"consistent_index")
+
+
+def _bucket(file: BinaryIO, name: bytes) -> Iterator[tuple[bytes, DatabasePlace]]:
+    """Its keys in order, each with the place of its value."""
     (page_bytes,) = _unpack(file, _PAGE_HEADER_BYTES, "<8xI")
+    seen: set[int] = set()
+
+    def walk(page: int, level: int = 0) -> Iterator[tuple[bytes, DatabasePlace]]:
+        if level > _MOST_LEVELS or page in seen:
+            raise ValueError("its pages form no tree")
+        seen.add(page)
+        flags, count = _unpack(file, page, "<8xHH")
+        for element in (page + _PAGE_HEADER_BYTES + _ELEMENT_BYTES * at for at in range(count)):
+            if flags & _BRANCH:
+                yield from walk(_unpack(file, element, "<8xQ")[0] * page_bytes, level + 1)
+            else:
+                key_at, key_bytes, value_bytes = _unpack(file, element, "<4xIII")
+                key = _read(file, DatabasePlace(element + key_at, key_bytes))
+                yield key, DatabasePlace(element + key_at + key_bytes, value_bytes)
+
     heads = (_unpack(file, at + _PAGE_HEADER_BYTES, "<16xQ24xQ") for at in (0, page_bytes))
     root, _ = max(heads, key=lambda root_and_serial: root_and_serial[1])
-    bucket = _place_of_value(file, root * page_bytes, page_bytes, b"meta")
+    bucket = _find(walk(root * page_bytes), name)
     (own_root,) = _unpack(file, bucket, "<Q")
-    page = own_root * page_bytes or bucket + _BUCKET_HEADER_BYTES
-    return _place_of_value(file, page, page_bytes, b"consistent_index")
+    return walk(own_root * page_bytes or bucket + _BUCKET_HEADER_BYTES)
 
 
-def _place_of_value(file: BinaryIO, page: int, page_bytes: int, key: bytes) -> int:
-    for _ in range(_MOST_LEVELS):
-        (flags, count), below = _unpack(file, page, "<8xHH"), 0
-        for element in (page + _PAGE_HEADER_BYTES + _ELEMENT_BYTES * at for at in range(count)):
-            key_at, key_bytes, child = _unpack(file, element, "<IIQ" if flags & _BRANCH else "<4xIII")
-            own_key = os.pread(file.fileno(), min(key_bytes, page_bytes), element + key_at)
-            if not flags & _BRANCH and own_key == key:
-                return element + key_at + key_bytes
-            if flags & _BRANCH and own_key <= key:
-                below = child * page_bytes
-        if not below:
-            break
-        page = below
-    raise ValueError(f"{key!r} is not there")
+def _find(entries: Iterator[tuple[bytes, DatabasePlace]], wanted: bytes) -> int:
+    for key, place in entries:
+        if key == wanted:
+            return place.at
+    raise ValueError(f"{wanted!r} is not there")
+
+
+def _read(file: BinaryIO, place: DatabasePlace) -> bytes:
+    if place.size_bytes > _MOST_RECORD_BYTES:
+        raise ValueError("a length is damaged")
+    return os.pread(file.fileno(), place.size_bytes, place.at)
 
 
 def _unpack(file: BinaryIO, at: int, layout: str) -> tuple[int, ...]:

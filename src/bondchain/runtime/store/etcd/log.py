@@ -115,6 +115,15 @@ def last_values(data_dir: Path, key: bytes, most: int) -> list[bytes]:
     return values
 
 
+def key_and_value(record: bytes) -> tuple[bytes, bytes]:
+    """Of a record of the database, in which they are the fields 1 and 5. Raises ValueError."""
+    with suppress(*_MALFORMED):
+        message = _decode(record)
+        if isinstance(key := _one(message, 1), bytes) and isinstance(value := _one(message, 5, b""), bytes):
+            return key, value
+    raise ValueError("a record is damaged")
+
+
 def leave_only_voter(data_dir: Path, term: int) -> None:
     """Append to a stopped member's log that all other voters are removed, and that all of it is committed.
 

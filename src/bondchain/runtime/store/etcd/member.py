@@ -31,6 +31,7 @@ from bondchain.runtime.store.etcd.log import (
 from bondchain.runtime.store.etcd.origin import OriginNote, last_logged_progress, origin_of
 from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.process import EtcdProcess
+from bondchain.runtime.store.etcd.resting_copy import RestingCopy
 from bondchain.runtime.store.etcd.room import measure
 from bondchain.runtime.store.etcd.start_rules import (
     EtcdPhase,
@@ -86,6 +87,7 @@ class EtcdMember:
         self._coordinator_status = status
         self.state = "starting"  # One line, for `status`.
         self.voters: tuple[str, ...] = ()  # Their names, as of when this member last served.
+        self.resting_copy: RestingCopy | None = None  # While no member in reach runs.
         self._config = config
         self._me = config.coordinator(coordinator_name)
         self._others = [each for each in config.coordinators if each != self._me]
@@ -220,6 +222,11 @@ class EtcdMember:
 
     def _start_if_allowed(self) -> None:
         decision, reports = self._consult(aloud=False)
+        is_idle = decision.step is StartStep.WAIT and all(each.phase is EtcdPhase.STOPPED for each in reports)
+        if is_idle and reports[0].disk and not reports[0].damaged:
+            self.resting_copy = self.resting_copy or RestingCopy(self._etcd.data_dir)
+        else:
+            self.resting_copy = None
         if (self._backs or not self._bound) and any(each.phase is EtcdPhase.SERVING for each in reports):
             self.learn_bound()
         if decision.step is StartStep.JOIN and self._has_what_the_others_lack(reports[0]):

@@ -27,7 +27,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, S
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
@@ -67,6 +67,7 @@ _READ_PATIENCE = {"slow_after_s": 1.5, "timeout_s": 15.0}
 # Other refusals, as for want of space, may come after an earlier copy of the request has gone through.
 _TOO_LARGE = "request is too large", "message larger than max", "too many operations"
 _PLAIN, _COMPRESSED = b"p", b"z"
+STATUS_PREFIXES = Ledger.PREFIX, "timeline/"  # All that a stand-in has. Histories have too many keys.
 
 _Json = dict[str, Any]
 
@@ -118,6 +119,14 @@ class _TxnReply(msgspec.Struct):
 _parse = msgspec.json.Decoder(_TxnReply, strict=False).decode  # Not strict: etcd sends integers as text.
 
 
+class StandIn(Protocol):
+    """It answers stale reads in place of the members: see resting_copy.py."""
+
+    def read(self, prefix: str, limit: int = 0) -> dict[str, bytes]: ...
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]: ...
+
+
 class _LeaseWatch:
     """Tells a follower when the leader's pulse has stood still for `lease_s`.
 
@@ -157,6 +166,7 @@ class EtcdStore:
         """
         self._fewest_voters, self._coordinator_count = fewest_voters, len(config.coordinators)
         self._client = EtcdClient(config, members)
+        self.stand_in: Callable[[], StandIn | None] = lambda: None
         self._lease_lock = threading.Lock()
         self._lease = _LeaseWatch(config.lease_s)
         self._term: int | None = None
@@ -217,9 +227,13 @@ class EtcdStore:
         return str(name)
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
+        if stale and prefix.startswith(STATUS_PREFIXES) and (stand_in := self.stand_in()):
+            return stand_in.read(prefix, limit)
         return self._read_span(prefix, _end_of(prefix), limit, stale).values
 
     def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        if all(key.startswith(STATUS_PREFIXES) for key in keys) and (stand_in := self.stand_in()):
+            return stand_in.read_keys(keys)
         return self.read_keys_with_revision(keys)[1]
 
     def read_keys_with_revision(self, keys: Collection[str]) -> tuple[int, dict[str, bytes]]:
@@ -511,12 +525,21 @@ def _pack(key: str, value: bytes) -> bytes:
 
 
 def _unpack(entry: _KeyValue) -> tuple[str, bytes]:
-    key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
+    return unpack_stored(entry.key, entry.value)
+
+
+def stored_key(key: str) -> bytes:
+    return _DATA + key.encode()
+
+
+def unpack_stored(etcd_key: bytes, value: bytes) -> tuple[str, bytes]:
+    """The caller's key and value. Raises DamagedValue."""
+    key, packed = unseal(etcd_key.removeprefix(_DATA), value)
     return key, packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])
 
 
 def logged_values(data_dir: Path, key: str, most: int) -> Iterator[bytes]:
     """The intact ones among the last that a stopped member was asked to commit under a caller's key."""
-    for value in last_values(data_dir, stored_key := _DATA + key.encode(), most):
+    for value in last_values(data_dir, stored_key(key), most):
         with suppress(DamagedValue):
-            yield _unpack(_KeyValue(key=stored_key, value=value))[1]
+            yield unpack_stored(stored_key(key), value)[1]
