@@ -20,5 +20,5 @@ A missing note proves nothing, as after an upgrade. It puts in doubt the jobs up
 
 ## What it costs, and what is left
 - One sector is overwritten on each machine, at most once for each order. Nothing waits for it, and no message is added.
-- So a commit is confirmed up to 0.4 s before it is noted. A copy that lacks only commits which no machine lived to note passes for the newest store. So does one that is put back with all machines' notes. Deleting a job there erases the results of the attempts that it knew.
+- So a commit is confirmed up to 0.4 s before it is noted. A copy that lacks only commits which no machine lived to note passes for the newest store. So does one that is put back with all machines' notes. So [notes alone no longer erase a result](../bugs/backups/a-copy-passed-for-the-newest-store.md).
 - A job that is in doubt still stays until a prune, if a crash has left it an unsaved result.

@@ -8,7 +8,7 @@
 
 **Cause.** A note that cannot be written is removed, but that fails too on such a disk.
 
-**Fix.** A note counts only if it can be opened for writing. One whose disk is writable again, and that has not been renewed yet, still misleads. That stays a known issue.
+**Fix.** A note counts only if it can be opened for writing. One whose disk is writable again, and that has not been renewed yet, still misled, until [notes ceased to suffice](a-copy-passed-for-the-newest-store.md).
 
 **Test.** `test_a_note_on_a_read_only_disk_speaks_for_no_store`.
 

@@ -15,7 +15,6 @@ from tests.simulation.files.test_notice import leave_for_good
 from tests.simulation.files.test_restored_store import without_adoption
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.world import Breach
 from tests.simulation.test_saving import switch_off, switch_on
 
 
@@ -80,9 +79,9 @@ def test_but_not_one_that_a_newer_store_has_saved_however_often_the_leader_chang
         assert not told.missing()
 
 
-@pytest.mark.xfail(raises=Breach, reason="Nothing then shows that the store has been put back.")
-def test_nor_if_all_notes_are_put_back_with_the_store():
-    with without_checkpoints("a plain run") as (told, cluster):
+@pytest.mark.parametrize("job", ["a plain run", "a series", "a list"])
+def test_nor_if_all_notes_are_put_back_with_the_store(job):
+    with without_checkpoints(job) as (told, cluster):
         cluster.world.run_for(0.5)
         notes, backup = {name: deepcopy(each.note) for name, each in cluster.machines.items()}, told.back_up()
         told.finish()

@@ -73,16 +73,14 @@ def tombstone_for(job: str, ledger: Ledger, own_tag: str, signs: SignsOfNewerSto
     )
 
 
-def goes_beyond(
+def files_beyond(
     tombstone: bytes, run: str, files: Iterable[str], own_tag: str, has_had_one_store: bool
-) -> bool:
-    """Do these files of the run show that another store has got further?"""
+) -> list[str]:
+    """Those of these files of the run with which another store may have got further."""
     if tombstone == COVERS_ALL:
-        return False
-    known = _known_in(tombstone, run)
-    return not all(
-        known and known.covers(name, own_tag, has_had_one_store) for name in filter(is_sound, files)
-    )
+        return []
+    known, sound = _known_in(tombstone, run), filter(is_sound, files)
+    return [name for name in sound if not (known and known.covers(name, own_tag, has_had_one_store))]
 
 
 def knows_result_of(tombstone: bytes, run: str) -> bool:

@@ -6,11 +6,16 @@ then they wait for the disks that could show it. How long depends on cluster/pro
     the store has been put back since the job came     until all but one are seen, whatever the operator says
     two machines' notes show that it has not           only for the machines that answer
     neither is known                                   for all but one that are not gone, and at most a day
+
+Notes can be out of date, so they never suffice to erase a result that this store has not saved. That goes
+only once all disks are seen and just one has it, as no store confirms a result that is on one disk.
 """
+
+from collections import defaultdict
 
 from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.cluster.tombstones import COVERS_ALL, goes_beyond
+from bondchain.protocol.cluster.tombstones import COVERS_ALL, files_beyond
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import job_number, job_of
 from bondchain.protocol.restoration import SignsOfNewerStore
@@ -22,6 +27,9 @@ class Deletions:
         self.notes = ProgressNotes(ledger)
         self._is_further_elsewhere: dict[str, bool] = {}  # By job.
         self.unsettled_since_s: dict[str, float] = {}  # The jobs for which it is too early to say.
+        # By job and file: the machines that have shown a result of its attempts which it has not saved.
+        self._unsaved = defaultdict[str, dict[str, set[str]]](dict)
+        self.own_copies: set[tuple[str, str]] = set()  # Files and machines. This term has made these copies.
 
     def is_spared(self, job: str, name: str) -> bool:
         """On this machine. The rest of its list, or its note, may yet speak for the job."""
@@ -46,7 +54,9 @@ class Deletions:
             if tombstone == COVERS_ALL or verdicts.get(job):
                 continue
             files = () if machine.guest else machine.files.of_run(run)
-            if goes_beyond(tombstone, run, files, self._roster.tag, self._has_had_one_store(job)):
+            unsaved = files_beyond(tombstone, run, files, self._roster.tag, has_had_one_store=False)
+            further = files_beyond(tombstone, run, unsaved, self._roster.tag, self._has_had_one_store(job))
+            if further or self._count_holders(job, unsaved, name) >= self._roster.machines.copy_count:
                 verdicts[job] = True
                 self.unsettled_since_s.pop(job, None)
                 self._sort_again({job})
@@ -62,9 +72,13 @@ class Deletions:
         awaited = unseen | cluster.new_disk_words.keys() - {*seen, *cluster.machines}
 
         def is_due(job: str, since_s: float) -> bool:
-            if (number := job_number(job)) <= self.notes.forked_through:
-                former = {mark for mark, last_job in cluster.former_marks.items() if number <= last_job}
-                return len(former.union(map(cluster.marks.get, unseen)) - shown) < machines.copy_count
+            number = job_number(job)
+            former = {mark for mark, last_job in cluster.former_marks.items() if number <= last_job}
+            absent_count = len(former.union(map(cluster.marks.get, unseen)) - shown)
+            if job in self._unsaved:
+                return absent_count == 0
+            if number <= self.notes.forked_through:
+                return absent_count < machines.copy_count
             if self._has_had_one_store(job) and len(self.notes.witnesses) >= machines.copy_count:
                 return True
             return (
@@ -77,6 +91,15 @@ class Deletions:
             self._is_further_elsewhere[job] = False
         self._sort_again(due)
         return bool(due)
+
+    def _count_holders(self, job: str, unsaved: list[str], name: str) -> int:
+        """Note that the machine has these results. Returns the most machines that any of them is on."""
+        for file in unsaved:
+            holders = self._unsaved[job].setdefault(file, set())
+            if name not in holders and (file, name) not in self.own_copies:
+                holders.add(name)
+                self._is_further_elsewhere.pop(job, None)
+        return max((len(self._unsaved[job][file]) for file in unsaved), default=0)
 
     def _has_had_one_store(self, job: str) -> bool:
         """As far as the machines that this term has seen can tell."""
