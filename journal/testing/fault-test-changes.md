@@ -1190,3 +1190,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The scripts of three open bugs about sectors and small products | Replaced by `test_many_small_pieces.py` | They are fixed | Their cases pass on real nodes. The new tests use pretend grants, so none holds a real node to `--memory`, or samples to a time |
 | `promises/ending.py`, the observer, and `Researcher` | The waiver for a deleted job's unsaved result is gone | [Progress notes](../saving/progress-notes.md) | As strict as before the waiver: all of `promises/` is the same as in b5007318. The simulator's note never goes stale, so it misses [this loss](../bugs/backups/a-stale-note-spoke-for-an-old-store.md) |
 | `let_leave`, `NarrowLink`, and `checkpoint_on_two_workers` | A node is told that it is turned away, a link can belong to one sender, and a set-up became a function | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit, seed or assertion changed. `let_leave` takes the revocation from the ledger, so it does not test how a node finds out: `test_peers.py` does |
+| The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name |

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from bondchain.protocol.cluster.disks import machine_mark_folder
@@ -62,6 +63,19 @@ def test_the_next_keeper_reads_the_last_commit_of_its_store_and_takes_a_damaged_
     assert second.progress("blank", next(epochs)) is None
     (config.keys_dir / "progress-m1-ours").write_bytes(bytes(512))
     assert second.progress("ours", next(epochs)) is None
+
+
+@pytest.mark.parametrize("put_back", ["the notes", "the data folder"])
+def test_the_last_commit_is_known_though_one_of_its_two_notes_is_put_back(tmp_path, put_back):
+    config, newer = etcd_config(tmp_path), ProgressNote("1_a", 9, 0, 0)
+    files = {
+        "the notes": config.keys_dir / "progress-m1-ours",
+        "the data folder": tmp_path / "progress-m1-ours",
+    }
+    DurableFolderNote(config, "m1", tmp_path).follow(FileOrders((1, 0), 0, store_id="ours", progress=newer))
+    eventually(lambda: all(each.exists() and each.stat().st_size for each in files.values()))
+    files[put_back].write_bytes(msgspec.json.encode(ProgressNote("1_a", 8, 0, 0)))
+    assert DurableFolderNote(config, "m1", tmp_path).progress("ours", (2, 0)) == newer
 
 
 def test_a_note_on_a_read_only_disk_speaks_for_no_store(tmp_path, monkeypatch):

@@ -483,7 +483,10 @@ class CoordinatorProcess:
             founded_by = str(self._founded.path) if self._founded.is_set() else ""
             fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
             skipped = last_job_to_skip(ledger, self._founded.last_job())
-            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped))
+            listed = tuple(each.name for each in self.config.machines if not each.guest)
+            self._feed(
+                Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped, listed)
+            )
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:

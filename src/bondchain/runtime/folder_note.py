@@ -4,12 +4,14 @@ The ledger has such a mark too, but a store that is put back may be older than t
 outside the data folder, beside `last-job`. There is one for each store, so a blank one overwrites nothing,
 and one for each time that the operator has said that the disk may be new.
 
-Beside it lies a note of the store's last commit: see protocol/cluster/progress_notes.py.
+Beside it lies a note of the store's last commit: see protocol/cluster/progress_notes.py. The data folder has
+that too, where it cannot be put back without the files for which it speaks.
 """
 
 import os
 from collections.abc import Collection
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -73,11 +75,13 @@ class FolderNote:
 class DurableFolderNote(FolderNote):
     """A machine that cannot keep the file still works, so an error or a hung disk is only logged."""
 
-    def __init__(self, config: Config, machine: str) -> None:
+    def __init__(self, config: Config, machine: str, data_dir: Path | None = None) -> None:
         super().__init__(machine)
         self._folder = flag_path(config).parent
         self._disk = NotesDisk(self._folder)
-        self._unwritten: set[str] = set()  # The stores whose progress waits for the disk.
+        self._progress_disks = {data_dir: NotesDisk(data_dir)} if data_dir else {}
+        self._progress_disks[self._folder] = self._disk
+        self._unwritten: set[Path] = set()  # The notes of progress that wait for their disks.
         self._last_read: tuple[object, ProgressNote | None] = None, None
 
     def progress(self, store_id: str, keeper_epoch: tuple[int, int]) -> ProgressNote | None:
@@ -85,11 +89,13 @@ class DurableFolderNote(FolderNote):
         if not store_id.isalnum():
             return None
         if self._last_read[0] != (asked := (store_id, keeper_epoch)):
-            note = None
-            with suppress(OSError, UnicodeError, msgspec.DecodeError):
-                data = self._disk.in_time(lambda: _read_if_writable(self._progress_path(store_id)))
-                note = msgspec.json.decode(data, type=ProgressNote)
-            self._last_read = asked, note
+            notes = []
+            for path, disk in self._progress_files(store_id):
+                with suppress(OSError, UnicodeError, msgspec.DecodeError):
+                    data = disk.in_time(partial(_read_if_writable, path))
+                    notes.append(msgspec.json.decode(data, type=ProgressNote))
+            newest = max(notes, key=lambda each: (each.forked_through, each.count), default=None)
+            self._last_read = asked, newest
         return self._last_read[1]
 
     def after_scan(self, note_id: str, expected_mark: str, found: Collection[str]) -> str:
@@ -114,22 +120,25 @@ class DurableFolderNote(FolderNote):
         except OSError as error:
             self._disk.warn(error)
 
-    def _progress_path(self, store_id: str) -> Path:
-        return self._folder / f"progress-{self._machine}-{store_id}"
+    def _progress_files(self, store_id: str) -> list[tuple[Path, NotesDisk]]:
+        name = f"progress-{self._machine}-{store_id}"
+        return [(folder / name, disk) for folder, disk in self._progress_disks.items()]
 
     def _write_progress_soon(self, store_id: str) -> None:
-        if store_id not in self._unwritten:
-            self._unwritten.add(store_id)
-            self._disk.thread.submit(self._write_progress, store_id)
+        for path, disk in self._progress_files(store_id):
+            if path not in self._unwritten:
+                self._unwritten.add(path)
+                disk.thread.submit(self._write_progress, store_id, path, disk)
 
-    def _write_progress(self, store_id: str) -> None:
-        self._unwritten.discard(store_id)
-        path, data = self._progress_path(store_id), msgspec.json.encode(self._progress[store_id])
+    def _write_progress(self, store_id: str, path: Path, disk: NotesDisk) -> None:
+        self._unwritten.discard(path)
+        data = msgspec.json.encode(self._progress[store_id])
         try:
             with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb") as file:
                 file.write(data.ljust(PROGRESS_BYTES))
         except OSError as error:
-            self._disk.warn(error)
+            if disk is self._disk:  # Status tells of a data folder's troubles.
+                disk.warn(error)
             with suppress(OSError):
                 path.unlink()  # An old note would speak for an old store.
 

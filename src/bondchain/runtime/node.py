@@ -103,7 +103,9 @@ class NodeProcess:
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
         self._fetch_streams = copying.FetchStreams(trust)
         self._fetches = copying.WatchedFetches(self._fetch_streams.fetch)
-        self._disk = Disk(self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name))
+        self._disk = Disk(
+            self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name, machine.data_dir)
+        )
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(

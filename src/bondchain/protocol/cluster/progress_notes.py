@@ -8,6 +8,8 @@ The note is then overwritten, so it also carries what earlier notes have shown, 
 jobs that this concerns. Leaders pass those on to all machines, as the files may move.
 """
 
+from zlib import crc32
+
 from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.files import CheckpointName, attempt_of, folder_of
 from bondchain.protocol.ledger import Ledger
@@ -18,10 +20,11 @@ from bondchain.protocol.names import job_number
 class ProgressNotes:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
-        self.forked_through = self.unwitnessed_through = 0  # As in `ProgressNote`.
+        self.forked_through = self.unwitnessed_through = self.other_disks_through = 0  # As in `ProgressNote`.
         self.witnesses: set[str] = set()  # The machines that have shown this term a note.
         self._read: set[str] = set()  # With those that have none.
         self._sure_from_count = 0
+        self._digested: tuple[dict[str, str], int] = {}, 0
 
     def take_in(self, name: str, machine: KnownMachine) -> None:
         """Call it when the machine has listed all its files."""
@@ -35,8 +38,11 @@ class ProgressNotes:
         self.witnesses.add(name)
         self.unwitnessed_through = max(self.unwitnessed_through, note.unwitnessed_through)
         self.forked_through = max(self.forked_through, note.forked_through)
+        self.other_disks_through = max(self.other_disks_through, note.other_disks_through)
         if ledger.commit_counts.get(note.term, 0) < note.count:
             self.forked_through = max(self.forked_through, ledger.cluster.last_run)
+            if note.disks != self._digest_of_disks():
+                self.other_disks_through = max(self.other_disks_through, ledger.cluster.last_run)
             # It may be our successor's, until a commit that begins after now shows that we still lead.
             self._sure_from_count = self._sure_from_count or ledger.progress[1] + 2
 
@@ -45,7 +51,13 @@ class ProgressNotes:
         term, count = self._ledger.progress
         if name not in self._read or count < self._sure_from_count:
             return None
-        return ProgressNote(term, count, self.forked_through, self.unwitnessed_through)
+        doubts = self.forked_through, self.unwitnessed_through
+        return ProgressNote(term, count, *doubts, self._digest_of_disks(), self.other_disks_through)
+
+    def _digest_of_disks(self) -> int:
+        if (marks := self._ledger.cluster.marks) is not self._digested[0]:
+            self._digested = marks, crc32(" ".join(sorted(marks.values())).encode())
+        return self._digested[1]
 
 
 def _last_job_with_work(machine: KnownMachine) -> int:

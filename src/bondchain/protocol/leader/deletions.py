@@ -3,15 +3,18 @@
 They are *spared* for good once a disk shows work beyond the job's tombstone (cluster/tombstones.py). Until
 then they wait for the disks that could show it. How long depends on cluster/progress_notes.py:
 
+    another copy of the store has known other disks    for good, as nobody can tell how many there are
     the store has been put back since the job came     until all but one are seen, whatever the operator says
     two machines' notes show that it has not           only for the machines that answer
     neither is known                                   for all but one that are not gone, and at most a day
 
-Notes can be out of date, so they never suffice to erase a result that this store has not saved. That goes
+Notes can be out of date. So the files also wait while the cluster's file lists two machines of which this
+store knows nothing. And notes never suffice to erase a result that this store has not saved. That goes
 only once all disks are seen and just one has it, as no store confirms a result that is on one disk.
 """
 
 from collections import defaultdict
+from collections.abc import Collection
 
 from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.roster import Roster
@@ -22,8 +25,11 @@ from bondchain.protocol.restoration import SignsOfNewerStore
 
 
 class Deletions:
-    def __init__(self, roster: Roster, ledger: Ledger, signs: SignsOfNewerStore) -> None:
+    def __init__(
+        self, roster: Roster, ledger: Ledger, signs: SignsOfNewerStore, machines_in_file: Collection[str]
+    ) -> None:
         self._roster, self._ledger, self._signs = roster, ledger, signs
+        self._machines_in_file = set(machines_in_file)
         self.notes = ProgressNotes(ledger)
         self._is_further_elsewhere: dict[str, bool] = {}  # By job.
         self.unsettled_since_s: dict[str, float] = {}  # The jobs for which it is too early to say.
@@ -39,9 +45,9 @@ class Deletions:
 
     def take_in_note(self, name: str) -> None:
         notes = self.notes
-        before = notes.forked_through, notes.unwitnessed_through
+        before = notes.forked_through, notes.unwitnessed_through, notes.other_disks_through
         notes.take_in(name, self._roster.machines[name])
-        if before != (notes.forked_through, notes.unwitnessed_through):
+        if before != (notes.forked_through, notes.unwitnessed_through, notes.other_disks_through):
             settled = {job for job, is_further in self._is_further_elsewhere.items() if not is_further}
             for job in settled:
                 del self._is_further_elsewhere[job]
@@ -70,11 +76,14 @@ class Deletions:
         drained = {name for name in cluster.drain_ids if cluster.machines.get(name) == "draining"}
         unseen = {name for name, mark in cluster.marks.items() if mark not in shown} - drained
         awaited = unseen | cluster.new_disk_words.keys() - {*seen, *cluster.machines}
+        unknown = self._machines_in_file.difference(seen, cluster.marks, cluster.new_disk_words)
 
         def is_due(job: str, since_s: float) -> bool:
             number = job_number(job)
             former = {mark for mark, last_job in cluster.former_marks.items() if number <= last_job}
-            absent_count = len(former.union(map(cluster.marks.get, unseen)) - shown)
+            absent_count = len(former.union(map(cluster.marks.get, unseen)) - shown) + len(unknown)
+            if number <= self.notes.other_disks_through or len(unknown) >= machines.copy_count:
+                return False
             if job in self._unsaved:
                 return absent_count == 0
             if number <= self.notes.forked_through:
@@ -82,7 +91,8 @@ class Deletions:
             if self._has_had_one_store(job) and len(self.notes.witnesses) >= machines.copy_count:
                 return True
             return (
-                len(awaited) < machines.copy_count or self._roster.clock.waited_s(since_s) >= longest_wait_s
+                len(awaited | unknown) < machines.copy_count
+                or self._roster.clock.waited_s(since_s) >= longest_wait_s
             )
 
         due = {job for job, since_s in self.unsettled_since_s.items() if is_due(job, since_s)}

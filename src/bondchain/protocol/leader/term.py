@@ -98,7 +98,7 @@ class Term:
         roster.begin_term(self.number)
         roster.tag = elected.tag
         roster.recall_overlapping_losses(self.ledger.cluster.losses_overlapped_at)
-        self.tidier = Tidier(roster, self.ledger)
+        self.tidier = Tidier(roster, self.ledger, elected.machines_in_file)
         self._dispatcher = Dispatcher(
             handover.address, self.ledger, roster, self._runs, self._containment, self.tidier.deletions.notes
         )

@@ -47,7 +47,7 @@ class _Kept(Struct):
 
 
 class Tidier:
-    def __init__(self, roster: Roster, ledger: Ledger) -> None:
+    def __init__(self, roster: Roster, ledger: Ledger, machines_in_file: Collection[str] = ()) -> None:
         self._roster, self._ledger, self._clock = roster, ledger, roster.clock
         self._kept = defaultdict[str, _Kept](_Kept)  # By machine.
         # By machine: the keeper's epoch when its list was last whole.
@@ -56,7 +56,7 @@ class Tidier:
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
         self.signs = SignsOfNewerStore(ledger)
-        self.deletions = Deletions(roster, ledger, self.signs)
+        self.deletions = Deletions(roster, ledger, self.signs, machines_in_file)
         roster.strays = Strays()
 
     def note_changes(self, runs: Collection[str]) -> None:
