@@ -28,5 +28,5 @@ There is a note for each store, or a cluster that is begun afresh with the same 
 ## What it costs, and what is left
 - A tombstone of a ladder or an unfinished job takes about 30 bytes for each run. While two disks are away, such a job's files wait as strays, unless [the machines' notes](progress-notes.md) show that the store is the newest.
 - A copy cannot wait for machines that it has never heard of. Their files are safe, but the other disks lose the job's circuit.
-- A machine that cannot write its note logs that, and has only the earlier protection. A mount point that has served for a day is taken for a new disk, as before.
+- A machine that cannot write its note logs that, and has only the earlier protection. A mount point that has served for a day was taken for a new disk. [Both now need the operator's word](../bugs/operating/a-mount-point-passed-for-a-new-disk.md).
 - [The first was narrowed later](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md). Waiting for each machine in the cluster's file was at first not built: two that never start would keep every deleted ladder on the disks. Without the rule of a day, two replaced disks would do the same.

@@ -31,9 +31,9 @@ def test_the_first_folder_is_remembered_until_its_own_store_accepts_another(tmp_
     )
 
 
-def test_a_note_that_cannot_be_written_fails_no_scan(tmp_path, monkeypatch, caplog):
+def test_a_note_that_cannot_be_written_fails_no_scan_and_vouches_for_no_folder(tmp_path, monkeypatch, caplog):
     monkeypatch.setenv("BONDCHAIN_NOTES", str(tmp_path / "absent"))
-    assert DurableFolderNote(etcd_config(tmp_path), "m1").after_scan("ours", "", {DISK}) == DISK
+    assert DurableFolderNote(etcd_config(tmp_path), "m1").after_scan("ours", "", {DISK}) == ""
     assert "cannot keep a note" in caplog.text
 
 

@@ -46,7 +46,10 @@ class FolderNote:
         return self._progress.get(store_id)
 
     def after_scan(self, note_id: str, expected_mark: str, found: Collection[str]) -> str:
-        """Note the first folder, and any that the store has since accepted. Returns the noted mark."""
+        """Note the first folder, and any that the store has since accepted.
+
+        Returns the noted mark. A first one that could not be written is none, as it would prove nothing.
+        """
         if not note_id.isalnum():
             return ""
         if note_id not in self._marks:
@@ -57,16 +60,15 @@ class FolderNote:
         elif not (expected_mark or before):
             own = machine_mark_folder(self._machine)
             mark = min((name for name in found if folder_of(name) == own and is_sound(name)), default="")
-        if mark != before:
-            self._write(note_id, mark)
+        if mark != before and (self._write(note_id, mark) or before):
             self._marks[note_id] = mark
-        return mark
+        return self._marks[note_id]
 
     def _read(self, note_id: str) -> str:
         return ""
 
-    def _write(self, note_id: str, mark: str) -> None:
-        pass
+    def _write(self, note_id: str, mark: str) -> bool:
+        return True
 
     def _write_progress_soon(self, store_id: str) -> None:
         pass
@@ -112,13 +114,15 @@ class DurableFolderNote(FolderNote):
         mark = self._disk.in_time(lambda: _text_of(self._path(note_id)))
         return mark if WHOLE_NAME.fullmatch(mark) else ""
 
-    def _write(self, note_id: str, mark: str) -> None:
+    def _write(self, note_id: str, mark: str) -> bool:
         try:
             self._disk.in_time(lambda: write_whole(self._path(note_id), mark.encode()))
         except TimeoutError:
             raise
         except OSError as error:
             self._disk.warn(error)
+            return False
+        return True
 
     def _progress_files(self, store_id: str) -> list[tuple[Path, NotesDisk]]:
         name = f"progress-{self._machine}-{store_id}"

@@ -1,6 +1,7 @@
 """Only a disk itself says that it may be wiped, and only once no store, this one or a newer, can need it."""
 
 from contextlib import nullcontext
+from copy import deepcopy
 from types import SimpleNamespace
 
 import msgspec
@@ -13,12 +14,13 @@ from bondchain.protocol.leader.commands import Declare, Put
 from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.ledger import Saved, note_key
 from bondchain.protocol.tasks import RecordDrain
+from bondchain.runtime.folder_note import FolderNote
 from bondchain.schemas.shards import content_of
 from bondchain.schemas.status import Restoration
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_recomputing import recompute
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
-from tests.simulation.files.test_restored_store import Story, ledger_of, story, without_adoption
+from tests.simulation.files.test_restored_store import Story, ledger_of, put_in_place, story, without_adoption
 from tests.simulation.harm.leavers import WipingOperator
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import WIPED_BACKUPS_FROM, simulate
@@ -170,6 +172,58 @@ def test_nor_under_a_store_that_is_older_than_the_machine_though_files_are_saved
         switch_on(cluster, ["m1", "m3"])
         assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
         declare(cluster, "serving", "m2")
+        assert drain(cluster, "m2").drained
+
+
+@pytest.mark.parametrize("note", ["is lost", "cannot be written"])
+def test_nor_if_that_machines_note(note):
+    with scene(machine_count=2) as cluster:
+        save(cluster, "done")
+        backup, notes = (
+            dict(cluster.store.keys),
+            {name: deepcopy(each.note) for name, each in cluster.machines.items()},
+        )
+        cluster.add_machine(), cluster.add_machine()
+        cluster.world.run_for(10)
+        command(cluster, Put("note", b"2"))
+        cluster.world.run_for(2)
+        switch_off(cluster, list(cluster.machines))
+        cluster.machines["m2"].volume.restore({})
+        cluster.machines["m2"].note = FolderNote("m2")
+        if note == "cannot be written":
+            cluster.machines["m2"].note._write = lambda *_: False
+            for name, old in notes.items():
+                cluster.machines[name].note = old
+        put_in_place(cluster, backup)
+        switch_on(cluster, ["m0", "m2"])
+        cluster.until(lambda: files_of_runs(cluster, "m2"))
+        switch_on(cluster, ["m1", "m3"])
+        cluster.crash(cluster.leader(), 1.0)
+        assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
+        declare(cluster, "serving", "m2")
+        assert drain(cluster, "m2").drained
+
+
+@pytest.mark.parametrize("remedy", ["the operator's word", "mounting the disk"])
+def test_nor_once_it_has_served_for_a_day(remedy, monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.leader.disk_watch.NEW_DISK_AFTER_S", 10.0)
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        switch_off(cluster, ["m2"])
+        volume, mark = cluster.machines["m2"].volume, ledger_of(cluster).cluster.marks["m2"]
+        disk = volume.image()
+        volume.restore({})
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(30)
+        command(cluster, Put("note", b"2"))
+        assert ledger_of(cluster).cluster.marks["m2"] != mark
+        assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
+        if remedy == "mounting the disk":
+            switch_off(cluster, ["m2"])
+            volume.restore(disk)
+            switch_on(cluster, ["m2"])
+        else:
+            declare(cluster, "serving", "m2")
         assert drain(cluster, "m2").drained
 
 

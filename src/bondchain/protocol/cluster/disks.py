@@ -36,9 +36,19 @@ def expected_mark(name: str, roster: Roster, cluster: Cluster) -> str:
     A store that has never seen the machine may be an old copy, so it goes by the machine's own note. So does
     one that has the operator's word from an earlier term, as the machine may have had its new disk since.
     """
+    noted = "" if has_new_word(name, roster, cluster) else roster.machines[name].noted_mark
+    return accepted_mark(name, cluster) or noted
+
+
+def accepted_mark(name: str, cluster: Cluster) -> str:
+    """Time alone does not make a folder the machine's disk."""
+    return cluster.displaced_marks.get(name) or cluster.marks.get(name, "")
+
+
+def has_new_word(name: str, roster: Roster, cluster: Cluster) -> bool:
+    """Has the operator told this term that the machine's disk may be new?"""
     word = cluster.new_disk_words.get(name)
-    is_just_said = word and word.startswith(roster.tag)
-    return cluster.marks.get(name) or ("" if is_just_said else roster.machines[name].noted_mark)
+    return bool(word and word.startswith(roster.tag))
 
 
 def note_id(name: str, ledger: Ledger) -> str:

@@ -278,6 +278,8 @@ def _declare(
         taken_back=taken_back,
         marks=marks,
         former_marks=cluster.former_marks | ({} if is_drained else dropped),
+        displaced_marks={name: each for name, each in cluster.displaced_marks.items() if name not in renewed},
+        first_seen={name: each for name, each in cluster.first_seen.items() if name not in renewed},
         new_disk_words={name: each for name, each in words.items() if name not in marks},
         ended_drain_ids=ended,
     )

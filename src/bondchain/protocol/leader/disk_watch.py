@@ -9,7 +9,7 @@ folder without that mark is *unexpected*. It may just as well be a new disk, so 
 while an expected folder can take a copy is no file left on unexpected ones alone.
 """
 
-from bondchain.protocol.cluster.disks import expected_mark, why_foreign, why_standing_in
+from bondchain.protocol.cluster.disks import expected_mark, has_new_word, why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
@@ -31,6 +31,7 @@ class DiskWatch:
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
+        self._was_blank: dict[str, bool] = {}  # By machine, when this term first had its list.
         roster.machines.store_id = elected.ledger.store_id or elected.fresh_id
         self.note_declarations()
 
@@ -44,6 +45,8 @@ class DiskWatch:
     def find_stand_ins(self) -> None:
         for name, machine in self._roster.machines.items():
             is_blank = machine.is_listed and machine.is_complete and not (machine.stores or machine.stranger)
+            if machine.is_listed and machine.is_complete:
+                self._was_blank.setdefault(name, not (machine.stores or machine.highest_job))
             may_be_late = is_blank and self._ledger.copy_counts[name] > 0
             machine.is_stand_in = may_be_late and self._lacks_a_missing_file(name)
             if not may_be_late:
@@ -69,6 +72,7 @@ class DiskWatch:
     def note_new_folders(self) -> Changes:
         """These changes can wait for a commit that is made anyway, as one is before any file is saved."""
         cluster, now_s, new = self._ledger.cluster, self._clock.now_s, {}
+        first_seen, displaced = {}, {}
         for name, machine in self._roster.machines.items():
             if machine.guest or not machine.is_listed:
                 continue
@@ -76,9 +80,17 @@ class DiskWatch:
             has_lasted = now_s - self._unexpected_since_s.get(name, now_s) > NEW_DISK_AFTER_S
             if name not in cluster.marks and (first := expected_mark(name, self._roster, cluster) or own):
                 new[name] = first
-            elif own and has_lasted and name not in cluster.machines:  # Or else it has not served.
-                new[name] = own
-        return self._ledger.cluster_with(marks=cluster.marks | new) if new else {}
+                if not has_new_word(name, self._roster, cluster):
+                    first_seen[name] = cluster.last_run * self._was_blank.get(name, not machine.stores)
+            elif own and has_lasted and name in cluster.marks and name not in cluster.machines:
+                new[name], displaced[name] = own, cluster.marks[name]
+        if not new:
+            return {}
+        return self._ledger.cluster_with(
+            marks=cluster.marks | new,
+            displaced_marks=displaced | cluster.displaced_marks,
+            first_seen=cluster.first_seen | first_seen,
+        )
 
     def highest_listed_job(self) -> int:
         """The highest number of a job that any disk has shown files of. A guest's word does not count."""

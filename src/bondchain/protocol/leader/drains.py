@@ -20,9 +20,10 @@ disk that is put back later is still drained.
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import expected_mark, machine_mark_folder
+from bondchain.protocol.cluster.disks import expected_mark, has_new_word, machine_mark_folder
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
+from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, folder_of, run_of
@@ -46,6 +47,10 @@ IS_UNEXPECTED = (
     "its data folder is not the one expected, as if its disk were not mounted. If the disk is new, say so "
     "with `bondchain machine serve`, and then drain it again"
 )
+IS_UNPROVEN = (
+    "no note shows that it has always had this data folder, so perhaps its disk is not mounted. If it is, "
+    "say so with `bondchain machine serve`, and then drain it again"
+)
 LACKS_A_FILE = (
     "a file that was saved on it is missing, and no machine in reach has a copy. The status of the file's "
     "run says what to do"
@@ -55,8 +60,11 @@ LACKS_A_FILE = (
 class Drain:
     """That of one machine, as far as this term has got with it."""
 
-    def __init__(self, name: str, drain_id: str, roster: Roster, ledger: Ledger) -> None:
+    def __init__(
+        self, name: str, drain_id: str, roster: Roster, ledger: Ledger, notes: ProgressNotes
+    ) -> None:
         self._name, self.id, self._roster, self._ledger = name, drain_id, roster, ledger
+        self._notes = notes
         self.evacuation: Evacuation | None = None  # While the disk is in sight, and does not say DRAINED.
         self.is_ready = False  # Nothing but the writing of that file is left.
         self._obstacle, self._obstacle_since_s = "", 0.0
@@ -83,6 +91,8 @@ class Drain:
         """
         machine, cluster = self._roster.machines[self._name], self._ledger.cluster
         is_expected = expected_mark(self._name, self._roster, cluster) in ("", *machine.marks)
+        if not (machine.guest or machine.drain_id) and self._may_have_had_another_folder():
+            return IS_UNPROVEN
         if machine.guest or (is_expected and (machine.stores or machine.drain_id)):
             return ""
         if is_expected:
@@ -90,13 +100,25 @@ class Drain:
             is_a_disk = not may_be_a_backup or self._name in cluster.taken_back
         else:
             others = {machine_mark_folder(each) for each in self._roster.machines if each != self._name}
-            is_renamed = any(
-                each in cluster.marks.values() or folder_of(each) in others for each in machine.marks
-            )
+            their_marks = {mark for name, mark in cluster.marks.items() if name != self._name}
+            is_renamed = any(each in their_marks or folder_of(each) in others for each in machine.marks)
             is_a_disk = is_renamed or bool(machine.stores and machine.drain_id)
         if not is_a_disk:
             return IS_UNEXPECTED
         return MAY_NOT_BE_MOUNTED if self._a_saved_file_lacks_a_copy() else ""
+
+    def _may_have_had_another_folder(self) -> bool:
+        """Before this store first saw it, and under a newer one.
+
+        Its own note would tell. But it may be unable to keep one, or may have lost it with the store.
+        """
+        name, cluster = self._name, self._ledger.cluster
+        if name in cluster.marks and name not in cluster.first_seen:
+            return False
+        has_no_note = not (
+            self._roster.machines[name].noted_mark or has_new_word(name, self._roster, cluster)
+        )
+        return has_no_note or 0 < self._notes.other_disks_through <= cluster.first_seen.get(name, 0)
 
     def tick(self, evacuation_count: int) -> None:
         self.is_ready = False
@@ -166,9 +188,9 @@ class Drain:
 
 
 class Drains:
-    def __init__(self, roster: Roster, ledger: Ledger, term_name: str) -> None:
+    def __init__(self, roster: Roster, ledger: Ledger, term_name: str, notes: ProgressNotes) -> None:
         """No other term of any store has the same `term_name`, so no two drains get the same id."""
-        self._roster, self._ledger, self._term_name = roster, ledger, term_name
+        self._roster, self._ledger, self._term_name, self._notes = roster, ledger, term_name, notes
         self.by_machine: dict[str, Drain] = {}
         self._count = 0
         self._may_be_writing: set[str] = set()  # They were told to write DRAINED, and have yet to list it.
@@ -256,4 +278,4 @@ class Drains:
 
     def _begin(self, name: str) -> Drain:
         self._count += 1
-        return Drain(name, f"{self._term_name}_{self._count}", self._roster, self._ledger)
+        return Drain(name, f"{self._term_name}_{self._count}", self._roster, self._ledger, self._notes)

@@ -416,6 +416,8 @@ class FileKeeper:
         gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
+        if scanned.noted_mark != self._noted_mark and was_vouched_for:
+            self._announce()
         self._noted_mark, self._noted_progress = scanned.noted_mark, scanned.noted_progress
         self._take_drain_id(scanned.drain_id)
         for name in gone:
