@@ -399,7 +399,23 @@ def test_nor_does_a_copy_that_has_overtaken_it_in_all_numbers(config, tmp_path, 
         assert last_job_in(backups.back_up(config, nightly).ledger_keys) == 12
 
 
-def test_a_job_of_release_0_1_whose_readings_are_still_here_was_not_deleted(tmp_path) -> None:
+@pytest.mark.parametrize("job_is", ["unknown", "another one", "unfinished"])
+def test_a_backup_of_release_0_1_is_kept_if_other_hosts_may_have_its_last_result(tmp_path, job_is) -> None:
+    add_old_run(old := store_of_release_0_1(tmp_path), "r99")
+    run = msgpack.decode(peek(old.sqlite_path, run_key("r99"))[run_key("r99")]) | {"phase": "done"}
+    commit(old, {run_key("r99"): msgpack.encode(run)})
+    backups.back_up(old, nightly := tmp_path / "nightly")
+    if job_is == "unknown":
+        commit(old, {run_key("r99"): None, saved_key("r99"): None})
+    else:
+        run |= {"phase": "active"} if job_is == "unfinished" else {"submitted_at": 1.0}
+        commit(old, {run_key("r99"): msgpack.encode(run)})
+    with pytest.raises(BadInput, match="has work that this store lacks"):
+        backups.back_up(old, nightly)
+
+
+def test_a_job_of_release_0_1_whose_readings_are_still_here_was_not_deleted(tmp_path, monkeypatch) -> None:
+    monkeypatch.setattr("bondchain.launch.this_host.own_folder", lambda config: tmp_path)
     backups.back_up(old := store_of_release_0_1(tmp_path), nightly := tmp_path / "nightly")
     job = migrated(old).job_ids()[-1]
     commit(old, {run_key(job): None, saved_key(job): None})

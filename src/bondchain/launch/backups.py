@@ -19,9 +19,9 @@ from bondchain.launch.kinship import are_strangers, is_of_another_store, knows_m
 from bondchain.launch.this_host import (
     coordinators_here,
     has_had_jobs,
-    has_readings_here,
     is_listening,
     last_job_here,
+    may_have_readings,
     own_folder,
     runs_here,
     store_marks,
@@ -106,9 +106,9 @@ def _check_may_replace(config: Config, path: Path, backup: Backup) -> None:
         return
     if is_of_another_store(earlier_keys, backup.ledger_keys):
         raise BadInput(f"{path} is the backup of another store, and is left as it is.", "name a new file.")
-    if knows_more(earlier, backup, partial(has_readings_here, config)):
+    if knows_more(earlier, backup, partial(may_have_readings, config)):
         raise BadInput(
-            f"{path} has work that this store lacks, as it has been put back. The file is left as it is.",
+            f"{path} has work that this store lacks, as if it had been put back. The file is left as it is.",
             "name a new file. If you miss that work, restore that backup.",
         )
 

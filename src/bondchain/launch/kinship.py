@@ -28,7 +28,7 @@ def are_strangers(one: Keys, other: Keys) -> bool:
     return ours.items().isdisjoint(theirs.items()) and not ours.keys().isdisjoint(theirs)
 
 
-def knows_more(earlier: Backup, backup: Backup, has_readings_here: Callable[[str], bool]) -> bool:
+def knows_more(earlier: Backup, backup: Backup, may_have_readings: Callable[[str], bool]) -> bool:
     """Is there a sign that the store has not come by way of the earlier backup?"""
     try:
         before, now = _ledger_in(earlier.ledger_keys), _ledger_in(backup.ledger_keys)
@@ -37,10 +37,10 @@ def knows_more(earlier: Backup, backup: Backup, has_readings_here: Callable[[str
     term, count = before.progress  # Only a release before 0.2 does not count its commits.
     if term and now.commit_counts.get(term, 0) < count:
         return True
-    if not term and _has_deleted_without_its_result(before, now):
+    if not term and (_has_deleted_without_its_result(before, now) or _has_gone_back(before, now)):
         return True
     forgotten = [] if term else [job for job in before.job_ids() if not (job in now.runs or job in now.gone)]
-    if any(map(has_readings_here, forgotten)):  # Those releases leave no tombstone, but do erase the files.
+    if any(map(may_have_readings, forgotten)):  # Those releases leave no tombstone, but do erase the files.
         return True
     if (restored := last_restoration(now)) != last_restoration(before):
         if restored is None or restored.backup_made_at < earlier.head.made_at:
@@ -62,6 +62,16 @@ def _has_deleted_without_its_result(before: Ledger, now: Ledger) -> bool:
     """Of any run that the earlier backup has finished."""
     finished = (name for name, run in before.runs.items() if run.phase == "done")
     return not all(knows_result_of(now.gone.get(job_of(name), COVERS_ALL), name) for name in finished)
+
+
+def _has_gone_back(before: Ledger, now: Ledger) -> bool:
+    """Does an id now mean another job, or one that no longer has its result?"""
+    pairs = ((run, now.runs[name]) for name, run in before.runs.items() if name in now.runs)
+    return any(
+        old.submitted_at != new.submitted_at
+        or (old.phase == "done" != new.phase and not now.saved[new.id].is_read)
+        for old, new in pairs
+    )
 
 
 def _submissions_in(keys: Keys) -> dict[int, float]:

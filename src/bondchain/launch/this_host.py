@@ -67,8 +67,11 @@ def runs_here(config: Config) -> list[str]:
     ]
 
 
-def has_readings_here(config: Config, run: str) -> bool:
-    return any(any(folder.glob(f"{points_folder(run)}/*")) for folder in _data_folders(config))
+def may_have_readings(config: Config, run: str) -> bool:
+    """Only a cluster in a folder of its own has all its disks in sight."""
+    return not own_folder(config) or any(
+        any(folder.glob(f"{points_folder(run)}/*")) for folder in _data_folders(config)
+    )
 
 
 def has_had_jobs(config: Config) -> bool:
