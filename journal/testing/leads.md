@@ -31,7 +31,6 @@ Not tried: loss of unsynced writes, slow links, jumping clocks, and shots that a
 
 From reading the code:
 
-- `cluster down`, on another host that shares the folder, would kill whichever local process group has the stored id.
 - A guest that is left running through a restore may block every leader.
 - A job that was deleted after a backup is `done` again after the restore, with no files. That holds up a drain, and the guide's `resume --recompute` is refused for a job that has ended.
 - A restore that is run as root leaves a store that the user `bondchain` cannot read.

@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from bondchain.config.keys import generate_token
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host, slurm
 from bondchain.launch.one_host import HostCluster, HostOptions
 from bondchain.system import files
@@ -130,3 +130,16 @@ def test_a_finished_run_that_is_repeated_on_two_machines_gets_its_second_copies(
 def test_a_file_name_that_is_too_long_is_refused() -> None:
     done = bondchain("run", "a" * 300 + ".qasm", "--max-bond", 2)
     assert done.returncode == 2 and "too long" in done.stderr and "Traceback" not in done.stderr
+
+
+def test_stopping_another_hosts_cluster_kills_no_local_group_with_its_number(tmp_path):
+    with one_host.lock(tmp_path) as held, psutil.Popen(["sleep", "600"], start_new_session=True) as bystander:
+        try:
+            print(bystander.pid, file=held, flush=True)
+            with pytest.MonkeyPatch.context() as patch, pytest.raises(Unreachable):
+                patch.setattr(one_host, "STOP_WITHIN_S", 0.5)
+                one_host.stop(tmp_path)
+            assert bystander.poll() is None
+        finally:
+            if bystander.poll() is None:
+                bystander.kill()

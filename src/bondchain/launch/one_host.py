@@ -322,12 +322,13 @@ def stop(folder: Path) -> None:
     deadline_s = time.monotonic() + STOP_WITHIN_S
     while (supervisor_pid := files.read_if_locked(folder / "lock")) is not None:
         if time.monotonic() > deadline_s:
-            raise Unreachable(f"some process of the cluster in {folder} will not end")
+            raise Unreachable(f"some process of the cluster in {folder} will not end, or is on another host")
         if not supervisor_pid and load_config(folder).one_file_system:
             raise BadInput(f"the cluster in {folder} is a Slurm job.", f"bondchain slurm down --dir {folder}")
         try:
             with suppress(ProcessLookupError, ValueError):  # It has just ended, or has only just begun.
-                os.killpg(int(supervisor_pid), signal.SIGKILL)
+                if files.group_has_open(int(supervisor_pid), folder / "lock"):
+                    os.killpg(int(supervisor_pid), signal.SIGKILL)
         except PermissionError:
             raise BadInput(f"the cluster in {folder} belongs to another user.") from None
         time.sleep(0.02)

@@ -173,6 +173,18 @@ def read_if_locked(path: Path) -> bytes | None:
     return None
 
 
+def group_has_open(group: int, path: Path) -> bool:
+    """Has a process of this group on this host? Raises PermissionError if the group is another user's."""
+    os.killpg(group, 0)
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            for descriptor in (process / "fd").iterdir() if os.getpgid(int(process.name)) == group else ():
+                with suppress(OSError):
+                    if descriptor.readlink().name == path.name and descriptor.samefile(path):
+                        return True
+    return False
+
+
 def rotate_log(path: Path) -> None:
     """Move a log that has grown too large to NAME.1, in place of the one before.
 
