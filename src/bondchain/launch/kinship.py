@@ -40,12 +40,12 @@ def knows_more(earlier: Backup, backup: Backup, may_have_readings: Callable[[str
     if not term and (_has_deleted_without_its_result(before, now) or _has_gone_back(before, now)):
         return True
     forgotten = [] if term else [job for job in before.job_ids() if not (job in now.runs or job in now.gone)]
-    if any(map(may_have_readings, forgotten)):  # Those releases leave no tombstone, but do erase the files.
-        return True
+    newest = max(before.job_ids(), key=job_number, default="")  # Whoever has had it has had the others.
+    if newest in forgotten and any(map(may_have_readings, forgotten)):
+        return True  # Those releases leave no tombstone, but do erase the files.
     if (restored := last_restoration(now)) != last_restoration(before):
         if restored is None or restored.backup_made_at < earlier.head.made_at:
             return True
-        newest = max(before.job_ids(), key=job_number, default="")  # Whoever has had it has had the others.
         if restored.backup_made_at > earlier.head.made_at and newest in forgotten:
             return True  # A later backup may be of an older store.
     elif earlier.head.revision > backup.head.revision or before.cluster.last_run > now.cluster.last_run:
