@@ -3,14 +3,14 @@
 import http.client
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import httpx
 import msgspec
 import pytest
 
 from bondchain.client import Client
-from bondchain.errors import BadInput, Unreachable
+from bondchain.errors import BadInput, Conflict, Unreachable
 from bondchain.launch import one_host as local
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.answers import digest_of
@@ -194,7 +194,74 @@ def test_nor_does_a_later_leader_obey_a_late_try(tmp_path):
         assert user.http.put(url, json={"user": "bob"}).status_code == 409
 
 
+# Repeats of a call whose answer was lost.
+
+
+def lose_an_answer(client, meanwhile):
+    waiting = [meanwhile]
+
+    def lose(response):
+        if response.request.method != "GET" and waiting:
+            waiting.pop()()
+            raise httpx.ReadError("lost")
+
+    client._connection.http.event_hooks["response"].append(lose)
+    return client
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_a_repeat_undoes_no_revocation(tmp_path, monkeypatch, has_new_leader):
+    monkeypatch.setattr("bondchain.client.connection.PROBE_EVERY_S", 600)
+    with ExitStack() as stack:
+        cluster = stack.enter_context(one_host(tmp_path))
+
+        def revoke():
+            cluster.operator.declare("m1", "revoked")
+            if has_new_leader:
+                stack.close()
+                client._connection._servers = stack.enter_context(one_host(tmp_path)).urls
+
+        client = lose_an_answer(Client.as_operator(cluster.config), revoke)
+        with pytest.raises(Conflict, match="overtaken"):
+            client.declare("m1", "serving")
+        assert {each.name: each.state for each in client.machines()}["m1"] == "revoked"
+
+
+def test_a_repeated_revocation_spares_a_newer_token(cluster):
+    users = [cluster.user("flo")]
+    operator = lose_an_answer(cluster.user(operator=True).client, lambda: users.append(cluster.user("flo")))
+    with pytest.raises(Conflict, match="overtaken"):
+        operator.revoke("flo")
+    assert [each.http.get("/me").status_code for each in users] == [401, 200]
+
+
+def test_a_repeated_submission_gets_its_id_and_keeps_a_later_priority(cluster, endless):
+    client = cluster.user().client
+    lose_an_answer(client, lambda: cluster.operator.change(client.runs()[0].id, priority=3))
+    run = client.submit(endless, submission(64))
+    assert priority(client, run) == 3
+    client.cancel(run)
+
+
+def test_a_repeat_is_not_refused_for_its_own_try_or_for_calls_about_other_things(cluster):
+    operator = lose_an_answer(cluster.user(operator=True).client, cluster.user)
+    operator.declare("m1", "serving")
+    assert {each.state for each in operator.machines()} == {"serving"}
+
+
 # Clients that bring no ticket.
+
+
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
+def test_without_a_ticket_a_try_that_a_proxy_has_held_back_undoes_nothing(cluster, endless):
+    user = cluster.user()
+    run = user.client.submit(endless, submission(64))
+    held_back = user.http.build_request("PATCH", f"/runs/{run}", json={"priority": 1})
+    user.client.change(run, priority=2)
+    user.http.send(held_back)
+    found = priority(user.client, run)
+    user.client.cancel(run)
+    assert found == 2
 
 
 def test_without_a_ticket_a_token_is_revoked_for_good_all_the_same(cluster):

@@ -31,7 +31,7 @@ from bondchain.config.servers import (
 )
 from bondchain.errors import BadInput, Conflict, NotSaved, Unreachable
 from bondchain.schemas import answers
-from bondchain.schemas.answers import TICKET_HEADER
+from bondchain.schemas.answers import FIRST_TICKET_HEADER, TICKET_HEADER
 from bondchain.system.traffic import Traffic
 
 PROBE_EVERY_S = 1.0  # While a call lasts, ask this often whether its coordinator is still there.
@@ -144,12 +144,13 @@ class LeaderConnection:
         be over by now. Each server gets one overdue try before we give up.
         The time for which a leader has worked on the call before it was lost does not count.
         Each try of a change first fetches a ticket (runtime/tickets.py). That is a step of its own, or a try
-        that was given up could go on to get a fresh one.
+        that was given up could go on to get a fresh one. A repeat also brings that of the first try.
         A leader whose disk takes nothing lets another lead. We wait for that only if we know of another.
         """
         problems: dict[str, str] = {}  # The last of each server.
         failure, patience_s = Unreachable, self._patience_s
         tries_in_doubt = 0  # Those that were sent, and may have taken effect.
+        first_ticket = ""  # Of those.
         failing_since_s, silent_after_s, overdue_tries, lost_leaders = None, SILENT_AFTER_S, 0, 0
         while True:
             server = self._servers[0]
@@ -171,9 +172,13 @@ class LeaderConnection:
                 response = make(partial(self.http.get, f"{server}/me")) if is_change else httpx.Response(204)
                 if response.is_success:
                     ticket = {TICKET_HEADER: response.headers.get(TICKET_HEADER, "")} if is_change else {}
+                    if not tries_in_doubt:
+                        first_ticket = ticket.get(TICKET_HEADER, "")
+                    elif first_ticket:
+                        ticket[FIRST_TICKET_HEADER] = first_ticket
                     tries_in_doubt += 1
                     response = make(partial(send, server, is_overdue, ticket))
-                    tries_in_doubt -= response.status_code in (429, 507)
+                    tries_in_doubt -= _has_done_nothing(response)
             except httpx.HTTPError as error:
                 check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
@@ -307,6 +312,11 @@ def decode_answer(content: bytes, kind: type[T]) -> T:
             f"the cluster's answer cannot be read: {error}.",
             "check the server's URL, and install the same release of bondchain as the cluster has.",
         ) from None
+
+
+def _has_done_nothing(response: httpx.Response) -> bool:
+    code = response.status_code
+    return code in (429, 507) or (code == 503 and answers.BEGIN_ANEW in _detail(response))
 
 
 def _detail(response: httpx.Response) -> str:

@@ -49,7 +49,7 @@ from bondchain.protocol.effects import (
     Tick,
 )
 from bondchain.protocol.leader import coordinator as core
-from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke
+from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke, Ticket
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
@@ -215,7 +215,7 @@ class CoordinatorProcess:
     def call(self, address: str, service: bytes, patience_s: float) -> Stream:
         return call(self._trust, address, service, patience_s)
 
-    def ask(self, command: Command, ticket: int | None) -> str:
+    def ask(self, command: Command, ticket: Ticket | None) -> str:
         """Raises Refused, NotFound or NotLeader. The ticket says when the call began."""
         answer: Future[str | Exception] = Future()
         self._awaited_until_s = time.monotonic() + AWAITED_FOR_S

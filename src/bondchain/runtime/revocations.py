@@ -28,7 +28,7 @@ import msgspec
 from bondchain.config.cluster import Config
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import store_mark_folder
-from bondchain.protocol.leader.commands import Command, Recall
+from bondchain.protocol.leader.commands import Command, Recall, Ticket
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.revocations import holders_revoked, known_facts, machines_shut_out, noted_facts
@@ -168,7 +168,7 @@ class Host(Protocol):
     @property
     def known_ledger(self) -> Ledger: ...
 
-    def ask(self, command: Command, ticket: int | None) -> str: ...
+    def ask(self, command: Command, ticket: Ticket | None) -> str: ...
 
 
 class Revocations:

@@ -17,6 +17,8 @@ from bondchain.schemas.submission import Priority
 NOT_ENDED = "it has not ended"  # In the refusal of a result or a state that is worth waiting for.
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
 TICKET_HEADER = "Bondchain-Ticket"  # `GET /me` gives one, and a call that changes something may bring it.
+FIRST_TICKET_HEADER = "Bondchain-First-Ticket"  # Of the call's first try that may have taken effect.
+BEGIN_ANEW = "ask again, as a new call"  # How the refusal of a try ends, if it leaves nothing in doubt.
 TOKEN_ID_LENGTH = 12
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
 

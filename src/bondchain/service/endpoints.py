@@ -14,7 +14,7 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.routing import Route
 
-from bondchain.protocol.leader.commands import Cancel, Delete, Retune
+from bondchain.protocol.leader.commands import Cancel, Delete, Retune, Ticket
 from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
 from bondchain.protocol.names import short_id
@@ -57,7 +57,7 @@ OWNED = Forbidden, NotFound, Refused  # The refusals of any call about one run. 
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
-TicketOf = Callable[[Request], int]
+TicketOf = Callable[[Request], Ticket]
 
 log = logging.getLogger(__name__)
 
@@ -252,9 +252,10 @@ def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, ticket
         """Whom the token stands for.
 
         The answer has a header `Bondchain-Ticket`. A call that changes something and brings that header
-        cannot undo any call that begins after it, however late it arrives.
+        cannot undo any call that begins after it, however late it arrives. Nor can a repeat, if it also
+        brings the ticket of its first try, as `Bondchain-First-Ticket`.
         """
-        headers = {answers.TICKET_HEADER: write_ticket(process.term().name), "Cache-Control": "no-store"}
+        headers = {answers.TICKET_HEADER: write_ticket(process.term()), "Cache-Control": "no-store"}
         return Response(msgspec.json.encode(caller), headers=headers, media_type=JSON)
 
     @api.endpoint("GET", "/queue")

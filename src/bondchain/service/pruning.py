@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import folder_of, is_sound, run_of, size_of
-from bondchain.protocol.leader.commands import Paths, Prune
+from bondchain.protocol.leader.commands import Paths, Prune, Ticket
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.names import job_number, job_of
 from bondchain.runtime.coordinator import CoordinatorProcess
@@ -15,7 +15,7 @@ WAIT_S = 15.0  # For the machines' lists, and again for the erasing. A client gi
 POLL_S = 0.01
 
 
-def prune(process: CoordinatorProcess, wanted: Pruning, ticket: int | None) -> Pruned:
+def prune(process: CoordinatorProcess, wanted: Pruning, ticket: Ticket | None) -> Pruned:
     """Erase what is on the disks now. Nothing of the command lasts, so it never meets later files."""
     roster = process.roster
     _wait_until(process, lambda term: term.tidier.has_seen_all)

@@ -18,7 +18,7 @@ from starlette.responses import Response, StreamingResponse
 
 from bondchain.protocol.cluster.reach import out_of_reach, work_out_of_reach
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune, Ticket
 from bondchain.protocol.leader.status import (
     Hearsay,
     job_status,
@@ -294,11 +294,11 @@ class Queries:
         own = {each.name for each in config.machines if not each.guest}
         return own | {each.machine for each in config.coordinators}
 
-    def declare(self, machine: str, state: MachineState, ticket: int | None = None) -> None:
+    def declare(self, machine: str, state: MachineState, ticket: Ticket | None = None) -> None:
         with self._revoking if state == "revoked" else nullcontext():
             self._declare(machine, state, ticket)
 
-    def _declare(self, machine: str, state: MachineState, ticket: int | None) -> None:
+    def _declare(self, machine: str, state: MachineState, ticket: Ticket | None) -> None:
         config = self._process.config
         known = self._configured_machines()
         with self._process.leading() as term:
@@ -327,7 +327,7 @@ class Queries:
             _check_access(term.ledger, caller, job)
             return work_out_of_reach(self._process.roster, term.ledger, job)
 
-    def command(self, caller: Caller, job: str, command: Cancel | Delete | Retune, ticket: int) -> None:
+    def command(self, caller: Caller, job: str, command: Cancel | Delete | Retune, ticket: Ticket) -> None:
         self.check_access(caller, job)
         self._process.ask(command, ticket)
 

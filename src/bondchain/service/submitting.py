@@ -22,7 +22,7 @@ from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import warm_up
 from bondchain.errors import BadInput, CompilerLost
 from bondchain.protocol.drafts import draft_job
-from bondchain.protocol.leader.commands import Submit
+from bondchain.protocol.leader.commands import Submit, Ticket
 from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
@@ -253,7 +253,7 @@ class Submissions:
                 f"the {inputs} could not be saved on enough machines, so the run is not confirmed"
             )
 
-    def _note_repeat(self, job: str, ticket: int) -> None:
+    def _note_repeat(self, job: str, ticket: Ticket) -> None:
         """It needs no command, but overtakes earlier calls about the job as one would."""
         with self._process.leading() as term, suppress(KeyError):  # The job may have been deleted.
             term.call_order.note(Submit(term.ledger.job(job).spec, ""), ticket, term.ledger)

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, Tick
-from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Revoke, Submit, carry_out
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Revoke, Submit, Ticket, carry_out
 from bondchain.protocol.leader.coordinator import Ask, Coordinator
 from bondchain.protocol.ledger import Inputs, Ledger, Spec
 from bondchain.results.ladder import Ladder
@@ -67,7 +67,7 @@ def answers_to(*calls, first_ticket=0):
     coordinator, answers = Coordinator("here", "m0", 10.0, 1), []
     coordinator.handle(Elected(1, Ledger(), first_ticket=first_ticket))
     for command, ticket in calls:
-        coordinator.handle(Ask(command, answers.append, ticket))
+        coordinator.handle(Ask(command, answers.append, Ticket(ticket)))
     coordinator.handle(Tick(0.0))
     coordinator.handle(Committed(1))
     return [type(answer) for answer in answers]

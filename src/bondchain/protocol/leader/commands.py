@@ -29,6 +29,7 @@ from bondchain.protocol.ledger import (
 from bondchain.protocol.names import job_id
 from bondchain.protocol.run.stalls import OUTDATED_PROGRAM
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.answers import BEGIN_ANEW
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 from bondchain.schemas.shards import content_of
 from bondchain.schemas.status import MachineState
@@ -103,10 +104,18 @@ class Recall(Struct, frozen=True):
 Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke | Recall | Prune
 
 
+class Ticket(Struct, frozen=True):
+    """When a try of a call began: see runtime/tickets.py."""
+
+    number: int  # A try that began later in this term has a higher one.
+    call: str = ""  # The same for all tries of one call.
+    repeats_from: int | None = None  # Of a repeat: the length of the call log when the first try began.
+
+
 class Ask(Struct):
     command: Command
     answer: Callable[[str | Exception], None]  # With the job's id, or "" if there is none.
-    ticket: int | None = None  # A call that began later has a higher one: see runtime/tickets.py.
+    ticket: Ticket | None = None
 
 
 Subject = tuple[str, ...]  # What a command is about.
@@ -119,27 +128,30 @@ class CallOrder:
     one changed nothing or was refused. It is then told to ask again. A client that still waits does so with a
     new ticket, and one that has given up does not. What we cannot know, from before our term or from too
     long ago, counts as having overtaken it. So nothing of this has to be in the store.
+    call_log.py deals with the repeats of a client that still waits.
     """
 
     def __init__(self, first_ticket: int) -> None:
         self._latest: OrderedDict[Subject, int] = OrderedDict()  # The subject named longest ago comes first.
         self._known_from = first_ticket
 
-    def note(self, command: Command, ticket: int | None, ledger: Ledger) -> None:
+    def note(self, command: Command, ticket: Ticket | None, ledger: Ledger) -> None:
         if ticket is None:
             return
-        for subject in _subjects_and_rivals(command, ledger)[0]:
-            self._latest[subject] = max(ticket, self._latest.pop(subject, 0))
+        for subject in subjects_and_rivals(command, ledger)[0]:
+            self._latest[subject] = max(ticket.number, self._latest.pop(subject, 0))
         while len(self._latest) > REMEMBERED_SUBJECTS:
             self._known_from = max(self._known_from, self._latest.popitem(last=False)[1])
 
-    def check_is_not_overtaken(self, command: Command, ticket: int | None, ledger: Ledger) -> None:
-        rivals = (self._latest.get(subject, 0) for subject in _subjects_and_rivals(command, ledger)[1])
-        if ticket is not None and ticket < max([self._known_from, *rivals]):
-            raise NotLeader("a later call may have overtaken this one, so nothing was done; ask again")
+    def check_is_not_overtaken(self, command: Command, ticket: Ticket | None, ledger: Ledger) -> None:
+        rivals = (self._latest.get(subject, 0) for subject in subjects_and_rivals(command, ledger)[1])
+        if ticket is not None and ticket.number < max([self._known_from, *rivals]):
+            # A word about a machine may undo a revocation, so it never begins anew by itself.
+            advice = "ask again" if isinstance(command, Declare) else BEGIN_ANEW
+            raise NotLeader(f"a later call may have overtaken this one, so nothing was done; {advice}")
 
 
-def _subjects_and_rivals(command: Command, ledger: Ledger) -> tuple[list[Subject], list[Subject]]:
+def subjects_and_rivals(command: Command, ledger: Ledger) -> tuple[list[Subject], list[Subject]]:
     """What the command is about, and the subjects of those that it could undo.
 
     A job goes by its owner and key, which outlast its deletion.

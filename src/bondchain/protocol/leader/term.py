@@ -41,6 +41,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer
+from bondchain.protocol.leader import call_log
 from bondchain.protocol.leader.adoption import Adoptions
 from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import (
@@ -259,7 +260,7 @@ class Term:
         ledger = self.ledger.excerpt(
             job for ask in self.asks for job in jobs_named_by(ask.command, self.ledger)
         )
-        if any(isinstance(ask.command, Put | Declare | Recall) for ask in self.asks):
+        if any(ask.ticket or isinstance(ask.command, Put | Declare | Recall) for ask in self.asks):
             ledger.notes = dict(self.ledger.notes)
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
             if self._disks.must_wait(self.asks[0].command):
@@ -280,8 +281,9 @@ class Term:
                 own, answer = carry_out(
                     ask.command, ledger, self._clock.wall_s, is_answering, tag, self.tidier.tombstone_for
                 )
-                if checked(own):
+                if checked(own) and ask.ticket:
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
+                    own = call_log.logged(ask.command, ask.ticket, own, ledger)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
                     raise DiskTrouble(f"nothing was queued, because {shortage}")
             except (DiskTrouble, NotFound, NotLeader, Refused) as refusal:

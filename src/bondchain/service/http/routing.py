@@ -25,8 +25,9 @@ from starlette.routing import Route
 from starlette.types import ASGIApp
 
 from bondchain.errors import BadInput
+from bondchain.protocol.leader.commands import Ticket
 from bondchain.runtime.tickets import next_ticket, read_ticket
-from bondchain.schemas.answers import TICKET_HEADER, Caller, Problem
+from bondchain.schemas.answers import FIRST_TICKET_HEADER, TICKET_HEADER, Caller, Problem
 from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
 from bondchain.service.http.large_answers import LargeAnswers
 from bondchain.system.shortage import as_json
@@ -165,10 +166,10 @@ async def check_token_again(request: Request) -> None:
         await identify_again()
 
 
-def ticket_of(request: Request, term_name: str) -> int:
+def ticket_of(request: Request, term_name: str) -> Ticket:
     """The ticket that the call has brought, or else one from when we first knew of it."""
-    brought = request.headers.get(TICKET_HEADER)
-    return read_ticket(brought, term_name) if brought else int(request.state.own_ticket)
+    brought, first = request.headers.get(TICKET_HEADER), request.headers.get(FIRST_TICKET_HEADER, "")
+    return read_ticket(brought, first, term_name) if brought else Ticket(request.state.own_ticket)
 
 
 async def _call(function: Callable[..., Any], arguments: dict[str, Any]) -> Response:
