@@ -25,6 +25,7 @@ Holding back the term covers orders to a revoked machine as well as tokens, and 
 
 Waiting for most machines instead would close the window for any revocation that was confirmed. But a cluster whose machines are off would then refuse every researcher, with nothing put back at all.
 So one case is left: the store and the coordinator's own file are both old, and each machine that remembers is off. The revocation then holds from when the first is back.
+[A later fix](../bugs/security/a-revoked-token-returned-while-machines-were-off.md) has narrowed that.
 
 ## It does not replace `revocation_count`
 The first guess was that it would, as a follower without a quorum could ask the machines for the facts themselves. But that follower counts a machine as a witness, and one that has come back with an empty disk must not count

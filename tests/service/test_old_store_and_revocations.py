@@ -1,10 +1,11 @@
 """A store that is put back with `cp` brings back no revoked token or machine."""
 
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import httpx
 import pytest
@@ -12,9 +13,10 @@ import pytest
 from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
 from bondchain.schemas.answers import digest_of
+from bondchain.system.ports import PortClaims
 from tests.command import BONDCHAIN, workload
 from tests.etcd_cluster import etcd_config, eventually
-from tests.service.clusters import Cluster, bell, files_in, separate_machines, submission
+from tests.service.clusters import Cluster, Machines, bell, files_in, separate_machines, submission
 
 
 @contextmanager
@@ -83,6 +85,58 @@ def check_all_is_as_before_the_restore(cluster, bob):
     assert cluster.user("ada").client.runs() == []
     cluster.operator.declare("m3", "serving")
     eventually(lambda: all(each.reachable for each in cluster.operator.machines()))
+
+
+@contextmanager
+def host_put_back(folder, is_snapshot):
+    """The coordinator is up, from before eve was revoked. The machines that remember that are off."""
+    with running(folder) as cluster:
+        eve, olga = cluster.user("eve", operator=True), cluster.user("olga", operator=True)
+    copy = shutil.copytree(folder, folder.with_name("copy"))
+    with running(folder) as cluster:
+        cluster.operator.revoke("eve")
+        fact = digest_of(eve.token).encode()
+        eventually(lambda: sum(fact in path.read_bytes() for path in memories(folder)) == 5)
+    for place in "coordinator", "keys", "machines/m0":
+        shutil.rmtree(folder / place)
+        signs = shutil.ignore_patterns("stamp-*") if is_snapshot else None
+        shutil.copytree(copy / place, folder / place, ignore=signs)
+    with PortClaims() as ports, ExitStack() as stack:
+        cluster = Machines(folder, local.configure(folder, local.HostOptions(4, machines=4), ports=ports))
+        cluster.config.save(local.config_path(folder))
+        eve.http.base_url = olga.http.base_url = cluster.urls[0]
+        stack.callback(stop, cluster)
+        for _ in range(2):
+            stop(cluster)
+            cluster.start("c0", "coordinator", "--name", "c0")
+            cluster.operator.queue()
+        yield cluster, eve.http, olga.http
+
+
+def stop(cluster):
+    for name in list(cluster.groups):
+        cluster.signal(name, signal.SIGKILL)
+        cluster.groups.pop(name).wait()
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_a_revoked_token_gains_nothing_while_all_that_remember_are_off(tmp_path, is_snapshot):
+    with host_put_back(tmp_path / "cluster", is_snapshot) as (cluster, eve, olga):
+        new_token = f"/tokens/digests/{digest_of('new')}"
+        assert eve.put(new_token, json={"user": "heir"}).status_code == 503
+        assert eve.put("/machines/m1", json={"state": "revoked"}).status_code == 503
+        assert eve.delete("/tokens/olga").status_code == 503
+        assert olga.get("/runs").is_success if is_snapshot else eve.get("/runs").status_code == 503
+        for name in "m1", "m2":
+            cluster.start(name, "node", "--machine", name)
+        eventually(lambda: olga.put(new_token, json={"user": "new"}).is_success)
+        assert eve.get("/runs").status_code == 401
+
+
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
+def test_nor_can_it_reach_runs_after_a_snapshot(tmp_path):
+    with host_put_back(tmp_path / "cluster", is_snapshot=True) as (_, eve, _):
+        assert not eve.get("/runs").is_success
 
 
 def test_nor_does_a_restore_that_keeps_the_tokens_bring_one_back(tmp_path):

@@ -50,7 +50,11 @@ class Follower:
         self.store, self.lock, self.known_ledger = CutOffStore(), threading.Lock(), Ledger()
         self.roster, self.term = Roster(Clock(), 10.0, 2), Mock(side_effect=NotLeader)
         self.revocations = SimpleNamespace(
-            facts=set(), covers=lambda token: False, revoked_at=lambda *names: 0.0, has_listened=lambda: True
+            facts=set(),
+            covers=lambda token: False,
+            revoked_at=lambda *names: 0.0,
+            has_listened=lambda: True,
+            check_tokens_count=Mock(),
         )
         self._serial, clock = 0, self.roster.clock
         sleep = lambda seconds: setattr(clock, "now_s", clock.now_s + seconds)  # noqa: E731

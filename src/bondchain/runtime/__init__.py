@@ -6,6 +6,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     coordinator.py  a coordinator's process
     tickets.py      telling which of two calls began first
     revocations.py  keeping revocations outside the store
+    copy_stamp.py   noticing that a coordinator's notes have been put back from a copy
     tasks.py        doing the work that a state machine asks for
     members.py      worker processes for the small members of a list
     workshop.py     a coordinator's children, for work on large results

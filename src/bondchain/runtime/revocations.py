@@ -8,6 +8,9 @@ A node's reports have a digest of its lines. A coordinator that does not know th
 lacks something, calls the node, and the two *swap* all that they have. Coordinators learn from each other in
 the same way, through the nodes. The leader commits whatever its store lacks, and until then each coordinator
 already goes by what it has heard.
+
+A coordinator's own file may be as old as its store. So until it has heard most machines, no token may change
+tokens or machines. If its folder is plainly a copy, no token counts at all. The operator's key always does.
 """
 
 import hashlib
@@ -32,6 +35,7 @@ from bondchain.protocol.leader.commands import Command, Recall, Ticket
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.revocations import holders_revoked, known_facts, machines_shut_out, noted_facts
+from bondchain.runtime.copy_stamp import CopyStamp
 from bondchain.runtime.net.stream import Stream, Trust, call
 from bondchain.schemas import answers
 from bondchain.schemas.answers import Token
@@ -185,13 +189,20 @@ class Revocations:
         self._count_by_digest = {"": 0}
         self._file_digest = UNREAD  # When we last took it in.
         self._listen_until_s, self._has_listened = math.inf, False
+        self._heard: frozenset[str] = frozenset()  # The machines whose lines we have seen since our start.
+        self._is_sure = threading.Event()  # Most have been heard, or there was nothing to forget.
+        self._stamp = CopyStamp(path.with_name(f"stamp-of-{path.name}"))
+        self._is_copy: bool | None = None  # Until the stamp has been read.
         self._threads = ThreadPoolExecutor(PARALLEL_SWAPS, "swap")
         self._under_way: dict[str, Future[None]] = {}  # By node, and "" for the commit.
+        # It has a thread of its own, as its disk may hang.
+        threading.Thread(target=self._look_at_stamp, name="stamp", daemon=True).start()
 
     def keep_swapping(self) -> NoReturn:
         self._listen_until_s = time.monotonic() + LISTEN_S
         while True:
             self._take_in_own()
+            self._note_who_has_spoken()
             self._learn(self._covered_tokens())
             self._under_way = {key: each for key, each in self._under_way.items() if not each.done()}
             if lacking := self._lacking_in_store():
@@ -211,11 +222,25 @@ class Revocations:
         """Have the machines had their chance, since we started, to tell what our store may have forgotten?"""
         if not self._has_listened:
             self._take_in_own()
-            self._has_listened = time.monotonic() > self._listen_until_s or self._have_all_spoken()
+            has_listened = time.monotonic() > self._listen_until_s or self._have_all_spoken()
+            self._note_who_has_spoken()
+            self._has_listened = has_listened
         return self._has_listened
+
+    def check_tokens_count(self, changes_cluster: bool) -> None:
+        """Raises NotLeader if machines that we have yet to hear may know of a revocation."""
+        if self._is_sure.is_set() or not (changes_cluster or self._is_copy):
+            return
+        what = "its files are a copy, so no token works" if self._is_copy else "no token may do this"
+        raise NotLeader(
+            f"this coordinator may have forgotten a revocation: {what} until it has heard most machines. "
+            "Start them, or use the operator's key, with --config or --dir"
+        )
 
     def listen(self) -> None:
         """Before a term begins. A store that has never been used has nothing that could come back."""
+        if not self._host.known_ledger.is_used:
+            self._is_sure.set()
         while self._host.known_ledger.is_used and not self.has_listened():
             time.sleep(LOOK_SOON_S)
 
@@ -227,15 +252,33 @@ class Revocations:
         while self._reports_that_lack(count) and time.monotonic() < until_s:
             time.sleep(LOOK_SOON_S)
 
-    def _have_all_spoken(self) -> bool:
+    def _look_at_stamp(self) -> None:
+        self._is_copy = self._stamp.shows_a_copy()
+        if self._is_copy:
+            self._is_sure.wait()  # A restart must not end the doubt.
+        self._stamp.renew()
+
+    def _note_who_has_spoken(self) -> None:
+        if not self._is_sure.is_set():
+            seen = (each for each in self._reports() if each.revocations in self._count_by_digest)
+            self._heard = heard = self._heard.union(each.identity.machine for each in seen)
+            knows_ledger = self._host.is_leading or self._host.known_ledger.is_used  # It names the machines.
+            expected = self._expected_machines()
+            if knows_ledger and 2 * len(heard & expected) > len(expected):
+                self._is_sure.set()
+
+    def _expected_machines(self) -> set[str]:
         config, ledger = self._host.config, self._host.known_ledger
         expected = {each.name for each in config.machines if not each.guest}
         expected |= {each.machine for each in config.coordinators}
         expected |= {*ledger.cluster.workers, *ledger.cluster.marks, *+ledger.copy_counts.copy()}
         expected -= {name for name, state in ledger.cluster.machines.items() if state in ("gone", "revoked")}
+        return expected - self.machines
+
+    def _have_all_spoken(self) -> bool:
         heard = {report.identity.machine for report in self._reports()}
-        is_read = self._file_digest != UNREAD
-        return is_read and expected - self.machines <= heard and not self._reports_that_lack(0)
+        is_read = self._file_digest != UNREAD and self._is_copy is not None
+        return is_read and self._expected_machines() <= heard and not self._reports_that_lack(0)
 
     def _reports(self) -> list[Report]:
         """Of the nodes that answer, and are neither guests nor revoked."""

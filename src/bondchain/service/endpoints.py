@@ -73,7 +73,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
 
     _add_runs(api, queries, submissions, phases, ticket)
     _add_health(api, process, submissions.disk_probe, Prover(tokens, process))
-    _add_cluster(api, queries, process, ticket)
+    _add_cluster(api, queries, process, tokens, ticket)
     _add_tokens(api, tokens, ticket)
     add_store(api, process)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
@@ -246,7 +246,9 @@ def _add_health(api: Api, process: CoordinatorProcess, disk_probe: DiskProbe, pr
         return answers.Health(process.is_leading, disk_probe.seems_to_hang, proof)
 
 
-def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, ticket: TicketOf) -> None:
+def _add_cluster(
+    api: Api, queries: Queries, process: CoordinatorProcess, tokens: Tokens, ticket: TicketOf
+) -> None:
     @api.endpoint("GET", "/me", encodes=Caller)
     async def me(caller: Caller) -> Response:
         """Whom the token stands for.
@@ -276,12 +278,14 @@ def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, ticket
     @api.endpoint("PUT", "/machines/{machine}", NotFound, Refused, operator_only=True)
     def declare(caller: Caller, request: Request, machine: Name, body: answers.Declaration) -> None:
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
+        tokens.check_may_change_cluster(caller)
         queries.declare(machine, body.state, ticket(request))
         _log_deed(caller, "declared a machine", machine=machine, state=body.state)
 
     @api.endpoint("POST", "/store/prune", Refused, operator_only=True)
     def prune_disks(caller: Caller, request: Request, body: answers.Pruning) -> answers.Pruned:
         """Erase earlier leaders' leftovers and, with `strays`, the runs that the store does not know."""
+        tokens.check_may_change_cluster(caller)
         pruned = prune(process, body, ticket(request))
         if not body.dry_run and (pruned.leftover_count or (body.strays and pruned.strays)):
             strays = pruned.strays if body.strays else []
@@ -310,6 +314,7 @@ def _add_tokens(api: Api, tokens: Tokens, ticket: TicketOf) -> None:
     @api.endpoint("PUT", "/tokens/digests/{digest}", Refused, operator_only=True)
     def add_token(caller: Caller, request: Request, digest: answers.Digest, body: Caller) -> answers.Token:
         """Put a token in force. The client draws it and sends only its digest, so a retry makes no second."""
+        tokens.check_may_change_cluster(caller)
         token = tokens.add(digest, body, ticket(request))
         _log_deed(caller, "added a token", token=token.id, holder=token.user)
         return token
@@ -317,6 +322,7 @@ def _add_tokens(api: Api, tokens: Tokens, ticket: TicketOf) -> None:
     @api.endpoint("DELETE", "/tokens/{name}", NotFound, Refused, operator_only=True)
     def revoke_tokens(caller: Caller, request: Request, name: Name) -> list[answers.Token]:
         """Revoke the token with this id, or all those of this user."""
+        tokens.check_may_change_cluster(caller)
         revoked = tokens.revoke(name, ticket(request))
         _log_deed(caller, "revoked tokens", tokens=[token.id for token in revoked])
         return revoked

@@ -123,7 +123,13 @@ class Tokens:
         revocations = self._process.revocations
         if not known or _PREFIX + digest in revocations.facts or revocations.covers(known):
             raise Unauthorised("the token is wrong, or has been revoked. Ask the operator for a new one")
+        revocations.check_tokens_count(changes_cluster=False)
         return Caller(known.user, known.operator)
+
+    def check_may_change_cluster(self, caller: Caller) -> None:
+        """Such a change would outlast the news that the caller's token was revoked."""
+        if caller is not OPERATOR:
+            self._process.revocations.check_tokens_count(changes_cluster=True)
 
     def session_key(self, token: str) -> str:
         """The token's digest and a new session's id, which only this process can read from it."""
