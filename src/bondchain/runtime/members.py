@@ -57,11 +57,11 @@ class WorkerDied(Exception):
 
 
 class _WorkerProcess:
-    def __init__(self) -> None:
+    def __init__(self, is_trusted: bool) -> None:
         self.child = children.start(children.MEMBER_WORKER)
         ours, theirs = children.socket_pair()
         with theirs, suppress(ConnectionError):  # Its death will show when its reply is read.
-            socket.send_fds(self.child.control, [b"."], [theirs.fileno()])
+            socket.send_fds(self.child.control, [bytes([is_trusted])], [theirs.fileno()])
         self.connection = Connection(ours.detach())
         self._cpu_clock, self._cpu_s = ctypes.c_int(), 0.0
         ctypes.CDLL(None).clock_getcpuclockid(self.child.process.pid, ctypes.byref(self._cpu_clock))
@@ -142,6 +142,7 @@ class MemberPool:
 
     def __init__(self) -> None:
         self.is_wanted = False  # A node also wants it for members that need no compiling.
+        self.is_trusted = True  # Its members may run even if this host cannot confine them.
         self.disown()
 
     def disown(self) -> None:
@@ -285,7 +286,7 @@ class MemberPool:
             if worker.child.process.poll() is None:
                 return worker
             self._end(worker)
-        worker = _WorkerProcess()
+        worker = _WorkerProcess(self.is_trusted)
         with self._lock:
             self._all.add(worker)
         return worker

@@ -125,6 +125,8 @@ class NodeProcess:
         )
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes, pool.stop), 0.0
         pool.is_wanted = True
+        # A coordinator that cannot confine an upload takes none but the operator's.
+        pool.is_trusted = all(each.host == machine.host for each in config.coordinators)
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._free_memory_at_s = math.inf
         self._has_given_up = False  # On being relieved, under notice.

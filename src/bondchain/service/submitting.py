@@ -42,6 +42,7 @@ from bondchain.service.kept_states import KeptStates
 from bondchain.service.phases import Phases
 from bondchain.service.preparing import Preparation
 from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
+from bondchain.service.tokens import OPERATOR
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
@@ -289,6 +290,7 @@ class Submissions:
             # A small circuit can unfold into gigabytes, which are copied once.
             file_bytes=shutil.disk_usage(upload.folder).free // 2,
             folder=bytes(upload.folder.absolute()),
+            is_trusted=caller is OPERATOR,
         )
         services = self._process.disk, self._compilers, self._kept_states
         with self._process.leading() as term:

@@ -15,11 +15,13 @@ from bondchain.circuit.options import CompileLimits, CompileOptions
 from bondchain.circuit.sandbox.confinement import landlock_version
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
+from bondchain.launch.one_host import load_config
 from bondchain.system import children
 from tests.circuit.programs import QASM2, QASM3, compiled
-from tests.circuit.sandbox.without_landlock import WITHOUT_LANDLOCK
+from tests.circuit.sandbox.without_landlock import WITHOUT_EITHER, WITHOUT_LANDLOCK
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
+from tests.service.clusters import Cluster, bell, submission
 
 needs_landlock = pytest.mark.skipif(not landlock_version(), reason="this kernel has no Landlock")
 
@@ -200,3 +202,31 @@ def test_nor_can_it_empty_a_file_by_opening_it_where_landlock_does_not_know_trun
     command, environment = [sys.executable, "-Pc", script], os.environ | {"PYTHONPATH": str(library)}
     done = subprocess.run(command, cwd=upload, env=environment, capture_output=True, text=True)
     assert done.stdout == "confined\n" and (upload / path).read_text() == QASM2
+
+
+def test_a_cluster_that_cannot_confine_takes_only_its_owners_uploads(tmp_path):
+    def command(*words):
+        words = [*WITHOUT_EITHER, BONDCHAIN, *words, "--dir", tmp_path / "cluster"]
+        return subprocess.run(words, check=True, capture_output=True, text=True).stdout.strip()
+
+    (dynamic := tmp_path / "shots.qasm").write_text(
+        bell(tmp_path).read_text() + "creg c[1]; measure q[0] -> c[0]; if (c == 1) x q[1];"
+    )
+    command("cluster", "up", "--nodes", "1")
+    try:
+        command("result", command("submit", dynamic, "--max-bond", "4", "--shots", "50"), "--wait")
+        cluster = Cluster(tmp_path, load_config(tmp_path / "cluster"))
+        for user in cluster.user(), cluster.user("operator", operator=True):
+            with pytest.raises(BadInput, match="neither Landlock nor seccomp"):
+                user.client.submit(bell(tmp_path), submission())
+    finally:
+        command("cluster", "down")
+
+
+def test_a_worker_that_cannot_confine_itself_runs_no_strangers_member():
+    script = (
+        "from bondchain.runtime.members import ListedCircuit, Truncation, pool\npool.is_trusted = False\n"
+        "pool.run(ListedCircuit('any', None, None, b''), Truncation(2))"
+    )
+    done = subprocess.run([*WITHOUT_EITHER, sys.executable, "-Pc", script], capture_output=True, text=True)
+    assert "neither Landlock nor seccomp" in done.stderr

@@ -32,6 +32,15 @@ _SYSTEM_PATHS = *_LIBRARY_PATHS, *_PROCESS_PATHS, "/dev/urandom", "/sys/fs/cgrou
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
+class Unconfined(Exception):
+    """This host cannot keep a process from any file."""
+
+    def __str__(self) -> str:
+        return (
+            "a host of the cluster has neither Landlock nor seccomp, so it cannot keep uploads from its keys"
+        )
+
+
 def landlock_version() -> int:
     """0 if this kernel has none."""
     return max(0, int(_libc.syscall(_CREATE_RULESET, None, ctypes.c_size_t(0), _ASK_VERSION)))
@@ -41,6 +50,7 @@ def confine_to(folder: Path | None) -> None:
     """From now on this thread can read and write plain files in `folder`, read our code, and nothing else.
 
     It cannot make links, through which its parent could be led to read a secret for it.
+    Raises Unconfined. The process can then go on, if it trusts its input.
     """
     _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
     if folder:
@@ -51,8 +61,9 @@ def confine_to(folder: Path | None) -> None:
         _restrict_files(folder, version)
     elif instructions:
         start_broker(_readable_paths(), folder)
-    if instructions:
-        _install_filter(instructions)
+    has_filter = bool(instructions) and _install_filter(instructions)
+    if not (version or has_filter):
+        raise Unconfined
 
 
 def _readable_paths() -> Iterator[Path]:
@@ -67,12 +78,14 @@ def _readable_paths() -> Iterator[Path]:
             )
 
 
-def _install_filter(instructions: bytes) -> None:
+def _install_filter(instructions: bytes) -> bool:
+    """Says whether the kernel has taken it."""
     buffer = ctypes.create_string_buffer(instructions)
     program = struct.pack("HP", len(instructions) // INSTRUCTION.size, ctypes.addressof(buffer))
     result = _libc.prctl(_PR_SET_SECCOMP, _SECCOMP_MODE_FILTER, program, 0, 0)
     if ctypes.get_errno() != errno.EINVAL:  # That is the answer of a kernel without seccomp.
         _checked(result)
+    return not result
 
 
 def _restrict_files(folder: Path | None, version: int) -> None:

@@ -17,7 +17,7 @@ from multiprocessing.connection import Connection
 import numpy as np
 import psutil
 
-from bondchain.circuit.sandbox.confinement import confine_to
+from bondchain.circuit.sandbox.confinement import Unconfined, confine_to
 from bondchain.circuit.shape import with_program
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
@@ -48,7 +48,7 @@ _compiled = lru_cache(maxsize=1)(with_program)  # A point's next turn often come
 
 def main() -> None:
     control = socket.socket(fileno=0)
-    _, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+    is_trusted, descriptors, _, _ = socket.recv_fds(control, 1, 1)
     if not descriptors:  # The node has died already.
         return
     parent, arithmetic = (
@@ -56,7 +56,11 @@ def main() -> None:
         own_arithmetic(Scope.COMPILER),
     )  # While files are in reach.
     limits, start_shards = _Limits(parent), tuple[bytes, ...]()
-    confine_to(None)
+    refusal = None
+    try:
+        confine_to(None)
+    except Unconfined as error:  # The machine's fault, so it is told as ours, and the run goes elsewhere.
+        refusal = None if is_trusted[0] else WorkerReply(failure=("bug", str(error)))
     # By default a worker would take the core of the parent that wakes it, while others wait for their work.
     with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
@@ -67,7 +71,7 @@ def main() -> None:
             _runner_for.cache_clear()
             del start_shards  # The old state goes before the new one comes.
             start_shards = tuple(iter(parent.recv_bytes, NO_MORE_SHARDS))
-        reply = _run(circuits, truncation, order._replace(start_shards=start_shards), limits)
+        reply = refusal or _run(circuits, truncation, order._replace(start_shards=start_shards), limits)
         reply.arithmetic = arithmetic
         limits.lift()
         message = packed(reply)

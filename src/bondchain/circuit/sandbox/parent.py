@@ -54,6 +54,7 @@ class Reply(Struct):
     refusal: str = ""
     os_error: tuple[int | None, str | None] | None = None
     traceback: str = ""
+    unconfined: str = ""
 
 
 def compile_file(
@@ -190,6 +191,9 @@ def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
         return reply.answer
     if reply.refusal:
         raise BadInput(reply.refusal)
+    if reply.unconfined:
+        fix = "ask the operator for a kernel with either. Until then only the operator's key can submit here."
+        raise CompilerGaveOut(f"{name} was not read: {reply.unconfined}.", fix)
     if reply.os_error:
         raise OSError(*reply.os_error, str(out))
     if reply.traceback:

@@ -11,6 +11,7 @@ import signal
 import socket
 import traceback
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import groupby
 from pathlib import Path
@@ -22,7 +23,7 @@ from msgspec.structs import replace
 from bondchain.circuit.compiler import compile_circuit, write_compiled
 from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.qpy_lists import split_qpy
-from bondchain.circuit.sandbox.confinement import confine_to
+from bondchain.circuit.sandbox.confinement import Unconfined, confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, PID, Reply
 from bondchain.circuit.sweep import at_point, check_member, compile_points, parameter_names
 from bondchain.errors import BadInput
@@ -172,8 +173,11 @@ def _serve(caller: socket.socket, lifeline: socket.socket) -> None:
         _lower_limit(resource.RLIMIT_FSIZE, limits.file_bytes)
     try:
         if limits.folder is not None:
-            confine_to(Path(os.fsdecode(limits.folder)))
+            with suppress(Unconfined) if limits.is_trusted else nullcontext():
+                confine_to(Path(os.fsdecode(limits.folder)))
         reply = Reply(TASKS[task](*arguments))
+    except Unconfined as error:
+        reply = Reply(unconfined=str(error))
     except BadInput as error:
         if limits.folder is not None and _comes_of_a_read_error(error):  # It is our disk, not the sender's.
             reply = Reply(os_error=(errno.EIO, os.strerror(errno.EIO)))
