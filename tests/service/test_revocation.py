@@ -59,6 +59,26 @@ def test_a_guest_is_revoked_by_the_certificate_that_it_shares(tmp_path):
         eventually(lambda: not any(each.reachable for each in operator.machines() if "visitors" in each.name))
 
 
+def test_so_is_one_of_that_group_that_has_made_a_certificate_in_its_own_name(tmp_path):
+    with one_host(tmp_path) as cluster:
+        leader = cluster.config.coordinators[0]
+
+        def listed_after_reports_of(*names):
+            for name in names:
+                who = Identity(f"{name}-0", 1, name, "127.0.0.1:9", "127.0.0.1:9", 0, 0, "", guest=True)
+                report = Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, "")
+                peers = Peers(trust_of(cluster.config, name, "guest"))
+                peers.post(f"{leader.host}:{leader.port}", report).flush()
+            return {each.name for each in cluster.operator.machines()}
+
+        cluster.operator.declare("guests", "revoked")
+        eventually(lambda: "a.others" in listed_after_reports_of("a.others"))
+        cluster.operator.declare("m1", "serving")  # By now a tick has told the streams.
+        for name in "b.others", "c.others":
+            eventually(lambda name=name: name in listed_after_reports_of("job1.guests", name))
+        assert "job1.guests" not in listed_after_reports_of()
+
+
 def test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent(tmp_path):
     config = local.configure(tmp_path, local.HostOptions(nodes=1))
     with socket.create_server(("127.0.0.1", 0)) as probe:

@@ -6,6 +6,7 @@
     answers.py     what else the service answers
     refusals.py    why the service says no
     long_task.py   how far a long gate, reading, load or write has got
+    guest_names.py  the groups of guests
     link_speed.py  how fast a node reaches the others
 
 It may import circuit/ and the numerical folders, but nothing of the client or the server.

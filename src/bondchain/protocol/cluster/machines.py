@@ -26,6 +26,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.messages import Identity, Inventory, ProgressNote, SequenceNumber
 from bondchain.protocol.names import job_number
+from bondchain.schemas.guest_names import name_and_groups
 
 MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
 MANY_PLACES = 4  # Such a file is a program on its way to all machines, and each that lacks it asks for it.
@@ -150,10 +151,8 @@ class Machines(dict[str, KnownMachine]):
         return (machine in self and self[machine].certificate) or machine
 
     def is_revoked(self, machine: str) -> bool:
-        return "revoked" in (
-            self._declared.states.get(machine),
-            self._declared.states.get(self.certificate_of(machine)),
-        )
+        names = name_and_groups(machine) if self.is_guest(machine) else [machine]
+        return "revoked" in map(self._declared.states.get, names)
 
     def storage_machines(self) -> list[str]:
         """The listed machines on which a copy counts."""

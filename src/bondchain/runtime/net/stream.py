@@ -35,6 +35,7 @@ from bondchain.config.certificates import Credentials, Holder, holder_of
 from bondchain.config.cluster import host_port
 from bondchain.errors import BadInput
 from bondchain.protocol import permits
+from bondchain.schemas.guest_names import name_and_groups
 from bondchain.system.supervisor import start_thread
 
 CONNECT_S = 2.0
@@ -194,8 +195,12 @@ class Stream:
         self._check_peer()  # It may have been revoked while we waited.
         return count
 
+    @cached_property
+    def _revocable_as(self) -> list[str]:
+        return name_and_groups(self.peer.machine) if self.peer.role == "guest" else [self.peer.machine]
+
     def _check_peer(self) -> None:
-        if self.peer.machine in self.trust.revoked:
+        if not self.trust.revoked.isdisjoint(self._revocable_as):
             raise ConnectionError(f"{self.peer.machine} is revoked")
 
 
