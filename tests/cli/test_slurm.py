@@ -1,16 +1,22 @@
 """A cluster's life under a real Slurm."""
 
+import re
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from bondchain.client import Client
+from bondchain.config import keys
 from bondchain.launch.one_host import load_config
+from bondchain.schemas.submission import Tuning
 from tests.cli.long_run import LongRun
-from tests.command import bondchain
+from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
+from tests.service.clusters import one_host, submission
 from tests.slurm_cluster import ROOT, Slurm, running_slurm
 from tests.system.test_files import open_to_others
 
@@ -99,6 +105,21 @@ def test_a_job_keeps_its_files_private_and_imports_nothing_from_where_it_was_sub
         eventually(cluster.guest_works)
         assert open_to_others(cluster.folder) == {".", "env"}  # On loopback there is no ca.crt.
         cluster("slurm", "down")
+
+
+def test_guests_that_have_only_the_shared_file_compute_under_names_of_their_own(tmp_path: Path) -> None:
+    with running_slurm(host_count=2) as slurm, one_host(tmp_path / "cluster") as cluster:
+        config = cluster.config
+        (shared,) = keys.generate(config, [replace(config.machine("guests"), guest=True)])
+        shutil.copy(shared, tmp_path)
+        replace(config, keys_dir=tmp_path).save(path := tmp_path / "cluster.toml")
+        bondchain("slurm", "add", "--config", path, "--machines", 2, "--cores", 1, env=slurm.environment)
+        eventually(lambda: sum(each.guest and each.reachable for each in cluster.operator.machines()) == 2)
+        job = submission(32, tuning=Tuning(balance=False))
+        cluster.operator.wait(run := cluster.operator.submit(workload("lab", tmp_path, 60, 20), job))
+        history = cluster.operator.history(run).decode()
+        assert len(set(re.findall(r"-([a-z2-7]{16})\.guests-0", history))) == 2
+        bondchain("slurm", "down", "--config", path, "--guests", env=slurm.environment)
 
 
 def test_mistakes_are_refused_and_leave_no_job(tmp_path: Path) -> None:

@@ -20,7 +20,7 @@ def config(tmp_path: Path) -> Config:
 def test_a_process_that_has_the_authority_needs_no_file_and_no_key_is_ever_replaced(config: Config) -> None:
     assert [path.name for path in keys.generate(config)] == ["operator.token", "authority.pem"]
     first = keys.load_credentials(config, config.machine("m1"), "n3")
-    assert holder_of(first.certificate) == ("m1", "node", "n3")
+    assert holder_of(first.certificate)[:3] == ("m1", "node", "n3")
     assert keys.generate(config) == []
     assert keys.load_credentials(config, config.machine("m1")).authority == first.authority
 
@@ -29,7 +29,11 @@ def test_each_machine_needs_only_its_own_file(config: Config) -> None:
     guests = replace(config.machine("guests"), guest=True)
     keys.generate(config, [config.machine("m0"), config.machine("m1"), guests])
     (config.keys_dir / "authority.pem").unlink()
-    machines = config.machine("m0"), config.machine("m1"), replace(guests, name="job7-host.guests")
+    machines = (
+        config.machine("m0"),
+        config.machine("m1"),
+        replace(guests, name=keys.name_guest(config, "job7-host", "guests")),
+    )
     holders = [holder_of(keys.load_credentials(config, each).certificate)[:2] for each in machines]
     assert holders == [("m0", "coordinator"), ("m1", "node"), ("guests", "guest")]
 

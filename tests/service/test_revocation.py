@@ -40,15 +40,15 @@ def trust_of(config, machine, role):
 def test_a_guest_is_revoked_by_the_certificate_that_it_shares(tmp_path):
     with one_host(tmp_path) as cluster:
         operator, leader = cluster.operator, cluster.config.coordinators[0]
-        for certificate, name in ("visitors", "job1.visitors"), ("own.visitors", "own.visitors"):
+        shared, own = (trust_of(cluster.config, each, "guest") for each in ("visitors", "own.visitors"))
+        job1 = f"job1-{shared.own.seal}.visitors"
+        for trust, name in (shared, job1), (own, "own.visitors"):
             who = Identity(f"{name}-0", 1, name, "127.0.0.1:9", "127.0.0.1:9", 0, 0, "", guest=True)
             report = Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, "")
-            Peers(trust_of(cluster.config, certificate, "guest")).post(
-                f"{leader.host}:{leader.port}", report
-            ).flush()
-        eventually(lambda: {"job1.visitors", "own.visitors"} <= {each.name for each in operator.machines()})
+            Peers(trust).post(f"{leader.host}:{leader.port}", report).flush()
+        eventually(lambda: {job1, "own.visitors"} <= {each.name for each in operator.machines()})
         for name, certificate in (
-            ("job1.visitors", "visitors"),
+            (job1, "visitors"),
             ("job2.visitors", "visitors"),
             ("j.guests", "guests"),
         ):

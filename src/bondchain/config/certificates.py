@@ -4,6 +4,8 @@ A cluster has two authorities. One vouches for the API and the store, and the ot
 any client that its authority has signed, so a machine's certificate must not come from that one.
 """
 
+import base64
+import hashlib
 import ipaddress
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
@@ -12,6 +14,7 @@ from typing import Literal, NamedTuple, cast
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 # Every certificate is valid from long ago until far ahead. So a clock that is years off shuts nobody out,
@@ -22,6 +25,11 @@ VALID_FOR = timedelta(days=20 * 365)
 PrivateKey = ec.EllipticCurvePrivateKey
 MachineRole = Literal["coordinator", "node", "guest"]
 _HOLDER_FIELDS = NameOID.USER_ID, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.TITLE
+_ANY_SEAL = "*"
+# RFC 3820's ProxyCertInfo, with the policy "inherit all". The library has no class for it.
+_PROXY = x509.UnrecognizedExtension(
+    x509.ObjectIdentifier("1.3.6.1.5.5.7.1.14"), bytes.fromhex("300c300a06082b06010505071501")
+)
 
 
 class Holder(NamedTuple):
@@ -30,12 +38,19 @@ class Holder(NamedTuple):
     machine: str
     role: MachineRole
     node: str = ""  # Needed on one host, where nodes are not named after their machine.
+    seal: str = ""  # Of a guest: the digest of its key.
+
+    @property
+    def with_its_group(self) -> "Holder":
+        """It stands for all that have the same file. They can draw keys at will, so limits go by that."""
+        return self._replace(seal=_ANY_SEAL)
 
     def is_machine(self, name: str) -> bool:
-        """Slurm's guests are not known beforehand. They share one certificate, say "guests", and have names
-        that end in ".guests".
+        """Slurm's guests are not known beforehand, so they share one certificate, say "guests". Each signs
+        a key of its own with that, and has a name that ends in "-SEAL.guests".
         """
-        return name == self.machine or (self.role == "guest" and name.endswith(f".{self.machine}"))
+        seal = "" if self.seal == _ANY_SEAL else f"-{self.seal}"
+        return name == self.machine or (self.role == "guest" and name.endswith(f"{seal}.{self.machine}"))
 
     def runs(self, node: str) -> bool:
         """The nodes of machine m are named m-0, m-1 and so on. A coordinator is trusted with any name."""
@@ -49,6 +64,7 @@ class Credentials(NamedTuple):
     key: PrivateKey
     certificate: x509.Certificate
     authority: x509.Certificate
+    signer: x509.Certificate | None = None  # If that is not the authority. No file has such credentials.
 
     @classmethod
     def from_pem(cls, pem: bytes) -> "Credentials":
@@ -65,10 +81,17 @@ class Credentials(NamedTuple):
         return expiry - datetime.now(UTC)
 
 
-def holder_of(certificate: x509.Certificate) -> Holder:
+def holder_of(certificate: x509.Certificate, key: CertificatePublicKeyTypes | None = None) -> Holder:
+    """`key` is the one that its holder has shown, if that may be another than its own."""
     fields = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
     machine, role, node = (fields.get(oid, "") for oid in _HOLDER_FIELDS)
-    return Holder(machine, cast(MachineRole, role), node)
+    seal = seal_of(key or certificate.public_key()) if role == "guest" else ""
+    return Holder(machine, cast(MachineRole, role), node, seal)
+
+
+def seal_of(key: CertificatePublicKeyTypes) -> str:
+    raw = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+    return base64.b32encode(hashlib.sha256(raw).digest()[:10]).decode().lower()
 
 
 def new_machine_authority() -> Credentials:
@@ -78,10 +101,18 @@ def new_machine_authority() -> Credentials:
 
 
 def issue(authority: Credentials, holder: Holder) -> Credentials:
-    key, fields = new_key(), zip(_HOLDER_FIELDS, holder, strict=True)
+    key, fields = new_key(), zip(_HOLDER_FIELDS, holder[:3], strict=True)
     subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in fields if value])
     certificate = _sign(subject, key, authority.certificate.subject, authority.key)
     return Credentials(key, certificate, authority.certificate)
+
+
+def delegate(shared: Credentials, key: PrivateKey) -> Credentials:
+    """A proxy certificate for this key. It counts only with its signer's subject and one more name."""
+    issuer = shared.certificate.subject
+    subject = x509.Name([*issuer, *_named("guest")])
+    certificate = _sign(subject, key, issuer, shared.key, [_PROXY])
+    return Credentials(key, certificate, shared.authority, shared.certificate)
 
 
 def for_servers(name: str, key: PrivateKey, signer: PrivateKey, hosts: Iterable[str]) -> x509.Certificate:

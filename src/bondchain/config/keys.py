@@ -20,7 +20,7 @@ import os
 import secrets
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
@@ -29,7 +29,7 @@ from bondchain.errors import BadInput
 from bondchain.system.files import make_folder, write_whole
 
 if TYPE_CHECKING:
-    from bondchain.config.certificates import Credentials, Holder
+    from bondchain.config.certificates import Credentials, Holder, PrivateKey
 
 TOKEN, AUTHORITY = "operator.token", "authority.pem"
 WARN_OF_EXPIRY_DAYS = 2 * 365
@@ -97,15 +97,16 @@ def load_credentials(config: Config, machine: MachineConfig, node: str = "") -> 
     path, holder = config.keys_dir / AUTHORITY, _holder(config, machine, node)
     if os.access(path, os.R_OK):
         return certificates.issue(_credentials_in(path), holder)
-    path = config.keys_dir / f"machine-{machine.name}.pem"
-    if machine.guest and not os.access(path, os.R_OK):
-        path = config.keys_dir / f"machine-{machine.name.rpartition('.')[2]}.pem"  # See Holder.is_machine.
-    name = path.stem.removeprefix("machine-")
+    group = machine.name.partition(f"-{_own_seal()}.")[2] if machine.guest else ""
+    name = group or machine.name
+    path = config.keys_dir / f"machine-{name}.pem"
     command = f"bondchain keys --machine {name}{' --guest' if machine.guest else ''}"
     fix = f"where the cluster's keys were made, run `{command}`"
     if not os.access(path, os.R_OK):
         raise BadInput(f"{path} is missing or cannot be read.", f"{fix}, and copy that file here.")
     credentials = _credentials_in(path)
+    if group:
+        credentials = certificates.delegate(credentials, _own_key())
     found = certificates.holder_of(credentials.certificate)
     lacks_role = holder.role == "coordinator" and found.role != "coordinator"
     if lacks_role or not found.is_machine(machine.name):
@@ -114,6 +115,25 @@ def load_credentials(config: Config, machine: MachineConfig, node: str = "") -> 
             f"delete it everywhere; {fix}, and copy the new file here.",
         )
     return credentials
+
+
+def name_guest(config: Config, stem: str, group: str) -> str:
+    """A name for which this process and its forks can load credentials, and other guests cannot."""
+    makes_its_own = os.access(config.keys_dir / AUTHORITY, os.R_OK)
+    return f"{stem}.{group}" if makes_its_own else f"{stem}-{_own_seal()}.{group}"
+
+
+@cache
+def _own_key() -> "PrivateKey":
+    from bondchain.config.certificates import new_key
+
+    return new_key()
+
+
+def _own_seal() -> str:
+    from bondchain.config.certificates import seal_of
+
+    return seal_of(_own_key().public_key())
 
 
 def load_store_credentials(config: Config) -> "Credentials":

@@ -100,7 +100,7 @@ def submit_cluster(folder: Path, allocation: Allocation) -> str:
 def submit_guests(config_file: Path, allocation: Allocation, certificate: str, log: Path | None) -> str:
     """Return the id of the job. All the guests share the certificate that is named."""
     config = Config.load(config_file)
-    any_guest = replace(config.machine(f"any.{certificate}"), guest=True)
+    any_guest = replace(config.machine(keys.name_guest(config, "any", certificate)), guest=True)
     keys.load_credentials(config, any_guest)  # Better to refuse here than after a wait in Slurm's queue.
     srun = [*_task_on_every_host(config_file, allocation), f"--guest={certificate}"]
     return _submit(f"{_job_name(config_file)}-guests", srun, allocation, log)
@@ -198,7 +198,8 @@ def run_task(config_file: Path, most_threads: int, notice_s: int, guest_certific
     """Be one task of the srun: run this host's nodes."""
     name = f"m{os.environ['SLURM_PROCID']}"
     if guest_certificate:
-        name = f"job{os.environ['SLURM_JOB_ID']}-{os.environ['SLURMD_NODENAME']}.{guest_certificate}"
+        stem = f"job{os.environ['SLURM_JOB_ID']}-{os.environ['SLURMD_NODENAME']}"
+        name = keys.name_guest(Config.load(config_file), stem, guest_certificate)
     cores = int(os.environ["SLURM_CPUS_ON_NODE"])
     threads = min(most_threads, cores)
     machine = replace(Config.load(config_file).machine(name, _own_address()), threads=threads)

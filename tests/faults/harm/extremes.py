@@ -87,7 +87,7 @@ class LyingGuest:
     Its arithmetic is its own, so it takes part only in runs that begin while it is the largest machine.
     """
 
-    MACHINE, NAME = "job.guests", "job.guests-0"
+    MACHINE, NAME = "guests", "guests-0"
 
     def __init__(self, trust: Trust) -> None:
         self._trust, self._serial = trust, 0

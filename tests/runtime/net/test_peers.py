@@ -180,7 +180,8 @@ def is_delivered(sender: Trust, pieces: list[memoryview], most_bytes: int = 2**3
         ("a", "node", report("a-0", "b"), False),
         ("a", "node", report("job1.a-0", "job1.a"), False),
         ("a", "guest", report("a-0", "a"), False),  # Copies there would count.
-        ("a", "guest", report("job1.a-0", "job1.a", guest=True), True),
+        ("a", "guest", report("a-0", "a", guest=True), True),
+        ("a", "guest", report("job1.a-0", "job1.a", guest=True), False),  # It may be another guest's name.
     ],
 )
 def test_a_message_counts_only_from_whoever_may_send_it(machine, role, message, counts):

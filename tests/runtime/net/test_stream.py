@@ -61,7 +61,7 @@ def test_frames_of_any_size_arrive_and_each_side_knows_the_other():
         for data in frames:
             caller.send(data)
         assert [heard.get(timeout=60) for _ in frames] == frames
-        assert caller.peer == ("m0", "node", "")
+        assert caller.peer[:3] == ("m0", "node", "")
 
 
 def test_a_large_frame_takes_a_few_turns_of_the_interpreter(monkeypatch):

@@ -69,7 +69,7 @@ class GuestIntake:
 
     def charge(self, stream: Stream, size_bytes: int) -> None:
         """Raises ConnectionError if the message may not take so many more bytes."""
-        guest, is_partner = stream.peer, self._host.shares_a_run(stream.peer)
+        guest, is_partner = stream.peer.with_its_group, self._host.shares_a_run(stream.peer)
         with self._lock:
             needed_bytes = sum(self._under_way.values()) + size_bytes
             if not is_partner and needed_bytes > UNASKED_BYTES:
@@ -96,12 +96,12 @@ class GuestIntake:
     def _taken_bytes(self) -> Counter[Holder]:
         taken_bytes = Counter[Holder]()
         for stream, size_bytes in self._under_way.items():
-            taken_bytes[stream.peer] += size_bytes
+            taken_bytes[stream.peer.with_its_group] += size_bytes
         return taken_bytes
 
     def _hang_up_on(self, guest: Holder) -> None:
         with self._lock:  # No socket is closed while its stream is among these.
-            for stream in (stream for stream in self._under_way if stream.peer == guest):
+            for stream in (stream for stream in self._under_way if stream.peer.with_its_group == guest):
                 with suppress(OSError):
                     stream.socket.shutdown(socket.SHUT_RDWR)
 

@@ -79,9 +79,12 @@ class Trust:
         context.set_mode(_NO_AUTO_CHAIN)
         context.use_certificate(credentials.certificate)
         context.use_privatekey(credentials.key)
+        if credentials.signer:
+            context.add_extra_chain_cert(credentials.signer)
         authorities = context.get_cert_store()
         assert authorities is not None
         authorities.add_cert(crypto.X509.from_cryptography(credentials.authority))
+        authorities.set_flags(crypto.X509StoreFlags.ALLOW_PROXY_CERTS)
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
         context.set_options(SSL.OP_NO_TICKET)  # No session is resumed, so each caller shows its certificate.
         # Frames have lengths, so an early end shows anyway. An alert about it would be answered by a reset,
@@ -127,9 +130,10 @@ class Stream:
 
     @cached_property
     def peer(self) -> Holder:
-        certificate = self._tls.get_peer_certificate(as_cryptography=True)
-        assert certificate is not None
-        return holder_of(certificate)
+        """Only what the authority has signed counts. A proxy certificate adds nothing but its key."""
+        chain = self._tls.get_verified_chain(as_cryptography=True)
+        assert chain
+        return holder_of(chain[-2:][0], chain[0].public_key())
 
     def set_patience(self, seconds: float | None) -> None:
         """How long to wait for the next bytes, or for room. With 0 not at all, and with None for ever."""
@@ -220,7 +224,7 @@ class GuestLimit:
 
     def serve(self, service: Service, stream: Stream) -> None:
         """Returns at once if this stream is one too many."""
-        peer = stream.peer
+        peer = stream.peer.with_its_group
         with self._lock:
             beyond_count = self._counts[peer.machine] - self._most_streams
             if peer.role == "guest" and beyond_count >= 0 and beyond_count >= self._count_partners(peer):
