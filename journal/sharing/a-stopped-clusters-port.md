@@ -27,5 +27,5 @@ But a thief can do it only from a port that the cluster has left. So the proof c
 ## What cannot be prevented
 - **A program that sends its token to the `http` URL.** `curl` sends the header with its first bytes, before any server has said a word, and no code of ours runs then. The guide shows only `https`.
 - **Somebody who types a token into the thief's page.** Over HTTP, the page and all its checks come from whoever has the port. That too needs `https`, with `ca.crt` trusted.
-- **A tunnel that leads to the old port, from a local port of the new one's number,** and a tunnel to a cluster whose port was changed by hand or under 0.2. The server cannot know of either.
+- **A tunnel that leads to the old port, from a local port of the new one's number,** and a tunnel to a cluster whose port was changed by hand or under 0.2. The server cannot know of either. [The first was prevented later](../bugs/security/a-tunnel-to-the-old-port-showed-the-token.md).
 - **A proxy that closes each connection** gets the token on a second one, a moment after the proof. **A token that an operator's own program made up** gets no proof, as its id could give a short one away.

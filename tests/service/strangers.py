@@ -15,10 +15,10 @@ class Stranger(ThreadingTCPServer):
 
     allow_reuse_address, daemon_threads, block_on_close = True, True, False
 
-    def __init__(self, port=0, answer=b"", leads_to=None):
-        super().__init__(("127.0.0.1", port), _Call)
+    def __init__(self, port=0, answer=b"", leads_to=None, host="127.0.0.1"):
+        super().__init__((host, port), _Call)
         self.heard, self.answer, self.leads_to = bytearray(), answer, leads_to
-        self.url = f"http://127.0.0.1:{self.server_address[1]}"
+        self.url = f"http://{host}:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
 
     def __exit__(self, *_):

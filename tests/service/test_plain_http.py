@@ -95,6 +95,17 @@ def test_whoever_has_the_old_port_cannot_pass_the_challenge_on_to_the_new_one(tm
     assert stranger.heard and token.encode() not in stranger.heard
 
 
+def test_nor_read_the_token_if_a_tunnel_leads_there_from_a_port_of_the_new_number(tmp_path):
+    with one_host(tmp_path) as cluster:
+        token = cluster.user().token
+    with Stranger(port_of(cluster)) as stranger, one_host(tmp_path) as moved:
+        stranger.leads_to = port_of(moved)
+        with Stranger(port_of(moved), leads_to=port_of(cluster), host="127.0.0.9") as tunnel:
+            client = Client([tunnel.url], token)
+            assert client.wait(client.submit(bell(tmp_path), submission())).gate_count
+    assert stranger.heard and token.encode() not in stranger.heard
+
+
 @pytest.mark.skipif(not shutil.which("curl"), reason="there is no curl")
 def test_curl_as_the_guide_shows_it_reaches_the_cluster_and_nobody_else(tmp_path):
     config = local.start_in_background(folder := tmp_path / "cluster", local.HostOptions(nodes=1))

@@ -9,6 +9,7 @@ Its files are these:
     calls.py       what can be asked of a cluster
     connection.py  getting a call through to the leader
     proof.py       telling the cluster from whoever else may have its port
+    transport.py   going over to TLS when such a server asks for it
 """
 
 from bondchain.client.calls import Client

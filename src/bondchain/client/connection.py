@@ -21,6 +21,7 @@ import httpx
 import msgspec
 
 from bondchain.client.proof import demand_proof
+from bondchain.client.transport import Transport
 from bondchain.config.cluster import Config
 from bondchain.config.servers import (
     check_certificate,
@@ -81,8 +82,7 @@ class LeaderConnection:
         self._traffic = Traffic()
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {self._token}"},
-            verify=self._tls,
-            limits=httpx.Limits(max_connections=None, keepalive_expiry=2.0),
+            transport=Transport(self._tls),
             trust_env=False,
             event_hooks={"request": [self._watch], "response": [self._traffic.watch_response]},
         )

@@ -3,6 +3,7 @@
 While a one-host cluster is down, any login can listen on its port. The kernel tells whose socket that is, but
 not through a tunnel or in a user namespace. So each new connection begins with `GET /health`, with the
 token's id and a fresh challenge. Only the cluster has the token's digest, from which the answer is made.
+If the cluster has moved, whoever has its old port could pass that on. So it then asks for TLS.
 """
 
 import hmac
@@ -26,11 +27,20 @@ _LONGEST_ANSWER_BYTES = 2**14
 _NOT_SENT = "Your token was not sent."
 
 
+class WantsTls(Exception):
+    def __init__(self, authority: str) -> None:
+        self.authority = authority  # The certificate to trust, which the proof covers.
+
+
 def demand_proof(link: socket.socket, request: httpx.Request, server_path: str, token: str) -> None:
-    """Raises BadInput if the server is not to be trusted, and httpx's errors if it is worth trying again."""
+    """Raises BadInput if the server is not to be trusted, and httpx's errors if it is worth trying again.
+
+    Raises WantsTls if the token must not take this connection.
+    """
     if not _DRAWN_BY_US.fullmatch(token):
         return
-    digest, challenge, port = answers.digest_of(token), secrets.token_hex(32), request.url.port or 80
+    challenge = answers.KNOWS_TLS + secrets.token_hex(24)
+    digest, port = answers.digest_of(token), request.url.port or 80
     query = urlencode({"token_id": digest[: answers.TOKEN_ID_LENGTH], "challenge": challenge, "port": port})
     try:
         status, body = _get(link, request, f"{server_path}/health?{query}")
@@ -41,8 +51,11 @@ def demand_proof(link: socket.socket, request: httpx.Request, server_path: str, 
     if status >= 500:
         raise httpx.ReadError("it cannot tell yet whether it knows this token", request=request)
     with suppress(msgspec.DecodeError, UnicodeError):
-        proof = msgspec.json.decode(body, type=answers.Health).proof
-        if hmac.compare_digest(proof.encode(), answers.proof_of(digest, challenge, port).encode()):
+        said = msgspec.json.decode(body, type=answers.Health)
+        expected = answers.proof_of(digest, challenge, port, said.authority)
+        if hmac.compare_digest(said.proof.encode(), expected.encode()):
+            if said.authority:
+                raise WantsTls(said.authority)
             return
     place = request.url.netloc.decode()
     if status == 409:

@@ -78,7 +78,7 @@ def generate(
         )
     # How to make each file. One may need those before it.
     makers = {TOKEN: _new_token, AUTHORITY: lambda: certificates.new_machine_authority().to_pem()}
-    needed = ["ca", "api"] if config.api_needs_tls or offers_https else []
+    needed = ["ca", "api"] if config.api_needs_tls or offers_https or config.moved_path.exists() else []
     if config.store == "etcd":
         needed = ["ca", "api", "store"]
     for name in needed:

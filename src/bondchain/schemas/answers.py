@@ -18,6 +18,8 @@ NOT_ENDED = "it has not ended"  # In the refusal of a result or a state that is 
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
 TICKET_HEADER = "Bondchain-Ticket"  # `GET /me` gives one, and a call that changes something may bring it.
 FIRST_TICKET_HEADER = "Bondchain-First-Ticket"  # Of the call's first try that may have taken effect.
+# A challenge begins so if its client can go over to TLS. Whoever passes it on cannot leave that out.
+KNOWS_TLS = b"with TLS".hex()
 BEGIN_ANEW = "ask again, as a new call"  # How the refusal of a try ends, if it leaves nothing in doubt.
 TOKEN_ID_LENGTH = 12
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
@@ -33,8 +35,8 @@ def digest_of(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-def proof_of(digest: str, challenge: str, port: int) -> str:
-    return hmac.new(digest.encode(), f"{challenge} {port}".encode(), "sha256").hexdigest()
+def proof_of(digest: str, challenge: str, port: int, authority: str = "") -> str:
+    return hmac.new(digest.encode(), f"{challenge} {port}{authority}".encode(), "sha256").hexdigest()
 
 
 class Problem(Struct, frozen=True):
@@ -45,6 +47,7 @@ class Health(Struct, frozen=True, omit_defaults=True):
     leading: bool
     disk_hangs: bool = False
     proof: str = ""  # If one was asked for.
+    authority: str = ""  # With a proof: send the token only over TLS, and trust this certificate.
 
 
 class Caller(Struct, frozen=True, forbid_unknown_fields=True):

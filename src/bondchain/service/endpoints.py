@@ -241,9 +241,11 @@ def _add_health(api: Api, process: CoordinatorProcess, disk_probe: DiskProbe, pr
 
         With a `token_id`, it also proves that it knows that token. The proof is the HMAC-SHA256 of the text
         "CHALLENGE PORT", with the token's digest in hex as the key. `port` is that of your URL.
+        If the challenge begins with the hex of "with TLS", a cluster that has moved also gives an
+        `authority`, which then ends that text. Call the same port with TLS, and trust only that certificate.
         """
-        proof = await prover.proof(token_id, challenge, port) if token_id else ""
-        return answers.Health(process.is_leading, disk_probe.seems_to_hang, proof)
+        proof, authority = await prover.proof(token_id, challenge, port) if token_id else ("", "")
+        return answers.Health(process.is_leading, disk_probe.seems_to_hang, proof, authority)
 
 
 def _add_cluster(

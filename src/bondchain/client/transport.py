@@ -1,0 +1,43 @@
+"""Going over to TLS, at the same port, when a server has asked for that with its proof (proof.py)."""
+
+import ssl
+from contextlib import suppress
+
+import httpx
+
+from bondchain.client.proof import WantsTls
+
+_LIMITS = httpx.Limits(max_connections=None, keepalive_expiry=2.0)
+
+
+class Transport(httpx.HTTPTransport):
+    def __init__(self, trust: ssl.SSLContext) -> None:
+        super().__init__(trust, limits=_LIMITS)
+        self._encrypted: dict[bytes, httpx.HTTPTransport] = {}  # By host and port.
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        place = request.url.netloc
+        if transport := self._encrypted.get(place):
+            with suppress(httpx.ConnectError):  # Nothing was sent. The cluster may have new keys.
+                return transport.handle_request(_over_tls(request))
+            self._encrypted.pop(place, None)
+        try:
+            return super().handle_request(request)
+        except WantsTls as wish:
+            trust = ssl.create_default_context(cadata=wish.authority)
+        transport = self._encrypted.setdefault(place, httpx.HTTPTransport(trust, limits=_LIMITS))
+        return transport.handle_request(_over_tls(request))
+
+    def close(self) -> None:
+        super().close()
+        for each in list(self._encrypted.values()):
+            each.close()
+
+
+def _over_tls(request: httpx.Request) -> httpx.Request:
+    """A tunnel may begin at any address, and each certificate of ours is good for localhost."""
+    extensions = {"timeout": request.extensions["timeout"], "sni_hostname": "localhost"}
+    url = request.url.copy_with(scheme="https", port=request.url.port or 80)
+    return httpx.Request(
+        request.method, url, headers=request.headers, stream=request.stream, extensions=extensions
+    )
