@@ -146,6 +146,14 @@ class FailureRecord(Struct, frozen=True):
     machine: str
 
 
+class Accusation(Struct, frozen=True):
+    """Proof against a run for which there is only one machine's word: see run/accusations.py."""
+
+    machine: str
+    kind: Kind
+    proof: str
+
+
 class Level(IntEnum):
     """Which nodes a run gets for its next attempt. run/escalation.py says what takes it to each level."""
 
@@ -171,6 +179,7 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.
     verdict: str = ""  # Why it is set aside.
+    accusation: Accusation | None = None
 
     @property
     def is_quarantined(self) -> bool:

@@ -20,10 +20,20 @@ LARGE_TASK = Failure("too large", "out of memory", held_bytes=1, needed_bytes=2 
 
 
 class Case:
-    def __init__(self, *node_gibs):
+    def __init__(self, *node_gibs, guest_count=0):
         roster = Roster(Clock(), grace_s=10.0, copy_count=2)
         for number, gibs in enumerate(node_gibs):
-            who = Identity(f"n{number}", 1, f"m{number}", "", "", 1, gibs * GIB, "usual")
+            who = Identity(
+                f"n{number}",
+                1,
+                f"m{number}",
+                "",
+                "",
+                1,
+                gibs * GIB,
+                "usual",
+                certificate="guests" if number < guest_count else "",
+            )
             roster.hear(Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, ""))
         spec = Spec("ada", "key", "name", Inputs("program", "request", Truncation(4)), 4, 4)
         self._failure_tracker = FailureTracker(roster)
@@ -48,14 +58,16 @@ def test_a_large_state_is_tried_alone_and_then_on_ever_more_nodes():
     assert case.fail(LARGE_STATE, "n0").least_threads == 0
     assert case.fail(LARGE_STATE, "n0").least_threads == 2
     assert case.fail(LARGE_STATE, "n0", "n1").least_threads == 4
-    assert case.fail(LARGE_STATE, "n0", "n1", "n2", "n3") == "failed"
+    assert case.fail(LARGE_STATE, "n0", "n1", "n2", "n3").avoided == {"n0"}
+    assert case.fail(LARGE_STATE, "n1", "n2", "n3") == "failed"
 
 
 def test_a_large_task_is_tried_on_larger_nodes_but_not_on_more():
     case = Case(1, 1, 8, 8)
     case.fail(LARGE_TASK, "n0")
     assert case.fail(LARGE_TASK, "n0").avoided == {"n0", "n1"}
-    assert case.fail(LARGE_TASK, "n2") == "failed"
+    assert case.fail(LARGE_TASK, "n2").avoided == {"n0", "n1", "n2"}
+    assert case.fail(LARGE_TASK, "n3") == "failed"
 
 
 @pytest.mark.parametrize(
@@ -88,8 +100,23 @@ def test_attempts_on_fewer_nodes_do_not_count_as_the_cuts_chances():
     assert case.fail(LARGE_STATE, "n0", "n1", "n2", was_even=False) not in VERDICTS
 
 
-def test_bad_input_needs_no_second_try():
-    assert Case(1, 1).fail(Failure("bad input", "no"), "n0") == "failed"
+def test_bad_input_needs_a_second_try_only_if_there_is_another_machine():
+    case, failure = Case(1, 1), Failure("bad input", "no")
+    assert case.fail(failure, "n0") not in VERDICTS
+    assert case.fail(failure, "n1") == Case(1).fail(failure, "n0") == "failed"
+
+
+@pytest.mark.parametrize("failure", [Failure("bad input", "no"), Failure("crash", "died"), LARGE_TASK])
+def test_guests_that_share_a_certificate_cannot_fail_a_run_that_another_machine_could_try(failure):
+    case = Case(1, 1, 1, 1, guest_count=3)
+    assert all(case.fail(failure, f"n{number % 3}") not in VERDICTS for number in range(30))
+    assert case.fail(failure, "n0").avoided == {"n0", "n1", "n2"}
+
+
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
+def test_nor_can_one_machine_have_it_set_aside():
+    case = Case(1, 1)
+    assert all(case.fail(classify(MemoryError()), "n0", "n1") not in VERDICTS for _ in range(30))
 
 
 def test_only_the_kernels_kills_can_set_a_run_aside():

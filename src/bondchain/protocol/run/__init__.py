@@ -20,6 +20,7 @@
     slow_links.py    noticing that it crawls because of its links
     stalls.py        what people are told when a run cannot start or cannot save
     escalation.py    the table of what follows from a lost attempt
+    accusations.py   a second machine's word before a run is failed
     quarantine.py    carrying that out
 
 It may import cluster/, placement/ and the files of protocol/.

@@ -8,7 +8,7 @@ up through levels (failures.py) that cost only time, and each of which rules out
 
 Its count is of the failures that point to the run itself, since it last gained ground or got more memory.
 
-A run is *failed* only on direct proof:
+A run is *failed* only on direct proof, which a second machine must confirm (accusations.py):
 
 - Its input is bad.
 - It has crashed, raised or hung at the very same gate on several machines, whose controls pass
@@ -63,6 +63,7 @@ RULES: dict[Kind | None, Rule] = {
     "killed":      Rule(Level.ALONE,     Level.ELSEWHERE, NEVER,    0.0),
     "crowded":     Rule(Level.WATCHED,   Level.ELSEWHERE, NEVER,    LONG_PAUSE_S),
     "squeezed":    Rule(Level.ALONE,     Level.ELSEWHERE, NEVER,    LONG_PAUSE_S),
+    "bad input":   Rule(Level.ALONE,     Level.ALONE,     NEVER,    0.0),
     "too large":   Rule(Level.ALONE,     Level.ALONE,     PATIENCE, 0.0),
     "brief":       Rule(Level.ALONE,     Level.ALONE,     PATIENCE, SHORT_PAUSE_S),
     "unexplained": Rule(Level.WATCHED,   Level.ALONE,     5,        SHORT_PAUSE_S),
@@ -140,6 +141,8 @@ def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ru
         passed_layer=max(before.passed_layer, reached.passed_layer),
         failures=_with_record(before.failures, record, has_gained) if record else before.failures,
     )
+    if record and record.failure.kind == "bad input" and not _shows_sickness(record):
+        return Ruling(history, proof=record.failure.text)
     if history.is_set_aside:
         return Ruling(replace(history, count=before.count + 1))
     if record is None:

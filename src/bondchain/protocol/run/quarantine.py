@@ -19,6 +19,7 @@ from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.shares import Quarantine
+from bondchain.protocol.run.accusations import others, with_second_word
 from bondchain.protocol.run.escalation import LARGER_BY, LayersReached, LostAttempt, Prospects, Ruling, judge
 
 # A quarantine lasts four times as long as the run's last, and the rest between the tries of a run that is set
@@ -127,9 +128,6 @@ class FailureTracker:
     def see_loss(self, draft: Draft, loss: Loss, reached: LayersReached, granted: tuple[str, ...]) -> None:
         """Note that the attempt on the `granted` nodes is lost. This may quarantine the run, or end it."""
         run, roster, failure = draft.run, self._roster, loss.failure
-        if failure and failure.kind == "bad input":
-            draft.end("failed", failure.text)
-            return
         saved_work = len(draft.saved.batches), sum(each.gates_done for each in draft.saved.begun)
         lost = LostAttempt(
             FailureRecord(failure, loss.node, roster.machine_of(loss.node)) if failure else None,
@@ -141,6 +139,13 @@ class FailureTracker:
         )
         before, prospects = run.failure_history, self._prospects(run, granted)
         ruling = judge(before, lost, prospects)
+        ruling = with_second_word(
+            ruling, lost.record, self._able_machines(run), roster.machines.certificate_of
+        )
+        if ruling.proof and failure and failure.kind == "bad input":
+            draft.end("failed", ruling.proof)
+            draft.update(failure_history=FailureHistory(quarantine_count=before.quarantine_count))
+            return
         self._most_saved_work = max(saved_work, self._most_saved_work)
         self._wait = _Wait(ruling, roster.clock.now_s, prospects.working_threads)
 
@@ -197,6 +202,10 @@ class FailureTracker:
             is_taken = record.failure.kind in ("crowded", "squeezed") and is_one_task(record.failure)
             if record.failure.kind in HARMS or is_taken or kill_counts[record.machine] > 1:
                 avoided.add(record.machine)
+        if history.accusation:
+            able, accuser = self._able_machines(run), history.accusation.machine
+            if rest := others(able, accuser, able, self._roster.machines.certificate_of):
+                return set(self._roster.machines) - (rest - avoided or rest)
         # If all at work are avoided and some are sick, they are tried in turn, since any may have healed. But
         # a run that is short of memory needs them together.
         if avoided and not history.failures[-1].failure.is_shortage:
@@ -205,6 +214,16 @@ class FailureTracker:
                 last_failed = {record.machine: place for place, record in enumerate(history.failures)}
                 avoided -= set(sorted(working, key=last_failed.__getitem__)[:1])
         return avoided
+
+    def _able_machines(self, run: Run) -> set[str]:
+        """Those at work that are known neither to be sick nor to be too small."""
+        history, nodes = run.failure_history, self._roster.nodes.values()
+        large = {
+            node.identity.machine
+            for node in nodes
+            if _is_larger(node, history.too_small_bytes) and node.identity.threads
+        }
+        return (self._working_machines(run) & large) - history.sick_machines
 
     def _working_machines(self, run: Run) -> set[str]:
         return {worker.machine for worker in self._roster.workers() if worker.arithmetic == run.arithmetic}
