@@ -68,7 +68,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     phases = Phases(process)
     submissions = Submissions(process, phases)
 
-    def ticket(request: Request) -> int:
+    def ticket(request: Request) -> Ticket:
         return ticket_of(request, process.term().name)
 
     _add_runs(api, queries, submissions, phases, ticket)
