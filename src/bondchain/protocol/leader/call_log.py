@@ -18,7 +18,7 @@ KEPT_CALLS = 1000  # About 40 bytes each.
 _PREFIX, _LENGTH = "call/", "call/count"
 
 
-class _Entry(Struct, array_like=True):
+class _LoggedCall(Struct, array_like=True):
     call: bytes
     subjects: list[bytes]  # Digests, as the key of a job must not outlast its deletion.
 
@@ -34,7 +34,7 @@ def logged(command: Command, ticket: Ticket, changes: Changes, ledger: Ledger) -
     count, call = length(ledger), _digest(ticket.call)
     if (began := ticket.repeats_from) is not None:
         raws = (ledger.notes.get(_key(number)) for number in range(max(began, count - KEPT_CALLS), count))
-        since = [msgpack.decode(raw, type=_Entry) for raw in raws if raw]
+        since = [msgpack.decode(raw, type=_LoggedCall) for raw in raws if raw]
         is_overtaken = any(each.call != call and set(rivals).intersection(each.subjects) for each in since)
         if isinstance(command, Submit):
             was_done = any(each.call == call for each in since)
@@ -48,7 +48,7 @@ def logged(command: Command, ticket: Ticket, changes: Changes, ledger: Ledger) -
                 "though it may have taken effect before that one.\n"
                 "  To fix: see how things stand now, and repeat it if you still want it."
             )
-    entry = msgpack.encode(_Entry(call, subjects))
+    entry = msgpack.encode(_LoggedCall(call, subjects))
     return changes | {note_key(_key(count)): entry, note_key(_LENGTH): b"%d" % (count + 1)}
 
 
