@@ -66,8 +66,7 @@ def test_a_large_task_is_tried_on_larger_nodes_but_not_on_more():
     case = Case(1, 1, 8, 8)
     case.fail(LARGE_TASK, "n0")
     assert case.fail(LARGE_TASK, "n0").avoided == {"n0", "n1"}
-    assert case.fail(LARGE_TASK, "n2").avoided == {"n0", "n1", "n2"}
-    assert case.fail(LARGE_TASK, "n3") == "failed"
+    assert case.fail(LARGE_TASK, "n2") == "failed"
 
 
 @pytest.mark.parametrize(
