@@ -14,7 +14,7 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.routing import Route
 
-from bondchain.protocol.leader.commands import Cancel, Delete, Retune
+from bondchain.protocol.leader.commands import Cancel, Delete, Retune, Ticket
 from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
 from bondchain.protocol.names import short_id
@@ -57,7 +57,7 @@ OWNED = Forbidden, NotFound, Refused  # The refusals of any call about one run. 
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
-TicketOf = Callable[[Request], int]
+TicketOf = Callable[[Request], Ticket]
 
 log = logging.getLogger(__name__)
 
@@ -68,12 +68,12 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     phases = Phases(process)
     submissions = Submissions(process, phases)
 
-    def ticket(request: Request) -> int:
+    def ticket(request: Request) -> Ticket:
         return ticket_of(request, process.term().name)
 
     _add_runs(api, queries, submissions, phases, ticket)
     _add_health(api, process, submissions.disk_probe, Prover(tokens, process))
-    _add_cluster(api, queries, process, ticket)
+    _add_cluster(api, queries, process, tokens, ticket)
     _add_tokens(api, tokens, ticket)
     add_store(api, process)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
@@ -241,20 +241,25 @@ def _add_health(api: Api, process: CoordinatorProcess, disk_probe: DiskProbe, pr
 
         With a `token_id`, it also proves that it knows that token. The proof is the HMAC-SHA256 of the text
         "CHALLENGE PORT", with the token's digest in hex as the key. `port` is that of your URL.
+        If the challenge begins with the hex of "with TLS", a cluster that has moved also gives an
+        `authority`, which then ends that text. Call the same port with TLS, and trust only that certificate.
         """
-        proof = await prover.proof(token_id, challenge, port) if token_id else ""
-        return answers.Health(process.is_leading, disk_probe.seems_to_hang, proof)
+        proof, authority = await prover.proof(token_id, challenge, port) if token_id else ("", "")
+        return answers.Health(process.is_leading, disk_probe.seems_to_hang, proof, authority)
 
 
-def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, ticket: TicketOf) -> None:
+def _add_cluster(
+    api: Api, queries: Queries, process: CoordinatorProcess, tokens: Tokens, ticket: TicketOf
+) -> None:
     @api.endpoint("GET", "/me", encodes=Caller)
     async def me(caller: Caller) -> Response:
         """Whom the token stands for.
 
         The answer has a header `Bondchain-Ticket`. A call that changes something and brings that header
-        cannot undo any call that begins after it, however late it arrives.
+        cannot undo any call that begins after it, however late it arrives. Nor can a repeat, if it also
+        brings the ticket of its first try, as `Bondchain-First-Ticket`.
         """
-        headers = {answers.TICKET_HEADER: write_ticket(process.term().name), "Cache-Control": "no-store"}
+        headers = {answers.TICKET_HEADER: write_ticket(process.term()), "Cache-Control": "no-store"}
         return Response(msgspec.json.encode(caller), headers=headers, media_type=JSON)
 
     @api.endpoint("GET", "/queue")
@@ -275,12 +280,14 @@ def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, ticket
     @api.endpoint("PUT", "/machines/{machine}", NotFound, Refused, operator_only=True)
     def declare(caller: Caller, request: Request, machine: Name, body: answers.Declaration) -> None:
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
+        tokens.check_may_change_cluster(caller)
         queries.declare(machine, body.state, ticket(request))
         _log_deed(caller, "declared a machine", machine=machine, state=body.state)
 
     @api.endpoint("POST", "/store/prune", Refused, operator_only=True)
     def prune_disks(caller: Caller, request: Request, body: answers.Pruning) -> answers.Pruned:
         """Erase earlier leaders' leftovers and, with `strays`, the runs that the store does not know."""
+        tokens.check_may_change_cluster(caller)
         pruned = prune(process, body, ticket(request))
         if not body.dry_run and (pruned.leftover_count or (body.strays and pruned.strays)):
             strays = pruned.strays if body.strays else []
@@ -309,6 +316,7 @@ def _add_tokens(api: Api, tokens: Tokens, ticket: TicketOf) -> None:
     @api.endpoint("PUT", "/tokens/digests/{digest}", Refused, operator_only=True)
     def add_token(caller: Caller, request: Request, digest: answers.Digest, body: Caller) -> answers.Token:
         """Put a token in force. The client draws it and sends only its digest, so a retry makes no second."""
+        tokens.check_may_change_cluster(caller)
         token = tokens.add(digest, body, ticket(request))
         _log_deed(caller, "added a token", token=token.id, holder=token.user)
         return token
@@ -316,6 +324,7 @@ def _add_tokens(api: Api, tokens: Tokens, ticket: TicketOf) -> None:
     @api.endpoint("DELETE", "/tokens/{name}", NotFound, Refused, operator_only=True)
     def revoke_tokens(caller: Caller, request: Request, name: Name) -> list[answers.Token]:
         """Revoke the token with this id, or all those of this user."""
+        tokens.check_may_change_cluster(caller)
         revoked = tokens.revoke(name, ticket(request))
         _log_deed(caller, "revoked tokens", tokens=[token.id for token in revoked])
         return revoked

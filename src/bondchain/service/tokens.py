@@ -26,7 +26,7 @@ from cryptography.fernet import Fernet, InvalidToken
 
 from bondchain.config.keys import load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
-from bondchain.protocol.leader.commands import Put, Revoke
+from bondchain.protocol.leader.commands import Put, Revoke, Ticket
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Cluster, Ledger, note_key
 from bondchain.protocol.revocations import revocation_of_holder
@@ -124,7 +124,13 @@ class Tokens:
         revocations = self._process.revocations
         if not known or _PREFIX + digest in revocations.facts or revocations.covers(known):
             raise Unauthorised("the token is wrong, or has been revoked. Ask the operator for a new one")
+        revocations.check_tokens_count(changes_cluster=False)
         return Caller(known.user, known.operator)
+
+    def check_may_change_cluster(self, caller: Caller) -> None:
+        """Such a change would outlast the news that the caller's token was revoked."""
+        if caller is not OPERATOR:
+            self._process.revocations.check_tokens_count(changes_cluster=True)
 
     def session_key(self, token: str) -> str:
         """The token's digest and a new session's id, which only this process can read from it."""
@@ -183,7 +189,7 @@ class Tokens:
             if key.startswith(_PREFIX)
         }
 
-    def add(self, digest: str, holder: Caller, ticket: int | None = None) -> Token:
+    def add(self, digest: str, holder: Caller, ticket: Ticket | None = None) -> Token:
         if holder.user == OPERATOR.user and not holder.operator:
             raise Refused(f"the name {OPERATOR.user} is kept for operators")
         token_id = digest[:TOKEN_ID_LENGTH]
@@ -194,7 +200,7 @@ class Tokens:
         self._process.ask(Put(_PREFIX + digest, msgspec.json.encode(token), (token.user, token.id)), ticket)
         return token
 
-    def revoke(self, user_or_id: str, ticket: int | None = None) -> list[Token]:
+    def revoke(self, user_or_id: str, ticket: Ticket | None = None) -> list[Token]:
         """It is counted even if there is no such token, as this may repeat a call that was not confirmed."""
         everywhere = revocation_of_holder(user_or_id, time.time())  # A newer store may have more tokens.
         found = {digest: each for digest, each in self.all().items() if user_or_id in (each.user, each.id)}
