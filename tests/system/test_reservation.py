@@ -6,13 +6,13 @@ from threading import Barrier
 
 import pytest
 
-from bondchain.errors import OutOfMemory
+from bondchain.errors import BadInput, OutOfMemory
 from bondchain.system import memory
-from bondchain.system.claims import claim, spend
-from bondchain.system.memory import Budget
+from bondchain.system.claims import claim, granting, spend
+from bondchain.system.memory import Budget, ensure_room
 from bondchain.system.reservation import Reservation
 
-GIB = 2**30
+MIB, GIB = 2**20, 2**30
 
 
 @pytest.fixture
@@ -76,3 +76,26 @@ def test_a_slight_task_waits_for_nobody_unless_it_claims_more(held):
         return nullcontext()
 
     assert Reservation(budget, 2**24).run(lambda: claim(GIB), waiting, is_slight=True) == GIB
+
+
+@pytest.mark.parametrize("where", ["on a node", "in the reference"])
+@pytest.mark.parametrize("size_mib", [255, 1000])
+def test_small_pieces_may_fill_the_reserve_but_not_pass_the_limit(monkeypatch, where, size_mib):
+    """Of 384 MiB, the process itself has 110."""
+    held_bytes = [110 * MIB]
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: held_bytes[0])
+    monkeypatch.setattr(memory._own_limit, "size_bytes", 384 * MIB)
+    monkeypatch.setattr(memory, "WAIT_FOR_ROOM_S", 0.0)
+
+    def task():
+        for _ in range(size_mib):
+            held_bytes[0] += MIB
+            spend(MIB)
+
+    with nullcontext() if size_mib == 255 else pytest.raises((OutOfMemory, BadInput)):
+        if where == "on a node":
+            Reservation(Budget(384 * MIB), 32 * MIB).run(task)
+        else:
+            with granting(0, lambda least_bytes, most_bytes: min(most_bytes, ensure_room(least_bytes))):
+                task()
+    assert held_bytes[0] <= 384 * MIB

@@ -12,5 +12,4 @@ That alone kept the limit, but the refusal was for 1 MiB, which explains no shor
 
 **Tests.** `test_the_small_products_of_a_density_matrix_are_claimed_once_they_add_up` and `test_a_refusal_counts_the_branches_that_are_held`.
 
-**Cost.** A reading that ended only by passing `--memory` now fails for memory. So can one that came within the node's reserve of 128 MiB of it:
-one that had peaked at 305 MiB failed under 384M. We keep the fix, as a node at three times its limit harms other runs.
+**Cost.** A reading that ended only by passing `--memory` now fails for memory. At first [so did one that came within the node's reserve of 128 MiB](small-products-were-denied-the-reserve.md).

@@ -61,12 +61,12 @@ def take_back(but_bytes: int) -> None:
 def spend(size_bytes: int) -> None:
     """So many bytes of the grant have been allocated and stay in use, so no later claim can have them.
 
-    Pieces that were too small to claim may overdraw the grant. Once they add up, this claims room for more.
+    Pieces that were too small to claim may overdraw the grant. Once they have added up, this claims room for
+    more whenever the grant is used up.
     """
     if not _grant.ask:
         return
     _grant.overdrawn_bytes += max(0, size_bytes - _grant.size_bytes)
     _grant.size_bytes = max(0, _grant.size_bytes - size_bytes)
-    if _grant.overdrawn_bytes > MOST_OVERDRAWN_BYTES:
-        _grant.overdrawn_bytes = 0
+    if _grant.overdrawn_bytes > MOST_OVERDRAWN_BYTES and not _grant.size_bytes:
         claim(NEGLIGIBLE_BYTES, MOST_OVERDRAWN_BYTES)

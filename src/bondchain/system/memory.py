@@ -15,12 +15,14 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 
 from bondchain.errors import BadInput, OutOfMemory, describe_shortage
+from bondchain.system.claims import MOST_OVERDRAWN_BYTES, NEGLIGIBLE_BYTES
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
@@ -107,9 +109,9 @@ def ensure_room(needed_bytes: int) -> int:
 
     It costs a fraction of a millisecond.
     """
-    room = room_bytes()
+    room = _room_for_claim(needed_bytes)
     if needed_bytes > room:
-        room = room_bytes(reusable_bytes=free_unused_memory())
+        room = _room_for_claim(needed_bytes, reusable_bytes=free_unused_memory())
     if needed_bytes > room:
         raise BadInput(
             f"the bonds have outgrown the memory: {describe_shortage(needed_bytes, room)}.",
@@ -141,6 +143,15 @@ def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
     rooms = [machine.available - int(RESERVE_SHARE * machine.total), _own_room(reusable_bytes)]
     rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _cgroups(root)]
     return min(rooms) - RESERVE_BYTES
+
+
+def _room_for_claim(least_bytes: int, reusable_bytes: int = 0) -> int:
+    """Work that grows by small pieces may fill the reserve, since it is measured again after every few."""
+    room = room_bytes(reusable_bytes=reusable_bytes)
+    if least_bytes > NEGLIGIBLE_BYTES:
+        return room
+    with_reserve = room + RESERVE_BYTES - MOST_OVERDRAWN_BYTES  # Its last piece may overdraw the grant.
+    return max(room, min(with_reserve, MOST_OVERDRAWN_BYTES))
 
 
 def limit_heaps(count: int) -> None:
@@ -193,7 +204,7 @@ class Budget:
         with self._next_in_line, self._released:
             while not self._take_if_it_fits(needed_bytes):
                 if not self._reserved_bytes:
-                    room = self._make_room(needed_bytes if least_bytes is None else least_bytes)
+                    room = self._make_room(needed_bytes if least_bytes is None else least_bytes, room_bytes)
                     self._renew_allowance(needed_bytes := min(needed_bytes, room), room)
                     self._take(needed_bytes)
                     break
@@ -236,7 +247,8 @@ class Budget:
                 if (room := room_bytes() - others_bytes) < needed_bytes:
                     if others_bytes:
                         return None
-                    needed_bytes = min(needed_bytes, self._make_room(least_bytes))
+                    measure = partial(_room_for_claim, least_bytes)
+                    needed_bytes = min(needed_bytes, self._make_room(least_bytes, measure))
                 self._allowance_bytes = min(self._allowance_bytes, room)
             self._allowance_bytes = max(0, self._allowance_bytes - needed_bytes)
             self._reserved_bytes += max(0, needed_bytes - reserved_bytes)
@@ -298,11 +310,11 @@ class Budget:
             share_bytes == machine_bytes or _largest_sibling_bytes() < due_bytes
         )
 
-    def _make_room(self, needed_bytes: int) -> int:
+    def _make_room(self, needed_bytes: int, measure: Callable[..., int]) -> int:
         """No other task runs, so all that can help is to free what is idle and wait a little."""
         self._end_idle_children()
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
-        while (room := room_bytes(reusable_bytes=free_unused_memory())) < needed_bytes:
+        while (room := measure(reusable_bytes=free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:
                 low_before_bytes, refusal = self._low_below_bytes, self.refusal(needed_bytes)
                 if refusal.room_bytes >= needed_bytes:  # It came free at the last moment.
