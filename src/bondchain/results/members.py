@@ -14,7 +14,7 @@ shot if those are large, and else a group of them. The result does not depend on
 
 A shot of a group may turn out to need more memory than a node has. It is then *set apart*: it becomes an
 ordinary run, which can be spread over nodes, and its group goes on without it. A small member that is a whole
-circuit is set apart in the same way, as if it were a group of one shot.
+circuit is set apart in the same way, as if it were a group of one shot. Each rung of its ladder is a run.
 """
 
 import io
@@ -49,6 +49,7 @@ from bondchain.results.shot_trial import try_first_shot
 SMALL_MEMBERS = -1  # In place of a member's number: all those that go out in batches.
 MOST_MEMBERS = 2**16
 MOST_LARGE_MEMBERS = 2**10  # Each has an entry in the ledger, and the leader goes through them at every tick.
+RUNG_STRIDE = 10**5  # Above the number of any other member of the job: see `rung_number`.
 # These times are the cost model's, for bonds that are as large as the cap and the gates allow.
 LARGE_FROM_S = 30.0  # A longer member had better have several cores.
 LARGE_SHOT_FROM_S = 300.0  # The same limit for a shot, whose staircases keep only one core busy.
@@ -71,7 +72,7 @@ Count = Annotated[int, Meta(ge=0, lt=2**62)]
 
 
 class LargeLadder(BadInput):
-    """A member with several bond caps can only go out in a batch, and this one is too large for that."""
+    """A member with several bond caps begins in a batch, and this one is too large for that."""
 
 
 class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -102,8 +103,8 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
 
     @property
     def can_be_spread(self) -> bool:
-        """Could it, or each of its shots, be an ordinary run?"""
-        return not (self.ladder or self.needs_one_process) and self.shape is None
+        """Could it, or each of its shots or rungs, be an ordinary run?"""
+        return not self.needs_one_process and self.shape is None
 
 
 class ListedCircuit(NamedTuple):
@@ -123,10 +124,26 @@ class ShotApart(Struct, frozen=True, array_like=True):
     shot: int  # Among all those of its circuit.
     site_count: int
     gate_count: int
+    ladder: Ladder | None = None
 
     @classmethod
     def of(cls, number: int, member: Member, shot: int) -> "ShotApart":
-        return cls(number, shot, member.site_count, member.gate_count // len(member.shots))
+        return cls(number, shot, member.site_count, member.gate_count // len(member.shots), member.ladder)
+
+
+def are_too_many(apart: Iterable[ShotApart]) -> bool:
+    """Could they come to more runs than one job may have?"""
+    run_counts = (each.ladder.most_rungs(each.site_count) if each.ladder else 1 for each in apart)
+    return sum(run_counts) > MOST_LARGE_MEMBERS
+
+
+def rung_number(circuit: int, cap: int) -> int:
+    """As a member of the job. `cap_and_circuit` is the inverse, and gives cap 0 for any other member."""
+    return cap * RUNG_STRIDE + circuit
+
+
+def cap_and_circuit(member: int) -> tuple[int, int]:
+    return divmod(member, RUNG_STRIDE) if member >= RUNG_STRIDE else (0, member)
 
 
 class Paused(Struct, frozen=True):
@@ -302,7 +319,7 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
 
     def is_large(member: Member) -> bool:
         limit_s = min(worth_a_run_s, LARGE_SHOT_FROM_S if member.shot_count else LARGE_FROM_S)
-        return member.cost_s > limit_s and member.can_be_spread
+        return member.cost_s > limit_s and member.can_be_spread and not member.ladder
 
     marked = [replace(each, is_large=is_large(each)) for each in members]
     if sum(member.shot_count or 1 for member in marked if member.is_large) > MOST_LARGE_MEMBERS:
@@ -377,8 +394,18 @@ class ListOutline(Struct, frozen=True):
 
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:
-        """As members of the job, they have the numbers after those of the list."""
-        return dict(enumerate(self.shots_apart, self.member_count))
+        """Those that are one run each. As members of the job, they have numbers after those of the list."""
+        return {at: each for at, each in enumerate(self.shots_apart, self.member_count) if not each.ladder}
+
+    @property
+    def ladders_apart(self) -> dict[int, ShotApart]:
+        """The others, by their places in the list."""
+        return {each.member: each for each in self.shots_apart if each.ladder}
+
+    def set_apart_as(self, member: int) -> ShotApart | None:
+        """What this member of the job computes, unless it was a run from the start."""
+        cap, circuit = cap_and_circuit(member)
+        return self.ladders_apart[circuit] if cap else self.numbered_shots_apart.get(member)
 
     @classmethod
     def of(cls, listed: MemberList) -> "ListOutline":

@@ -27,7 +27,7 @@ from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
 from bondchain.results.error_bars import ladder_with_error_bars, smaller_cap, with_error_bars
 from bondchain.results.ladder import Climb, Ladder
-from bondchain.results.members import SMALL_MEMBERS, ListOutline
+from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
 from bondchain.results.tolerance import CapSearch, meets_tolerance, why_not_met, with_errors_of
@@ -41,6 +41,8 @@ class Decision(Struct, frozen=True):
     members: tuple[int, ...]  # Those that the result needs, whether finished or not. Any other may stop.
     is_final: bool = False  # They have all read their last point, and no more will be needed.
     climb: Climb | None = None  # What people are told of a ladder.
+    # For each circuit of a list whose rungs are runs: what its own policy has decided.
+    of_circuits: dict[int, "Decision"] = {}
 
     @property
     def main(self) -> int:
@@ -59,6 +61,10 @@ class Policy(ABC):
 
     def truncation_of(self, member: int) -> Truncation:
         return replace(self._truncation, max_bond=member)
+
+    def of_circuits(self) -> Mapping[int, "Policy"]:
+        """Of a list: the policies of those circuits whose rungs are runs."""
+        return {}
 
     def study(self, header: Header, request: Request) -> None:  # noqa: B027
         """A policy that reads values is told what they are about, before it is given any points."""
@@ -213,15 +219,35 @@ class CircuitList(Policy):
         super().__init__(truncation)
         self._outline = outline
         self.scope = self.scope_of_work = Scope.COMPILER if outline.has_shapes else Scope.RESULTS
+        ladders = outline.ladders_apart.items()
+        self._of_circuits = {circuit: policy_for(each.ladder, truncation) for circuit, each in ladders}
+        self.reads_values = any(each.reads_values for each in self._of_circuits.values())
+
+    def of_circuits(self) -> Mapping[int, Policy]:
+        return self._of_circuits
 
     def truncation_of(self, member: int) -> Truncation:
-        return self._truncation
+        cap, _ = cap_and_circuit(member)
+        return super().truncation_of(cap) if cap else self._truncation
 
     def next(self, points: PointsByMember) -> Decision:
         large = [*self._outline.large, *self._outline.numbered_shots_apart]
-        finished = [member for member in large if _is_finished(points, member)]
-        others = [member for member in large if not _is_finished(points, member)]
-        return Decision((SMALL_MEMBERS, *sorted(finished + others[:LARGE_MEMBERS_AT_ONCE])), not others)
+        parts = [Decision((member,), _is_finished(points, member)) for member in large]
+        of_circuits = self._next_of_circuits(points)
+        for circuit, own in of_circuits.items():
+            parts.append(Decision(tuple(rung_number(circuit, cap) for cap in own.members), own.is_final))
+        others = [part for part in parts if not part.is_final]
+        needed = [part for part in parts if part.is_final] + others[:LARGE_MEMBERS_AT_ONCE]
+        members = sorted(member for part in needed for member in part.members)
+        return Decision((SMALL_MEMBERS, *members), not others, of_circuits=of_circuits)
+
+    def _next_of_circuits(self, points: PointsByMember) -> dict[int, Decision]:
+        by_cap: dict[int, dict[int, Sequence[Point]]] = {circuit: {} for circuit in self._of_circuits}
+        for member, own in points.items():
+            cap, circuit = cap_and_circuit(member)
+            if cap:
+                by_cap[circuit][cap] = own
+        return {circuit: policy.next(by_cap[circuit]) for circuit, policy in self._of_circuits.items()}
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
         return result_of_list(list(by_circuit(self._finished(results))))

@@ -339,10 +339,12 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
         with disk.open(program_name) as file:
             listed = _read_list(request_name, disk)
             circuit = listed.circuit(inputs.member, file, inputs.shot)
-        return Program(io.BytesIO(circuit.data)), circuit.request
-    with disk.open(request_name) as file:
-        request = msgspec.msgpack.decode(file.read(), type=Request)
-    return Program(disk.open(program_name)), replace(request, probes=request.probes or inputs.probes)
+        program, request = Program(io.BytesIO(circuit.data)), circuit.request
+    else:
+        with disk.open(request_name) as file:
+            request = msgspec.msgpack.decode(file.read(), type=Request)
+        program = Program(disk.open(program_name))
+    return program, replace(request, probes=request.probes or inputs.probes)
 
 
 def consult_afresh(task: tasks.ConsultPolicy, disk_root: Path) -> Decision:
@@ -356,9 +358,10 @@ def _consult_policy(
     job, earlier = task.job, task.earlier if task.earlier and task.earlier.read else None
     policy, read = (earlier.policy, earlier.read) if earlier else (job.policy, {})
     if earlier is None:
-        inputs = replace(job.spec.inputs, probes=policy.needs_probes)
-        program, request = _open_program(job.program_and_request, inputs, disk)
-        policy.study(program.header, request)
+        for circuit, own in policy.of_circuits().items() or [(None, policy)]:
+            inputs = replace(job.spec.inputs, member=circuit, probes=own.needs_probes)
+            program, request = _open_program(job.program_and_request, inputs, disk)
+            own.study(program.header, request)
     first_error = None
     for name in sorted(task.files - read.keys()):
         try:

@@ -27,7 +27,7 @@ from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import FirstValues, Shelf, compacted, for_series, json_pieces
 from bondchain.results.joining import continued, read_series
-from bondchain.results.members import MemberList
+from bondchain.results.members import MemberList, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.policies import Decision
 from bondchain.results.result import Counts, Origin, Result, Timing
@@ -243,12 +243,20 @@ class Assembly:
         The small members' results are in the files of their batches. A large one's is that of its run.
         If the job has had several arithmetics, those of each small member are noted in `named`.
         """
-        runs = {(run.spec.inputs.member, run.spec.inputs.shot): run for run in self._needed_runs()[1:]}
+        runs, job = self._whole_members(), self._job
+        policies = job.policy.of_circuits()
 
         def result_of_own_run(number: int, shot: int | None) -> Result:
             circuit = listed.circuit(number, programs, shot)
             header = Program(io.BytesIO(circuit.data)).header
-            return self._result_of_run(open_file, shrink, header, circuit.request, runs[number, shot])
+            result_of = partial(self._result_of_run, open_file, shrink, header, circuit.request)
+            own = runs[number, shot]
+            if isinstance(job, Run) or not (policy := policies.get(number)):
+                return result_of(*own)
+            rungs = {run.max_bond: result_of(run) for run in own}
+            names = [within(policy.scope, run.arithmetic or "") for run in own]
+            names += [each.arithmetic for each in rungs.values()]
+            return replace(policy.combine(job.decision.of_circuits[number], rungs), arithmetic=joined(names))
 
         entries = (each for each in self._saved_entries(open_file) if not listed.members[each[0]].is_large)
         for number, member in enumerate(listed.members):
@@ -272,6 +280,20 @@ class Assembly:
             )
             result: Result = shrink(average(results) if len(parts) > 1 else next(results))
             yield result.with_origin(Origin(member.name, point=None if member.shape is None else number))
+
+    def _whole_members(self) -> dict[tuple[int | None, int | None], list[Run]]:
+        """By member and shot: its run, or the rungs that its result needs, once they are all done."""
+        job, whole = self._job, {}
+        done = {run.id: run for run in self._needed_runs()[1:]}
+        for run in done.values():
+            if not run.spec.inputs.probes:
+                whole[run.spec.inputs.member, run.spec.inputs.shot] = [run]
+        if isinstance(job, Job):
+            for circuit, own in job.decision.of_circuits.items():
+                names = [job.runs.get(rung_number(circuit, cap), "") for cap in own.members]
+                if own.is_final and done.keys() >= set(names):
+                    whole[circuit, 0] = [done[name] for name in names]
+        return whole
 
     def _saved_entries(self, open_file: Open) -> Iterator[tuple[int, msgspec.Raw]]:
         """Each member's number and its entry in the file of its batch, in order."""

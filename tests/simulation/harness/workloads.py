@@ -149,7 +149,8 @@ class LadderWorkload:
             each: run_job(program, policy_for(each, Truncation(each.max_bond, update="auto")), request)[0]
             for each in filter(None, [first_ladder, ladder])
         }
-        self.points = self.at(self.results[ladder].settings.max_bond).points
+        self.request, self.result = request, self.results[ladder]
+        self.points = self.at(self.result.settings.max_bond).points
 
 
 class ListWorkload:
@@ -160,7 +161,7 @@ class ListWorkload:
 
     def __init__(self, members, large=()):
         self.members, self.truncation, file = members, members[0].truncation, io.BytesIO()
-        circuits = (ListedCircuit("", each.request, None, each.program_bytes) for each in members)
+        circuits = (ListedCircuit("", each.request, each.ladder, each.program_bytes) for each in members)
         listed = write_list(file, circuits, self.truncation)
         marked = (replace(each, is_large=number in large) for number, each in enumerate(listed.members))
         listed = replace(listed, members=tuple(marked))
@@ -225,7 +226,7 @@ def results_in(batch_file, workload, outline):
 
 
 def untimed_result(result):
-    return replace(result, timing=Timing())
+    return replace(result, timing=Timing(), ladder=tuple(map(untimed_result, result.ladder)))
 
 
 def untimed(point):

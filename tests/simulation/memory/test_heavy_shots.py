@@ -4,7 +4,6 @@ import io
 from collections import Counter
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import OutOfMemory
@@ -15,7 +14,8 @@ from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.tasks import Overran, ReadBegunBatch, RunMember
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import Member, Paused, decode_list
+from bondchain.results.members import Member, Paused
+from bondchain.results.result import Counts, Origin, Timing
 from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
 from tests.frontend.test_lists import bits
@@ -25,7 +25,13 @@ from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
-from tests.simulation.harness.workloads import ListWorkload, ShotsWorkload, Workload, brickwork
+from tests.simulation.harness.workloads import (
+    LadderWorkload,
+    ListWorkload,
+    ShotsWorkload,
+    Workload,
+    brickwork,
+)
 from tests.simulation.harness.world import Breach
 from tests.simulation.test_blame import begin, record_of
 
@@ -123,7 +129,7 @@ def test_every_heavy_shot_that_the_cluster_could_hold_is_run(monkeypatch, why):
         return "is killed for its memory" if heavy_shots_in(task) else None
 
     if why == "too many":
-        monkeypatch.setattr("bondchain.protocol.run.batches.MOST_LARGE_MEMBERS", len(HEAVY_SHOTS) - 1)
+        monkeypatch.setattr("bondchain.results.members.MOST_LARGE_MEMBERS", len(HEAVY_SHOTS) - 1)
     if why == "a sorted copy":
         monkeypatch.setattr("bondchain.results.members.needs_sorted_copy", lambda *_: True)
     with scene(machine_count=3) as cluster:
@@ -180,22 +186,39 @@ def test_circuits_that_are_all_too_heavy_for_one_small_node_move_to_the_others(m
         assert cluster.run.attempt > 1 and not cluster.run.spec.outline.shots_apart
 
 
-@STILL_OPEN
-def test_a_heavy_circuit_of_a_list_that_has_error_bars_is_run_too(monkeypatch):
-    perform, workload = NodeProcess._perform, ListWorkload([Workload(6, brickwork(6, 8), Request())])
-    listed = decode_list(workload.request_bytes)
-    with_bars = replace(listed.members[0], ladder=Ladder((1, workload.truncation.max_bond)))
-    workload.request_bytes = msgpack.encode(replace(listed, members=(with_bars,)))
+@pytest.mark.parametrize("fault", [None, "leaders crash", "a rung is lost"])
+@pytest.mark.parametrize(
+    "ladder", [Ladder((2, 3, 4)), Ladder((4,), 1e-9), Ladder((64,), 1e-3)], ids=["caps", "missed", "met"]
+)
+def test_each_rung_of_a_heavy_circuit_of_a_list_becomes_a_run(monkeypatch, ladder, fault):
+    perform, request = NodeProcess._perform, Request(("Z2",), every_layers=5)
+    members = [LadderWorkload(ladder, 10, brickwork(10, 12), request, seed) for seed in range(4)]
 
     def overrunning(node, task):
-        return Overran(0) if isinstance(task, RunMember) and not task.shots_apart else perform(node, task)
+        is_heavy = isinstance(task, RunMember) and task.number in (1, 3) and not task.shots_apart
+        return Overran(0) if is_heavy else perform(node, task)
+
+    def without_names(result):  # Our arithmetic is made up.
+        rungs = tuple(map(without_names, result.ladder))
+        return replace(result, arithmetic="", timing=Timing(), counts=Counts(), ladder=rungs)
 
     monkeypatch.setattr(NodeProcess, "_perform", overrunning)
-    with scene(machine_count=3) as cluster:
-        size_bytes = cluster.shape.memory_bytes
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        size_bytes, ledger = cluster.shape.memory_bytes, cluster.observer.ledger
         cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
-        cluster.submit_workload(workload, Tuning())
+        cluster.submit_workload(ListWorkload(members), Tuning())
+        for count in range(2, 5) if fault == "leaders crash" else ():
+            cluster.until(lambda count=count: len(ledger.runs) >= count)
+            cluster.crash(cluster.until(cluster.leader))
         cluster.finish()
+        if fault == "a rung is lost":
+            for machine, name in cluster.files(f"r1_{ledger.jobs['r1'].decision.members[-1]}/points/"):
+                machine.volume.rot(name)
+            cluster.until(lambda: ledger.jobs["r1"].phase == "active", within_s=600)
+            cluster.until(lambda: ledger.jobs["r1"].phase == "done")
+        assert {run.spec.inputs.member for run in ledger.runs_in("r1")[1:]} == {1, 3}
+        for found, member in zip(assembled(cluster), members, strict=True):
+            assert bits(without_names(found)) == bits(without_names(member.result.with_origin(Origin(""))))
 
 
 def test_a_shot_that_must_stay_in_one_process_fails_its_job_with_the_way_out(monkeypatch, workload):

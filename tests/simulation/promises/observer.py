@@ -195,7 +195,7 @@ class Observer:
             return workload.at(run.max_bond)
         if inputs.shot is not None and workload.whole:  # Else it is a whole circuit that was set apart.
             return workload.members[inputs.shot]
-        return workload if inputs.is_in_batches else workload.members[inputs.member]
+        return workload if inputs.is_in_batches else workload.members[inputs.member].at(run.max_bond)
 
     def _check_run(self, before, run):
         is_unchanged = before is None or before.spec.inputs == run.spec.inputs

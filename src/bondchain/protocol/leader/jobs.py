@@ -50,8 +50,10 @@ def member_spec(job: Job, member: int) -> Spec:
         return replace(
             spec, gate_count=spec.gate_count - sum(gates for _, gates in spec.outline.large.values())
         )
-    if spec.outline and (apart := spec.outline.numbered_shots_apart.get(member)):
+    if spec.outline and (apart := spec.outline.set_apart_as(member)):
         inputs = replace(spec.inputs, member=apart.member, shot=apart.shot)
+        if apart.ladder:
+            inputs = replace(inputs, truncation=policy.truncation_of(member), probes=True)
         return replace(
             spec, inputs=inputs, site_count=apart.site_count, gate_count=apart.gate_count, outline=None
         )
@@ -67,7 +69,7 @@ class JobController:
     """One for each such job, while a run of it has a controller or the job waits for its policy."""
 
     def __init__(self, job: Job, roster: Roster, emit: Emit) -> None:
-        self._ladder, self._roster, self._clock = job.spec.ladder, roster, roster.clock
+        self._spec, self._roster, self._clock = job.spec, roster, roster.clock
         self.replicator = Replicator(roster)
         self._reading = BackgroundRead(roster.clock, emit)
         self._last: Consultation | None = None
@@ -75,8 +77,8 @@ class JobController:
         self._lacking_count, self._lacking_since_s = 0, 0.0  # Of files that have yet to reach this machine.
 
     def is_for(self, job: Job) -> bool:
-        """A job that has been extended has another policy, and needs another controller."""
-        return job.spec.ladder == self._ladder
+        """A job that is extended or sets a member apart has another policy, and needs another controller."""
+        return (job.spec.ladder, job.spec.outline) == (self._spec.ladder, self._spec.outline)
 
     def decide(self, draft: JobDraft) -> None:
         """Further members wait until the first has begun, and take the arithmetic that it was bound to."""
@@ -157,6 +159,7 @@ def with_shots_apart(draft: Draft | JobDraft) -> Draft | JobDraft:
     if isinstance(draft, JobDraft):
         if job.spec.outline != outline:
             draft.update(spec=replace(job.spec, outline=outline))
+            draft.update(decision=replace(draft.entry.decision, is_final=False))
         return draft
     common = {name: getattr(job, name) for name in LedgerEntry.__struct_fields__}
     entry = Job(**common, runs={SMALL_MEMBERS: job.id}, decision=job.policy.next({}))

@@ -84,12 +84,15 @@ def job_status(
     if isinstance(job, Run):
         return main
     if job.spec.outline:
-        gates_done = sum(run.final_gate_count for run in done_members)
-        gates_done += sum(each.gates_done for each in statuses.values())
+        furthest = Counter[tuple[int | None, int | None]]()  # The rungs of a circuit count only once.
+        for run in runs:
+            own = statuses[run.id].gates_done if run.id in statuses else run.final_gate_count
+            furthest[_shot_of(run)] = max(furthest[_shot_of(run)], own)
+        gates_done = furthest.total()
         # A group counts all its gates, also those of the shots that it leaves out.
         gates_done = max(0, gates_done - sum(each.gate_count for each in job.spec.outline.shots_apart))
         members_done = main.members_done + sum(run.spec.inputs.shot is None for run in done_members)
-        members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], done_members)
+        members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], runs)
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
@@ -291,9 +294,14 @@ def _count_small_members(saved: Saved, outline: ListOutline) -> int:
     )
 
 
-def _count_groups_that_wait(outline: ListOutline, saved: Saved, done: Sequence[Run]) -> int:
+def _shot_of(run: Run) -> tuple[int | None, int | None]:
+    return run.spec.inputs.member, run.spec.inputs.shot
+
+
+def _count_groups_that_wait(outline: ListOutline, saved: Saved, runs: Sequence[Run]) -> int:
     """Those that are saved, but for a shot that was set apart."""
-    done_shots = {(run.spec.inputs.member, run.spec.inputs.shot) for run in done}
+    done_shots = {_shot_of(run) for run in runs if run.phase == "done"}
+    done_shots -= {_shot_of(run) for run in runs if run.phase in ("active", "failed")}
     groups = {each.member for each in outline.shots_apart if (each.member, each.shot) not in done_shots}
     return sum(any(group in range(*each.batch) for each in saved.batches) for group in groups)
 

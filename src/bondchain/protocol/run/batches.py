@@ -43,7 +43,7 @@ from bondchain.protocol.run.quarantine import Loss
 from bondchain.protocol.run.stalls import Stall, name_some, why_not_loadable, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent
 from bondchain.protocol.run.timeline import Timeline
-from bondchain.results.members import MOST_LARGE_MEMBERS, MemberList, ShotApart
+from bondchain.results.members import MemberList, ShotApart, are_too_many
 from bondchain.system.rate import MovingRate
 
 BATCHES_PER_NODE = 3  # One runs, one is being saved, and one waits, so that no thread waits for the leader.
@@ -235,7 +235,7 @@ class BatchController(Controller):
             member = self._members[number]
             each_shot = (ShotApart.of(number, member, shot) for shot in shots)
             new = [each for each in each_shot if each not in outline.shots_apart]
-            if new and member.can_be_spread and len(outline.shots_apart) + len(new) <= MOST_LARGE_MEMBERS:
+            if new and member.can_be_spread and not are_too_many([*outline.shots_apart, *new]):
                 outline = replace(outline, shots_apart=(*outline.shots_apart, *new))
                 draft.update(spec=replace(spec, outline=outline))
                 return True
