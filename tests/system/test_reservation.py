@@ -7,6 +7,7 @@ from threading import Barrier
 import pytest
 
 from bondchain.errors import BadInput, OutOfMemory
+from bondchain.protocol.failures import classify
 from bondchain.system import memory
 from bondchain.system.claims import claim, granting, spend
 from bondchain.system.memory import Budget, ensure_room
@@ -99,3 +100,26 @@ def test_small_pieces_may_fill_the_reserve_but_not_pass_the_limit(monkeypatch, w
             with granting(0, lambda least_bytes, most_bytes: min(most_bytes, ensure_room(least_bytes))):
                 task()
     assert held_bytes[0] <= 384 * MIB
+
+
+def test_a_task_whose_allocation_fails_once_begins_again_with_all_the_room(held):
+    budget, grants = Budget(10 * GIB), []
+
+    def task():
+        grants.append(claim(GIB))
+        if len(grants) == 1:
+            raise MemoryError
+        return "done"
+
+    assert Reservation(budget, GIB).run(task) == "done"
+    assert grants == [GIB, 10 * GIB] and budget.reserve_at_once(10 * GIB)
+
+
+def test_a_task_that_needs_more_than_it_claims_and_than_there_is_counts_as_too_large(held, monkeypatch):
+    def task():
+        raise MemoryError
+
+    monkeypatch.setattr(memory, "total_bytes", lambda: 10 * GIB)
+    with pytest.raises(OutOfMemory) as refusal:
+        Reservation(Budget(10 * GIB), 2 * GIB).run(task)
+    assert classify(refusal.value).kind == "too large"

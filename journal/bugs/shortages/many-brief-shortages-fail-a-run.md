@@ -19,3 +19,5 @@ No rule of the leader's can do better. For as long as the shortages last, it hea
 **Tests.** The two "at the last moment" in `tests/system/test_memory.py`. And "many brief shortages" in `tests/simulation/memory/test_passing_shortages.py`, which was expected to fail.
 
 **The ending.** With [the table](../../surviving/escalation.md) the leader fails neither run. After 16 brief shortages that gain no ground, at most 4 s apart, a run is set aside. The healthy one finishes at a later try, and the other costs nobody a node. The test passes as it was written.
+
+Since then [a node measures again](brief-shortages-set-a-healthy-run-aside.md), and brief shortages set no run aside.

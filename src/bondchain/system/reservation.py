@@ -3,6 +3,9 @@
 A task never waits while it holds memory. If tasks did, each could take a part of what it needs until none
 could go on, and a run that fits would be refused. So one that cannot have its claim at once is given up,
 which frees all that it has made. It then waits for the whole amount, and begins again.
+
+So does one whose allocation fails, since nobody knows how large that was. It waits to be alone, and gets all
+the room that is measured then. If it fails again, that room is too little.
 """
 
 from collections.abc import Callable
@@ -10,11 +13,14 @@ from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import TypeVar
 
 from bondchain.errors import OutOfMemory
-from bondchain.system.claims import granted_bytes, granting
+from bondchain.system.claims import UNLIMITED_BYTES, granted_bytes, granting
 from bondchain.system.memory import Budget
 from bondchain.system.shortage import is_for_lack_of_memory
 
 T = TypeVar("T")
+
+# A task for which all the room was too little is taken to need so many times that. Measurements vary less.
+CLEARLY_MORE = 1.05
 
 
 class _MustWait(Exception):
@@ -58,9 +64,11 @@ class Reservation:
                 with suppress(_MustWait), granting(self._granted_bytes, self._ask):
                     return task()
             except Exception as error:
-                if is_for_lack_of_memory(error) and not isinstance(error, OutOfMemory):
-                    raise self._budget.refusal(self._reserved_bytes) from None  # Others were quicker.
-                raise
+                if isinstance(error, OutOfMemory) or not is_for_lack_of_memory(error):
+                    raise
+                if self._most_bytes >= UNLIMITED_BYTES:
+                    raise self._budget.refusal(int(CLEARLY_MORE * self._reserved_bytes)) from None
+                self._most_bytes = UNLIMITED_BYTES
             finally:
                 self._budget.release(self._reserved_bytes)
 

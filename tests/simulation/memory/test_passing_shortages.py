@@ -106,8 +106,9 @@ def test_a_run_that_needs_the_memory_of_a_sick_machine_gets_it_once_that_is_well
         cluster.finish()
 
 
-def test_many_brief_shortages_in_one_batch_of_gates_cost_only_time(monkeypatch):
-    miss_memory(monkeypatch, lambda node, attempt, place: attempt <= 8)
-    with scene(machine_count=1) as cluster:
+@pytest.mark.parametrize(("count", "machine_count"), [(8, 1), (16, 1), (40, 1), (40, 3)])
+def test_many_brief_shortages_in_one_batch_of_gates_cost_only_time(monkeypatch, count, machine_count):
+    miss_memory(monkeypatch, lambda node, attempt, place: attempt <= count)
+    with scene(machine_count=machine_count) as cluster:
         cluster.submit()
         cluster.finish()

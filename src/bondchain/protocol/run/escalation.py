@@ -17,7 +17,8 @@ A run is *failed* only on direct proof:
   that could help, in a layout that was even in bytes (placement/memory.py).
 
 When nothing is left to try but the evidence is weaker, the run is *set aside*. What machines or other
-programs do is no evidence at all: for that, a run is tried again however long it takes.
+programs do is no evidence at all, nor is a shortage that has passed when the node measures. For those, a run
+is tried again however long it takes.
 """
 
 import math
@@ -64,7 +65,7 @@ RULES: dict[Kind | None, Rule] = {
     "crowded":     Rule(Level.WATCHED,   Level.ELSEWHERE, NEVER,    LONG_PAUSE_S),
     "squeezed":    Rule(Level.ALONE,     Level.ELSEWHERE, NEVER,    LONG_PAUSE_S),
     "too large":   Rule(Level.ALONE,     Level.ALONE,     PATIENCE, 0.0),
-    "brief":       Rule(Level.ALONE,     Level.ALONE,     PATIENCE, SHORT_PAUSE_S),
+    "brief":       Rule(Level.ALONE,     Level.ALONE,     NEVER,    SHORT_PAUSE_S),
     "unexplained": Rule(Level.WATCHED,   Level.ALONE,     5,        SHORT_PAUSE_S),
     "oom kill":    Rule(Level.ELSEWHERE, Level.ELSEWHERE, 5,        SHORT_PAUSE_S),
     "crash":       Rule(Level.ELSEWHERE, Level.ELSEWHERE, 3,        LONG_PAUSE_S),
