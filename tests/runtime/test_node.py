@@ -1,4 +1,4 @@
-"""What a node's process does when it is refused memory outside a task."""
+"""What a node's process does when it is refused memory."""
 
 import threading
 from functools import partial
@@ -6,9 +6,13 @@ from unittest.mock import Mock
 
 import pytest
 
+from bondchain.errors import OutOfMemory
 from bondchain.protocol.effects import Send, Tick
+from bondchain.protocol.failures import classify
+from bondchain.protocol.tasks import ComputeTask
 from bondchain.runtime.net import peers
 from bondchain.runtime.node import NodeProcess
+from bondchain.system import memory
 from tests.runtime.net.test_peers import ORDERS, SENDER, envelope
 
 
@@ -39,6 +43,24 @@ def test_no_memory_to_write_a_message_only_ends_its_stream(monkeypatch):
     peer._unsent.append(memoryview(b"the rest of a message"))
     peer.flush()
     assert stream.socket.close.called
+
+
+@pytest.mark.parametrize("limit", ["_address_limit", "total_bytes"])
+def test_a_limit_that_is_lowered_is_not_held_against_the_jobs_that_came_before(process, monkeypatch, limit):
+    def kind_of_refusal(run):
+        with pytest.raises(OutOfMemory) as refusal:
+            NodeProcess._perform(process, ComputeTask(run=run))
+        return classify(refusal.value).kind
+
+    def refuse(*_):
+        raise OutOfMemory(2**29, 2**20, 2**30, False)
+
+    process._first_limits, process._perform_noted = memory.FirstLimits(), refuse
+    assert kind_of_refusal("r1") == "too large"
+    with monkeypatch.context() as lowered:
+        lowered.setattr(memory, limit, lambda: 2**30)
+        assert list(map(kind_of_refusal, ["r1", "r1_64", "r2"])) == ["squeezed", "squeezed", "too large"]
+    assert kind_of_refusal("r1") == "too large"
 
 
 @pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)

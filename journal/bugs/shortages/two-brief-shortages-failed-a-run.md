@@ -16,4 +16,4 @@ Otherwise five attempts must get no further, with pauses between them, as for ki
 
 **Cost.** A run whose tasks need more than they declare may take four more attempts to fail, and 7 s of pauses. A failure has one more field, with a default.
 
-**Limits.** [Five brief shortages](many-brief-shortages-fail-a-run.md) with no layer gained between them cannot be told from such a task. A limit on the node's address space [counts as its size](what-was-no-bug.md), even if it is lowered only for a while.
+**Limits.** [Five brief shortages](many-brief-shortages-fail-a-run.md) with no layer gained between them cannot be told from such a task. A limit on the node's address space [counts as its size](what-was-no-bug.md), even if it is lowered only for a while. [Both](brief-shortages-set-a-healthy-run-aside.md) have been [mended since](a-lowered-limit-failed-a-run.md).

@@ -4,7 +4,7 @@
 
 **A limit on a node's address space is lowered for a while, and a run that no longer fits is failed.** That limit is one of the three that define a node's size (docs/operating.md).
 Nothing says that whoever lowered it will raise it again. "outgrows the memory" in `tests/faults/scenes/test_blame.py` lowers it under a running node, and requires the failure.
-Other programs' memory is another matter, and fails no run.
+Other programs' memory is another matter, and fails no run. We have since [changed our mind for a run that was under way](a-lowered-limit-failed-a-run.md).
 
 **With 10 to 30 s for each message, a run that needs every node does not end.** Its nodes then fall silent and answer by turns. In 1,500 s it was never failed, and it ended 5 s after the network had healed.
 It is paused while a node is silent, which was a third of the time or more. In between it counts as running, and warns that no checkpoint can be saved. With 2.5 to 7.5 s it ends, in ten minutes.

@@ -36,6 +36,7 @@ from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
+from bondchain.protocol.names import job_of
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import (
     ComputeTask,
@@ -43,6 +44,7 @@ from bondchain.protocol.tasks import (
     HoldWork,
     LoadSites,
     ReadBegunBatch,
+    RunMember,
     Task,
     TaskDone,
 )
@@ -58,7 +60,14 @@ from bondchain.runtime.net.stream import GuestLimit, Service, StreamListener, Tr
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
-from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, room_bytes, threads_that_fit
+from bondchain.system.memory import (
+    Budget,
+    FirstLimits,
+    free_unused_memory,
+    limit_heaps,
+    room_bytes,
+    threads_that_fit,
+)
 from bondchain.system.reservation import Reservation
 from bondchain.system.supervisor import (
     StopNotice,
@@ -124,6 +133,7 @@ class NodeProcess:
             is_port_kept=is_port_kept,
         )
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes, pool.stop), 0.0
+        self._first_limits = FirstLimits()
         pool.is_wanted = True
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._free_memory_at_s = math.inf
@@ -362,7 +372,13 @@ class NodeProcess:
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)
         noted = partial(self._perform_noted, task, task.place)
-        return reservation.run(noted, partial(self._waiting, task), task.is_slight)
+        self._first_limits.note(job := job_of(task.run))
+        try:
+            return reservation.run(noted, partial(self._waiting, task), task.is_slight)
+        except OutOfMemory as refusal:
+            if not isinstance(task, RunMember):  # That had better be set apart than wait.
+                self._first_limits.excuse(job, refusal)
+            raise
 
     def _perform_noted(self, task: Task, place: ProgramPlace | None) -> object:
         if task.watch.is_stopped:  # While it waited for its memory.

@@ -15,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,6 +40,7 @@ HEAP_ADDRESS_BYTES = 64 * 2**20
 THREAD_ADDRESS_BYTES = 72 * 2**20  # A stack, and the scratch memory of BLAS and of our kernel.
 HEAPS_SHARE, THREADS_SHARE = 1 / 16, 1 / 4  # The most that they may take of what that limit leaves.
 LEAST_NODE_BYTES = 384 * 2**20  # An idle node holds about a third of this, and sets another third aside.
+REMEMBERED_JOBS = 4096  # Far more than come to a node between two attempts at one run.
 _M_ARENA_MAX = -8  # For mallopt.
 
 
@@ -326,6 +327,24 @@ class Budget:
 
     def _used_bytes(self) -> int:
         return max(0, _resident_bytes() - self._idle_bytes) + self._children_bytes()
+
+
+class FirstLimits:
+    """The limits under which each job came to this node. Whoever has lowered one since may raise it again."""
+
+    def __init__(self) -> None:
+        self.note = lru_cache(REMEMBERED_JOBS)(lambda job: _changeable_limits())
+
+    def excuse(self, job: str, refusal: OutOfMemory) -> None:
+        """If a limit has been lowered, the refusal is no more the job's fault than other programs are."""
+        if any(now < first for now, first in zip(_changeable_limits(), self.note(job), strict=True)):
+            refusal.is_squeezed = True
+            refusal.args = (f"{refusal}, as the node's limit was lowered after the job began",)
+
+
+def _changeable_limits() -> tuple[int, int]:
+    limit = _address_limit()
+    return 2**62 if limit == resource.RLIM_INFINITY else limit, total_bytes()
 
 
 class _HeapStatistics(ctypes.Structure):
