@@ -21,6 +21,7 @@ from bondchain.mps import writer
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.members import ListedCircuit, write_list
+from bondchain.runtime.members import MemberPool
 
 ANGLES = ParameterVector("a", 4)
 
@@ -185,11 +186,15 @@ def test_an_exported_circuit_takes_its_values_in_the_order_of_the_original():
     assert [with_program(each).data for each in exported] == [with_program(each).data for each in original]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/members/a-heavy-shot-cannot-be-spread.md")
 def test_a_point_that_outgrows_its_node_can_become_an_ordinary_run():
     circuit = efficient_su2(4, reps=1)
-    listed = write_list(io.BytesIO(), compiled(circuit, points_for(circuit)), Truncation(8))
-    assert all(member.can_be_spread for member in listed.members)
+    points = compiled(circuit, points_for(circuit))
+    assert all(member.can_be_spread for member in write_list(io.BytesIO(), points, Truncation(8)).members)
+    workers = MemberPool()
+    try:
+        assert list(map(workers.compile, points)) == [with_program(each).data for each in points]
+    finally:
+        workers.stop()
 
 
 def with_gathered_phase(field):

@@ -25,17 +25,14 @@ all shots of one group apart, which is the first of those under way. One by one 
 though they can hold it together. It is now set apart as a group of one shot, unless there is a larger node to which the list can move.
 See `test_a_heavy_circuit_of_a_list_becomes_a_run_too` and the test after it. Its entry in a batch's file is then `[0]`.
 
-**Three cases are still open.** In each the job is failed although the cluster could hold the member, and keeps its saved batches.
-`test_every_heavy_shot_that_the_cluster_could_hold_is_run` and `test_a_point_that_outgrows_its_node_can_become_an_ordinary_run` show them, and are expected to fail.
+**Two cases are still open.** In each the job is failed although the cluster could hold the member, and keeps its saved batches.
+`test_every_heavy_shot_that_the_cluster_could_hold_is_run` shows them, and is expected to fail.
 
 - A job has at most 1,024 such runs. Each has an entry in the ledger, through which the leader goes at every tick, and all are named in the job's own entry.
   We tried a ledger without that limit. With 16,384 runs one look at the job took the leader 0.2 s. With 131,072 it took 1.1 s, and the job's entry had 3.6 MB.
 - A shot whose entropies need a sorted copy stays on one node, since only one process can make that copy (`reference/sorted_copy.py`).
   A spread run has no way to apply gates to a copy. Running the shot in the given order instead would draw other outcomes, and so change the result with the nodes' memory.
-- A point of a sweep that travels as its angles stays on one node, as an ordinary run has a program that the leader can read. [A member with a ladder](a-heavy-circuit-with-error-bars-failed-its-list.md) no longer does.
 
-**[The table](../../surviving/escalation.md) closes none of the three.** The node has measured the shortage and no run can be made of the member, so the job is still failed, with the way out. Setting it aside would only repeat that attempt.
-One shortcut for sweeps was argued, and not built: the leader and each node compile the point for themselves. But the leader would compile a user's shape outside the confined worker, and with another release or processor it could get other gates than its nodes.
-What is needed is that the member's node writes its program out, and that this is saved as an input.
-A result that is fetched after an upgrade needs that very program's header too, so a digest of it would not do.
-Compiling every point at submission, whenever the model says that one may be heavy, was argued as well. The model goes by the cap, so sweeps that now run from one shape would take minutes to be confirmed, or pass the limits on a job's size.
+**[The table](../../surviving/escalation.md) closes neither.** The node has measured the shortage and no run can be made of the member, so the job is still failed, with the way out. Setting it aside would only repeat that attempt.
+
+[A member with a ladder](a-heavy-circuit-with-error-bars-failed-its-list.md) and [a point of a sweep](a-heavy-point-failed-its-sweep.md) were a third case, which is fixed.

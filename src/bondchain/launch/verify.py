@@ -232,7 +232,9 @@ def _check_files(run: Run, saved: Saved, sound: dict[str, Path], check_result: C
         if (member := run.spec.inputs.member) is None:
             program = Program(program_file)
         else:
-            program = Program(io.BytesIO(decode_list(list_file.read()).circuit(member, program_file).data))
+            program = Program(
+                io.BytesIO(decode_list(list_file.read()).circuit_of_run(member, program_file).data)
+            )
         for manifest in saved.manifests:
             check_result.checkpoint_count += 1
             check_result.breaches += _check_manifest(manifest, program, sound)
@@ -269,7 +271,7 @@ def _check_copies(
     sound: dict[str, Path] = {}
     faults = []
     needs_inputs = run.id == job.id and job.phase in ("active", "done")
-    inputs = [name for name in run.input_names if needs_inputs or name in saved.copies]
+    inputs = [name for name in run.kept_inputs if needs_inputs or name in saved.copies]
     begun = [each.file for each in saved.begun]
     for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files, *begun]):
         machines = set(saved.copies.get(name, ()))

@@ -133,7 +133,7 @@ class Draft(_EntryDraft[Run]):
         """Change what is saved, and forget the copies of files that are no longer part of it."""
         saved = replace(self.saved, **fields)
         known = {**saved.copies, **(copies or {})}
-        names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
+        names = [*self.run.kept_inputs, *files_of(saved.manifests), *saved.point_files]
         names += [each.file for each in saved.begun]
         saved = replace(saved, copies={name: known[name] for name in names if name in known})
         saved = replace(saved, furthest_layer=max(saved.furthest_layer, saved.newest_layer))
@@ -317,7 +317,7 @@ class JobDraft(_EntryDraft[Job]):
     @property
     def has_whole_result(self) -> bool:
         """It could be done at once, as it was before, though perhaps without its state."""
-        if not self.runs[0].has_inputs(self.entry.program_and_request):
+        if not self.runs[0].has_inputs(self.entry.inputs_of_result):
             return False
         if (form := self.entry.finished_form) is None:
             return self.are_done(self.entry.decision)

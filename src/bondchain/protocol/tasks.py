@@ -374,6 +374,14 @@ class OpenProgram(Task):
     inputs: Inputs
 
 
+class CompilePoint(Task):
+    """Compile this point of a sweep, and write it among the job's inputs. Gives a `PointProgram`."""
+
+    names: list[str]  # As in `OpenProgram`.
+    number: int
+    arithmetic: str  # The job's.
+
+
 class Consultation(NamedTuple):
     """What a job's policy has decided, and all that makes asking it again cheaper."""
 

@@ -55,6 +55,7 @@ class TurnOrder(NamedTuple):
     time_s: float = math.inf
     memory_bytes: int = 2**62  # Beyond what it has when it is idle.
     start_shards: Iterable[bytes] = ()  # They follow the order one by one, unless the worker has them.
+    only_compiles: bool = False  # The result of each point is then its program.
 
 
 class WorkerReply(Struct):

@@ -15,6 +15,7 @@ shot if those are large, and else a group of them. The result does not depend on
 A shot of a group may turn out to need more memory than a node has. It is then *set apart*: it becomes an
 ordinary run, which can be spread over nodes, and its group goes on without it. A small member that is a whole
 circuit is set apart in the same way, as if it were a group of one shot. Each rung of its ladder is a run.
+A point of a sweep first gets a program of its own: see protocol/leader/point_programs.py.
 """
 
 import io
@@ -104,7 +105,7 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     @property
     def can_be_spread(self) -> bool:
         """Could it, or each of its shots or rungs, be an ordinary run?"""
-        return not self.needs_one_process and self.shape is None
+        return not self.needs_one_process
 
 
 class ListedCircuit(NamedTuple):
@@ -119,16 +120,32 @@ class ListedCircuit(NamedTuple):
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are to be left out.
 
 
+class PointProgram(Struct, frozen=True, array_like=True):
+    """That of a sweep's point which has been set apart."""
+
+    content: str  # Of its file, which lies among the job's inputs.
+    site_count: int
+    gate_count: int
+    compiled_with: str  # The arithmetic, unless it is the job's.
+
+
 class ShotApart(Struct, frozen=True, array_like=True):
     member: int  # Its group.
     shot: int  # Among all those of its circuit.
     site_count: int
     gate_count: int
     ladder: Ladder | None = None
+    is_point: bool = False
+    program: PointProgram | None = None
+
+    @property
+    def awaits_program(self) -> bool:
+        return self.is_point and self.program is None
 
     @classmethod
     def of(cls, number: int, member: Member, shot: int) -> "ShotApart":
-        return cls(number, shot, member.site_count, member.gate_count // len(member.shots), member.ladder)
+        gate_count, is_point = member.gate_count // len(member.shots), member.shape is not None
+        return cls(number, shot, member.site_count, gate_count, member.ladder, is_point)
 
 
 def are_too_many(apart: Iterable[ShotApart]) -> bool:
@@ -173,6 +190,12 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         first, count = (member.first_shot, member.shot_count) if shot is None else (shot, 1)
         request = replace(whole.request, shots=count, trajectory=first)
         return whole._replace(request=request, is_of_shots=True)
+
+    def circuit_of_run(self, number: int, file: IO[bytes], shot: int | None = None) -> ListedCircuit:
+        """The same for a member's own run, whose program this file is. That of a point has nothing else."""
+        if self.members[number].shape is None:
+            return self.circuit(number, file, shot)
+        return self.circuit(number, io.BytesIO())._replace(data=file.read(), shape=b"")
 
     def circuits(self, file: IO[bytes]) -> Iterator[ListedCircuit]:
         """As they were given to `write_list`."""
@@ -319,7 +342,8 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
 
     def is_large(member: Member) -> bool:
         limit_s = min(worth_a_run_s, LARGE_SHOT_FROM_S if member.shot_count else LARGE_FROM_S)
-        return member.cost_s > limit_s and member.can_be_spread and not member.ladder
+        is_ready_to_run = member.can_be_spread and not member.ladder and member.shape is None
+        return member.cost_s > limit_s and is_ready_to_run
 
     marked = [replace(each, is_large=is_large(each)) for each in members]
     if sum(member.shot_count or 1 for member in marked if member.is_large) > MOST_LARGE_MEMBERS:
@@ -395,12 +419,13 @@ class ListOutline(Struct, frozen=True):
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:
         """Those that are one run each. As members of the job, they have numbers after those of the list."""
-        return {at: each for at, each in enumerate(self.shots_apart, self.member_count) if not each.ladder}
+        numbered = enumerate(self.shots_apart, self.member_count)
+        return {at: each for at, each in numbered if not (each.ladder or each.awaits_program)}
 
     @property
     def ladders_apart(self) -> dict[int, ShotApart]:
-        """The others, by their places in the list."""
-        return {each.member: each for each in self.shots_apart if each.ladder}
+        """Those whose rungs are runs, by their places in the list."""
+        return {each.member: each for each in self.shots_apart if each.ladder and not each.awaits_program}
 
     def set_apart_as(self, member: int) -> ShotApart | None:
         """What this member of the job computes, unless it was a run from the start."""

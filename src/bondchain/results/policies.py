@@ -239,7 +239,8 @@ class CircuitList(Policy):
         others = [part for part in parts if not part.is_final]
         needed = [part for part in parts if part.is_final] + others[:LARGE_MEMBERS_AT_ONCE]
         members = sorted(member for part in needed for member in part.members)
-        return Decision((SMALL_MEMBERS, *members), not others, of_circuits=of_circuits)
+        is_final = not (others or any(each.awaits_program for each in self._outline.shots_apart))
+        return Decision((SMALL_MEMBERS, *members), is_final, of_circuits=of_circuits)
 
     def _next_of_circuits(self, points: PointsByMember) -> dict[int, Decision]:
         by_cap: dict[int, dict[int, Sequence[Point]]] = {circuit: {} for circuit in self._of_circuits}

@@ -170,6 +170,15 @@ class MemberPool:
             self._put_back(worker)
             return result
 
+    def compile(self, point: ListedCircuit) -> bytes:
+        """The program of a sweep's point. A worker that dies is an OSError."""
+        try:
+            program = self.run(point, Truncation(1), TurnOrder(only_compiles=True))
+        except (WorkerDied, RunFailed) as error:
+            raise OSError(f"the process that compiled {point.name} has failed: {error}") from None
+        assert isinstance(program, bytes)
+        return program
+
     def run_all(
         self,
         listed: MemberList,

@@ -29,6 +29,7 @@ from bondchain.protocol.files import (
     Listing,
     begun_folder,
     checkpoint_folder,
+    folder_of,
     input_name,
     is_input,
     point_suffix,
@@ -45,6 +46,7 @@ from bondchain.readout import step_queue
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.members import (
     BRA_FOLLOWS,
     MemberRunner,
@@ -53,8 +55,9 @@ from bondchain.reference.members import (
     with_only_ended_shots,
 )
 from bondchain.reference.start import read_bra, read_start
+from bondchain.results.arithmetic import Scope, within
 from bondchain.results.compact import compacted
-from bondchain.results.members import ListedCircuit, MemberList, Paused
+from bondchain.results.members import ListedCircuit, MemberList, Paused, PointProgram
 from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnOverran, pool
@@ -151,6 +154,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             return _read_list(list_name, disk, with_requests=False)
         case tasks.OpenProgram(names, inputs):
             return _open_program(names, inputs, disk)
+        case tasks.CompilePoint():
+            return _compile_point(task, disk)
         case tasks.ConsultPolicy():
             return _consult_policy(task, disk)
         case _:
@@ -338,13 +343,24 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
     if inputs.member is not None:
         with disk.open(program_name) as file:
             listed = _read_list(request_name, disk)
-            circuit = listed.circuit(inputs.member, file, inputs.shot)
+            circuit = listed.circuit_of_run(inputs.member, file, inputs.shot)
         program, request = Program(io.BytesIO(circuit.data)), circuit.request
     else:
         with disk.open(request_name) as file:
             request = msgspec.msgpack.decode(file.read(), type=Request)
         program = Program(disk.open(program_name))
     return program, replace(request, probes=request.probes or inputs.probes)
+
+
+def _compile_point(task: tasks.CompilePoint, disk: Disk) -> PointProgram:
+    angles_name, list_name = task.names
+    with disk.open(angles_name) as file:
+        point = _read_list(list_name, disk).circuit(task.number, file)
+    data, arithmetic = pool.compile(point), own_arithmetic(Scope.COMPILER)
+    header = Program(io.BytesIO(data)).header
+    name = disk.write(folder_of(angles_name), ".program", lambda file: file.write(data))
+    other_arithmetic = "" if arithmetic == within(Scope.COMPILER, task.arithmetic) else arithmetic
+    return PointProgram(content_of(name), header.site_count, header.gate_count, other_arithmetic)
 
 
 def consult_afresh(task: tasks.ConsultPolicy, disk_root: Path) -> Decision:
@@ -360,7 +376,10 @@ def _consult_policy(
     if earlier is None:
         for circuit, own in policy.of_circuits().items() or [(None, policy)]:
             inputs = replace(job.spec.inputs, member=circuit, probes=own.needs_probes)
-            program, request = _open_program(job.program_and_request, inputs, disk)
+            names = job.program_and_request
+            if circuit is not None:
+                names[0] = job.point_programs.get(circuit, names[0])
+            program, request = _open_program(names, inputs, disk)
             own.study(program.header, request)
     first_error = None
     for name in sorted(task.files - read.keys()):

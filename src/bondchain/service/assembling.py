@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import IO, Any, TypeVar, cast
@@ -118,7 +118,8 @@ class Assembly:
     @property
     def programs(self) -> list[str]:
         is_all_in_batches = self._job.spec.outline and len(self._needed_runs()) == 1
-        return [] if is_all_in_batches else [self._program_name]
+        names = (run.program_and_request[0] for run in self._needed_runs())
+        return [] if is_all_in_batches else list(dict.fromkeys([self._program_name, *names]))
 
     @property
     def is_laborious(self) -> bool:
@@ -211,12 +212,14 @@ class Assembly:
             replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
             counts,
         )
-        shrunk: Result = shrink(self._with_compilers_arithmetic(_with_changes(result, _changes_of(run))))
+        shrunk: Result = shrink(
+            self._with_compilers_arithmetic(_with_changes(result, _changes_of(run)), run.spec.compiled_with)
+        )
         return shrunk
 
-    def _with_compilers_arithmetic(self, result: Result) -> Result:
+    def _with_compilers_arithmetic(self, result: Result, of_point: str = "") -> Result:
         """Equal fingerprints must mean equal bits, so one that has shaped the program is named too."""
-        compiled_with = self._job.spec.compiled_with
+        compiled_with = joined([self._job.spec.compiled_with, of_point])
         if not (result.arithmetic and compiled_with):
             return result
         return replace(result, arithmetic=joined([result.arithmetic, compiled_with]))
@@ -244,10 +247,11 @@ class Assembly:
         If the job has had several arithmetics, those of each small member are noted in `named`.
         """
         runs, job = self._whole_members(), self._job
-        policies = job.policy.of_circuits()
+        policies, of_points = job.policy.of_circuits(), job.point_programs
 
         def result_of_own_run(number: int, shot: int | None) -> Result:
-            circuit = listed.circuit(number, programs, shot)
+            with open_file(of_points[number]) if number in of_points else nullcontext(programs) as file:
+                circuit = listed.circuit_of_run(number, file, shot)
             header = Program(io.BytesIO(circuit.data)).header
             result_of = partial(self._result_of_run, open_file, shrink, header, circuit.request)
             own = runs[number, shot]

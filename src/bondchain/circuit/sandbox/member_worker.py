@@ -130,9 +130,11 @@ def _run(
 
     def outcome_of(circuit: ListedCircuit) -> bytes | Paused:
         nonlocal runner
+        if order.only_compiles:
+            return with_program(circuit).data
         runner = _runner_for(truncation, tuple(order.start_shards))
         runner.check_room = limits.check_room
-        compiled = _compiled(circuit) if circuit.shape else circuit
+        compiled = _compiled(circuit) if circuit.shape and not circuit.shots_apart else circuit
         outcome = runner.take_turn(compiled, order.bookmark, limits.is_time_up)
         return outcome if isinstance(outcome, Paused) else bytes(packed(outcome))
 

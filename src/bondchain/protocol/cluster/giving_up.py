@@ -53,7 +53,7 @@ def give_up(draft: Draft, lost: set[str]) -> None:
         points=later_points,
         batches=tuple(each for each in saved.batches if each.file in lost),
         begun=tuple(each for each in saved.begun if each.file in lost),
-        inputs=tuple(name for name in dict.fromkeys(run.input_names) if name in lost),
+        inputs=tuple(name for name in dict.fromkeys(run.kept_inputs) if name in lost),
     )
     for manifest in retired.manifests:
         draft.record("retired", gate_index=manifest.gate_index, reason=fault(manifest))

@@ -48,9 +48,9 @@ def _parts(ledger: Ledger, name: str) -> dict[SavedPart, dict[str, tuple[str, ..
     files: dict[SavedPart, list[str]] = {}
     if job.phase == "done":
         state = ledger.saved[ledger.main_run(name).id].manifests
-        files = {"result": job.program_and_request + points, "kept state": files_of(state)}
+        files = {"result": job.inputs_of_result + points, "kept state": files_of(state)}
     elif job.phase == "active":
         newest = [file for saved in runs for file in files_of(saved.manifests[:1])]
         newest += [each.file for saved in runs for each in saved.begun]
-        files = {"circuit": job.input_names, "readings": points, "checkpoint": newest}
+        files = {"circuit": job.kept_inputs, "readings": points, "checkpoint": newest}
     return {part: {file: copies[file] for file in own if file in copies} for part, own in files.items()}

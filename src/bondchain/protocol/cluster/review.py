@@ -60,7 +60,7 @@ class Review:
         # The points of a run that is under way would each cost one more commit of all that it has saved.
         results = draft.saved.point_files if draft.run.phase != "active" else []
         deserve_three = {
-            *draft.run.program_and_request,
+            *draft.run.inputs_of_result,
             *draft.run.series_files,
             *draft.run.note_files,
             *results,

@@ -19,6 +19,7 @@
     kept_limits.py  how many jobs and bytes a researcher may keep
     binding.py      which arithmetic a job is bound to
     jobs.py         starting and stopping the members of a job, as its policy asks
+    point_programs.py  compiling the points of a sweep that are set apart
     reads.py        reading files without holding up a tick
     orders.py       turning what is committed into orders for nodes
     containment.py  keeping a bug about one run or machine from stopping the others

@@ -13,6 +13,8 @@ none of this, since it ends with its only run. Nor does a list whose members all
 until a shot of it is set apart.
 """
 
+from typing import Any
+
 import msgspec
 from msgspec.structs import replace
 
@@ -23,6 +25,7 @@ from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import work_name
 from bondchain.protocol.leader.binding import arithmetic_of, those_with_equal_bits
+from bondchain.protocol.leader.point_programs import PointPrograms, points_without_program
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.ledger import (
     Job,
@@ -31,8 +34,9 @@ from bondchain.protocol.ledger import (
     SavedPoint,
     Spec,
 )
-from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task
+from bondchain.protocol.tasks import CompilePoint, Consultation, ConsultPolicy, Task
 from bondchain.readout.point import Point
+from bondchain.results.arithmetic import joined
 from bondchain.results.members import SMALL_MEMBERS
 from bondchain.results.policies import Decision
 from bondchain.schemas.shards import content_of
@@ -54,8 +58,12 @@ def member_spec(job: Job, member: int) -> Spec:
         inputs = replace(spec.inputs, member=apart.member, shot=apart.shot)
         if apart.ladder:
             inputs = replace(inputs, truncation=policy.truncation_of(member), probes=True)
+        if program := apart.program:
+            inputs = replace(inputs, program=program.content)
+            spec = replace(spec, compiled_with=joined([spec.compiled_with, program.compiled_with]))
+        own = program or apart
         return replace(
-            spec, inputs=inputs, site_count=apart.site_count, gate_count=apart.gate_count, outline=None
+            spec, inputs=inputs, site_count=own.site_count, gate_count=own.gate_count, outline=None
         )
     if spec.outline:
         (site_count, gate_count), inputs = spec.outline.large[member], replace(spec.inputs, member=member)
@@ -72,6 +80,7 @@ class JobController:
         self._spec, self._roster, self._clock = job.spec, roster, roster.clock
         self.replicator = Replicator(roster)
         self._reading = BackgroundRead(roster.clock, emit)
+        self._programs = PointPrograms(roster, self.replicator, emit)
         self._last: Consultation | None = None
         self._asked_s = self._rest_until_s = 0.0
         self._lacking_count, self._lacking_since_s = 0, 0.0  # Of files that have yet to reach this machine.
@@ -83,6 +92,7 @@ class JobController:
     def decide(self, draft: JobDraft) -> None:
         """Further members wait until the first has begun, and take the arithmetic that it was bound to."""
         self.replicator.begin()
+        self._programs.provide(draft)
         if draft.entry.phase != "active" or draft.runs[0].run.arithmetic is None:
             return
         if draft.entry.policy.reads_values and not self._has_its_own_policy(draft):
@@ -103,8 +113,10 @@ class JobController:
         known = {node.identity.arithmetic for node in self._roster.nodes.values()}
         return bool(those_with_equal_bits(draft.entry, draft.runs[0].run, known))
 
-    def finish_read(self, task: Task, result: Consultation) -> None:
-        if self._reading.finish(task, result):
+    def finish_read(self, task: Task, result: Any) -> None:
+        if isinstance(task, CompilePoint):
+            self._programs.finish(task, result)
+        elif self._reading.finish(task, result):
             self._last, took_s = result, self._clock.now_s - self._asked_s
             self._rest_until_s = self._asked_s + took_s / POLICY_TIME_SHARE
 
@@ -128,7 +140,7 @@ class JobController:
         files = {point.file for own in saved.values() for point in own}
         unread = sorted(files - last.read.keys() if last else files)
         needed = [work_name(job.id, content_of(file)) for file in unread]
-        needed += [] if last and last.read else job.program_and_request
+        needed += [] if last and last.read else job.inputs_of_result
         lacking = [name for name in needed if not self.replicator.bring(name, roster.own_machine)]
         if len(lacking) != self._lacking_count:
             self._lacking_count, self._lacking_since_s = len(lacking), self._clock.now_s
@@ -184,7 +196,9 @@ def follow_runs(draft: JobDraft) -> None:
     elif failed:
         draft.end("failed", failed[0].run.reason)
     else:
-        if job.phase == "done" and any(each.run.phase == "active" for each in draft.runs):
+        if job.phase == "done" and points_without_program(draft):
+            draft.reopen()
+        elif job.phase == "done" and any(each.run.phase == "active" for each in draft.runs):
             if draft.are_done(job.decision):
                 draft.end_runs("done")  # The result does not need the run that has lost a file.
             else:
@@ -214,7 +228,7 @@ def _carry_out(draft: JobDraft, decision: Decision) -> None:
     for member in decision.members:
         if _start_if_needed(draft, member) and draft.is_full:
             return  # The others begin with a later commit.
-    if draft.are_done(decision):
+    if draft.are_done(decision) and draft.runs[0].has_inputs(draft.entry.inputs_of_result):
         draft.end("done")
 
 

@@ -91,6 +91,7 @@ def job_status(
         gates_done = furthest.total()
         # A group counts all its gates, also those of the shots that it leaves out.
         gates_done = max(0, gates_done - sum(each.gate_count for each in job.spec.outline.shots_apart))
+        gates_done = min(gates_done, job.spec.gate_count)  # A point may have more than a typical one.
         members_done = main.members_done + sum(run.spec.inputs.shot is None for run in done_members)
         members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], runs)
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)

@@ -64,6 +64,7 @@ from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs, with_shots_apart
 from bondchain.protocol.leader.orders import Dispatcher
+from bondchain.protocol.leader.point_programs import points_without_program
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.leader.tidying import Tidier
@@ -397,7 +398,7 @@ class Term:
         """Runs that wait for nodes read no points, so their policy is then asked only if it has news."""
         active = [draft.run.id for draft in job.runs if draft.run.phase == "active"]
         only_waits = bool(active) and not any(name in self.controllers for name in active)
-        has_news = job.entry.has_new_policy or job.has_unjudged_rung
+        has_news = job.entry.has_new_policy or job.has_unjudged_rung or points_without_program(job)
         if job.entry.phase == "active" and (has_news or not only_waits):
             self._job_controller(job.entry.id).decide(job)
         else:

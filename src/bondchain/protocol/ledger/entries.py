@@ -244,6 +244,20 @@ class LedgerEntry(Struct, frozen=True):
         return self.input_names[:2]
 
     @property
+    def point_programs(self) -> dict[int, str]:
+        """By member, the files of the points that were set apart: see leader/point_programs.py."""
+        apart = self.spec.outline.shots_apart if self.spec.outline else ()
+        return {each.member: input_name(self.id, each.program.content) for each in apart if each.program}
+
+    @property
+    def inputs_of_result(self) -> list[str]:
+        return [*self.program_and_request, *self.point_programs.values()]
+
+    @property
+    def kept_inputs(self) -> list[str]:
+        return [*self.input_names, *self.point_programs.values()]
+
+    @property
     def start_shards(self) -> tuple[Shard, ...]:
         start = self.spec.inputs.start
         return tuple(Shard(input_name(self.id, content_of(shard.file)), shard.sites) for shard in start)

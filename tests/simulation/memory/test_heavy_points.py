@@ -1,0 +1,117 @@
+"""A point of a sweep that outgrows its node is compiled once, and becomes an ordinary run."""
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from bondchain.errors import OutOfMemory
+from bondchain.protocol.tasks import Overran, RunMember
+from bondchain.readout.request import Request
+from bondchain.reference.members import MemberRunner
+from bondchain.results.ladder import Ladder
+from bondchain.results.members import ListOutline, decode_list
+from bondchain.runtime.members import pool
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import (
+    LadderWorkload,
+    ListWorkload,
+    Workload,
+    brickwork,
+    untimed_result,
+)
+from tests.simulation.harness.world import Breach
+from tests.simulation.memory.test_heavy_shots import assembled
+
+HEAVY_POINTS = 1, 3
+
+
+def sweep_of(members):
+    """Its made-up angles are the bytes of each program, backwards."""
+    workload = ListWorkload(members)
+    listed = decode_list(workload.request_bytes)
+    points = tuple(replace(each, shape=0) for each in listed.members)
+    listed = replace(listed, members=points, shapes=(b"shape",))
+    workload.request_bytes, workload.outline = msgpack.encode(listed), ListOutline.of(listed)
+    workload.program_bytes = b"".join(each.program_bytes[::-1] for each in members)
+    return workload
+
+
+def members_with(ladder):
+    places, request = brickwork(8, 10), Request(("Z2",))
+    if ladder:
+        return [LadderWorkload(ladder, 8, places, request, seed) for seed in range(4)]
+    return [Workload(8, places, request, seed=seed) for seed in range(4)]
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    perform = NodeProcess._perform
+
+    def overrunning(node, task):
+        is_heavy = isinstance(task, RunMember) and task.number in HEAVY_POINTS and not task.shots_apart
+        return Overran(0) if is_heavy else perform(node, task)
+
+    def run(point, truncation, *_):
+        circuit = point._replace(data=point.data[::-1], shape=b"")
+        outcome = MemberRunner(truncation).take_turn(circuit, b"", lambda: False)
+        return msgpack.encode(outcome if point.shots_apart else untimed_result(outcome))
+
+    monkeypatch.setattr(NodeProcess, "_perform", overrunning)
+    monkeypatch.setattr(pool, "run", run)
+    monkeypatch.setattr(pool, "compile", lambda point: point.data[::-1], raising=False)
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        size_bytes = cluster.shape.memory_bytes
+        cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+        yield cluster
+
+
+def lose_a_program(cluster):
+    name = cluster.until(lambda: cluster.run.point_programs.get(HEAVY_POINTS[0]))
+    for machine, each in cluster.files("r1/"):
+        if each.endswith(name.rpartition("/")[2]):
+            machine.volume.rot(each)
+    cluster.until(lambda: name not in cluster.saved.copies, within_s=900)
+
+
+@pytest.mark.parametrize("fault", [None, "leaders crash", "lost at once", "lost in the end"])
+@pytest.mark.parametrize("ladder", [None, Ladder((4,), 1e-9)], ids=["plain", "tolerance"])
+def test_heavy_points_become_runs_and_change_no_bit(cluster, ladder, fault):
+    members, ledger = members_with(ladder), cluster.observer.ledger
+    cluster.submit_workload(sweep_of(members), Tuning())
+    cluster.until(lambda: "r1" in ledger.jobs)
+    for count in range(len(HEAVY_POINTS) + 1) if fault == "leaders crash" else ():
+        cluster.until(lambda count=count: len(cluster.run.point_programs) >= count)
+        cluster.crash(cluster.until(cluster.leader))
+    if fault == "lost at once":
+        lose_a_program(cluster)
+    cluster.finish()
+    if fault == "lost in the end":
+        lose_a_program(cluster)
+        cluster.until(lambda: ledger.jobs["r1"].phase == "done")
+    assert sorted(cluster.run.point_programs) == list(HEAVY_POINTS)
+    assert all(len(cluster.saved.copies[name]) >= 2 for name in cluster.run.point_programs.values())
+    for found, member in zip(assembled(cluster), members, strict=True):
+        assert (found.state_digest, found.observables) == (
+            member.result.state_digest,
+            member.result.observables,
+        )
+
+
+def test_a_lost_program_is_not_replaced_by_another(cluster, monkeypatch):
+    members = members_with(None)
+    cluster.submit_workload(sweep_of(members), Tuning())
+    cluster.until(
+        lambda: "r1" in cluster.observer.ledger.jobs and HEAVY_POINTS[0] in cluster.run.point_programs
+    )
+    monkeypatch.setattr(
+        pool,
+        "compile",
+        lambda point: (
+            members[0].program_bytes if point.data[::-1] == members[1].program_bytes else point.data[::-1]
+        ),
+    )
+    with pytest.raises(Breach, match="compiles it differently"):  # The observer is the first to report it.
+        lose_a_program(cluster)
+        cluster.finish()
