@@ -19,7 +19,7 @@ from tests.mps.pairs import matmul
 
 # What no task answers for: the scratch of the pool's helpers, and Python's own objects.
 UNCOUNTED_BYTES = 12 * 2**20
-# The kernel claims whole huge pages, and scratch for a task that another thread may happen to take.
+# The kernel claims whole huge pages, and scratch for two whole tiles, of which small blocks touch little.
 ROUNDING_BYTES = 12 * 2**20
 _M_MMAP_THRESHOLD, _PR_SET_THP_DISABLE = -3, 41
 

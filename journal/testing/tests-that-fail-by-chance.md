@@ -44,6 +44,10 @@ And the test's grace period is now one that it cannot outlast. Freezing a node f
 `tests/mps/test_memory.py` allowed a claim of 1.3 times what was touched, and 6 MiB. One gate on two threads claims 40 MiB and usually touches 26.8, which passed by 0.8 MiB. On a crowded host it touched 24.9, and failed.
 The claim has scratch for the caller's tasks, and we infer that the other thread took more of them. The constant is now 12 MiB, as on the other side of that check. The factor, which is what counts for large gates, is the same.
 
+That inference was wrong. On one thread the same gate claims 37.3 MiB and touches 24.1, and on two 24.4. A gate in the manner TWICE claims the scratch for merging a whole tile twice:
+2.75 MiB each in double precision, and 4.75 in single. It adds 1 MiB for a component's own tasks, and rounds up to 2 MiB. Small blocks touch little of that.
+A gate whose sites have 0.1 MiB claims 8.2 MiB in double precision, and touches 0.4. With the 4 MiB more of single precision, that is the 12. A test now holds the constant to this measurement.
+
 ## A new data folder that seemed to have vanished
 
 `test_a_guest_costs_a_node_no_memory_but_that_of_its_own_run` failed once on a crowded host. The guest's first fetch said that its data folder had vanished, so the run left it before the test's packet came.

@@ -15,7 +15,7 @@ from tests.mps.dynamic.chains import MEASURE, Chain, on_left, on_right
 from tests.mps.oracles import program_of
 from tests.mps.pairs import bits, dense_site, knob_set_to, noise, random_gate
 from tests.mps.symmetries import charged_gate
-from tests.peaks import UNCOUNTED_BYTES, measuring, peak_of
+from tests.peaks import ROUNDING_BYTES, UNCOUNTED_BYTES, measuring, peak_of
 
 U1 = (9, 80, 290, 470, 520, 380, 170, 30)
 MANY = tuple(np.round(90 * np.exp(-(np.linspace(-1.5, 1.5, 100) ** 2))).astype(int).tolist())
@@ -61,6 +61,26 @@ def test_a_gate_claims_what_it_touches_and_has_the_same_bits_in_any_memory(name,
         assert bits(peak.result) == bits(peaks[0].result)
     assert peaks[0].result[1].tensor.is_single == (precision == "auto" and "growing" not in name)
     assert peaks[1].claimed_bytes < peaks[0].claimed_bytes
+
+
+@measuring
+def test_the_slack_of_these_tests_is_what_a_gate_with_next_to_no_entries_claims():
+    """Its bonds are wide enough for a whole tile. In single precision a tile is twice as wide."""
+    sizes, wider_tiles_bytes = (8,) * 50, 4 * 2**20
+    peak = peak_of(
+        applying(charged_gate(sizes, decay=0.999), Truncation(sum(sizes), precision="double"), 1),
+        is_short=True,
+    )
+    untouched_bytes = peak.claimed_bytes - peak.touched_bytes
+    assert untouched_bytes + wider_tiles_bytes == pytest.approx(ROUNDING_BYTES, abs=2 * 2**20)
+
+
+@pytest.mark.xfail(
+    reason="it claims for all the states that it might keep", strict=True, raises=AssertionError
+)
+@measuring
+def test_a_gate_far_below_the_cap_claims_what_it_touches():
+    peak_of(applying(random_gate(500, 4, 500), Truncation(4096), 1)).assert_close()
 
 
 @pytest.mark.parametrize("threads", [1, 3])

@@ -123,3 +123,14 @@ def test_a_task_that_needs_more_than_it_claims_and_than_there_is_counts_as_too_l
     with pytest.raises(OutOfMemory) as refusal:
         Reservation(Budget(10 * GIB), 2 * GIB).run(task)
     assert classify(refusal.value).kind == "too large"
+
+
+@pytest.mark.xfail(reason="its whole reservation counts too", strict=True, raises=AssertionError)
+def test_what_a_running_task_has_touched_counts_once(held):
+    budget = Budget(10 * GIB)
+
+    def task():
+        held["a"] = claim(4 * GIB)
+        return budget.reserve_at_once(5 * GIB)
+
+    assert Reservation(budget, 4 * GIB).run(task)
