@@ -33,6 +33,8 @@ def describe_shortage(needed_bytes: int, room_bytes: int) -> str:
 class OutOfMemory(MemoryError):
     """A node's memory budget refused a job."""
 
+    has_failed_twice = False  # An allocation has failed, and again when the task had all the node's room.
+
     def __init__(
         self,
         needed_bytes: int,

@@ -115,14 +115,14 @@ def test_a_task_whose_allocation_fails_once_begins_again_with_all_the_room(held)
     assert grants == [GIB, 10 * GIB] and budget.reserve_at_once(10 * GIB)
 
 
-def test_a_task_that_needs_more_than_it_claims_and_than_there_is_counts_as_too_large(held, monkeypatch):
+def test_a_task_whose_allocation_fails_twice_has_had_no_brief_shortage(held, monkeypatch):
     def task():
         raise MemoryError
 
     monkeypatch.setattr(memory, "total_bytes", lambda: 10 * GIB)
     with pytest.raises(OutOfMemory) as refusal:
         Reservation(Budget(10 * GIB), 2 * GIB).run(task)
-    assert classify(refusal.value).kind == "too large"
+    assert classify(refusal.value).kind == "unclaimed"
 
 
 @pytest.mark.xfail(reason="its whole reservation counts too", strict=True, raises=AssertionError)

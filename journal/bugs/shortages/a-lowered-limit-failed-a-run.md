@@ -13,6 +13,6 @@ Going by the limits with which the node started would also cover a job that is s
 which "outgrows the memory" in `tests/faults/scenes/test_blame.py` requires. Such a job has at no time fitted the cluster.
 The leader could compare the sizes that nodes report, but those are up to half a second old when a job begins.
 
-**Test.** `test_a_limit_that_is_lowered_is_not_held_against_the_jobs_that_came_before`.
+**Test.** `test_a_limit_that_is_lowered_is_not_held_against_the_jobs_that_came_before`. On real processes, commit 7a6028b3 failed such a run in its second attempt. It now ends once the limit is lifted.
 
 **Cost.** If the limit stays low, a job that was under way and no longer fits pauses until it is cancelled or the node is restarted. A node that restarts under a lowered control group takes that as its size.

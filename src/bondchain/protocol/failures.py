@@ -20,6 +20,7 @@ Kind = Literal[
     "too large",  # The run needs more memory than this node has. It may fit elsewhere.
     "squeezed",  # The same, but other programs had some of the node's memory, so it may fit without them.
     "brief",  # A task was refused memory, but by the time that the node measured, there was room for it.
+    "unclaimed",  # The same twice, the second time with all the room. It may need more than it claims.
     "unexplained",  # The node was full, though neither of other programs nor of what is counted as the run's.
     "error",  # Our code raised an exception: a bug that the run brings out, or a sick machine.
     "crash",  # The node's process died by itself during a task. The same two causes.
@@ -30,7 +31,7 @@ Kind = Literal[
 # The failures that a run may bring about at the same place each time.
 HARMS = "error", "crash", "oom kill", "hang"
 # Those that more memory may cure.
-SHORTAGES = "too large", "squeezed", "brief", "unexplained", "oom kill"
+SHORTAGES = "too large", "squeezed", "brief", "unclaimed", "unexplained", "oom kill"
 
 # A run that holds less than this share of a node's memory is not the reason why the memory is full.
 NEGLIGIBLE_SHARE = 0.1
@@ -121,8 +122,10 @@ def classify(error: Exception, place: ProgramPlace | None = None, held_bytes: in
             kind = "squeezed"
         elif is_negligible:  # What was counted says nothing about what it needs.
             return Failure("unexplained", str(error), places)
+        elif error.room_bytes < error.needed_bytes:
+            kind = "too large"
         else:
-            kind = "brief" if error.room_bytes >= error.needed_bytes else "too large"
+            kind = "unclaimed" if error.has_failed_twice else "brief"
         return Failure(kind, str(error), places, held_bytes, error.needed_bytes)
     if isinstance(error, MemoryError):  # Outside any task, so nobody measured anything.
         return Failure("unexplained", "out of memory", places)

@@ -5,7 +5,7 @@ could go on, and a run that fits would be refused. So one that cannot have its c
 which frees all that it has made. It then waits for the whole amount, and begins again.
 
 So does one whose allocation fails, since nobody knows how large that was. It waits to be alone, and gets all
-the room that is measured then. If it fails again, that room is too little.
+the room that is measured then. Only if it fails again may its run be at fault.
 """
 
 from collections.abc import Callable
@@ -18,9 +18,6 @@ from bondchain.system.memory import Budget
 from bondchain.system.shortage import is_for_lack_of_memory
 
 T = TypeVar("T")
-
-# A task for which all the room was too little is taken to need so many times that. Measurements vary less.
-CLEARLY_MORE = 1.05
 
 
 class _MustWait(Exception):
@@ -38,6 +35,7 @@ class Reservation:
         self._budget, self._most_bytes = budget, most_bytes
         self._least_bytes = most_bytes if least_bytes is None else least_bytes
         self._reserved_bytes = 0
+        self._failed_with_bytes: int | None = None  # What it had reserved when an allocation failed.
         self._granted_bytes = self._spent_bytes = 0  # The latest grant, and what was spent before it.
 
     def run(
@@ -66,9 +64,11 @@ class Reservation:
             except Exception as error:
                 if isinstance(error, OutOfMemory) or not is_for_lack_of_memory(error):
                     raise
-                if self._most_bytes >= UNLIMITED_BYTES:
-                    raise self._budget.refusal(int(CLEARLY_MORE * self._reserved_bytes)) from None
-                self._most_bytes = UNLIMITED_BYTES
+                if self._failed_with_bytes is not None:
+                    refusal = self._budget.refusal(self._failed_with_bytes)
+                    refusal.has_failed_twice = True
+                    raise refusal from None
+                self._failed_with_bytes, self._most_bytes = self._reserved_bytes, UNLIMITED_BYTES
             finally:
                 self._budget.release(self._reserved_bytes)
 

@@ -9,6 +9,7 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.harness import processes
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import Breach
 from tests.simulation.memory.test_full_nodes import small_nodes, workload
 
 
@@ -112,3 +113,17 @@ def test_many_brief_shortages_in_one_batch_of_gates_cost_only_time(monkeypatch, 
     with scene(machine_count=machine_count) as cluster:
         cluster.submit()
         cluster.finish()
+
+
+def test_a_run_whose_task_always_fails_twice_is_set_aside_and_not_failed(monkeypatch):
+    def error_of(_, size_bytes):
+        refusal = OutOfMemory(size_bytes // 8, size_bytes, size_bytes, False)
+        refusal.has_failed_twice = True
+        return refusal
+
+    miss_memory(monkeypatch, lambda *_: True)
+    monkeypatch.setattr(processes, "error_of", error_of)
+    with scene(machine_count=1) as cluster:
+        cluster.submit()
+        with pytest.raises(Breach, match="was set aside: the bonds seem"):  # The observer reports it first.
+            cluster.finish()

@@ -66,6 +66,7 @@ RULES: dict[Kind | None, Rule] = {
     "squeezed":    Rule(Level.ALONE,     Level.ELSEWHERE, NEVER,    LONG_PAUSE_S),
     "too large":   Rule(Level.ALONE,     Level.ALONE,     PATIENCE, 0.0),
     "brief":       Rule(Level.ALONE,     Level.ALONE,     NEVER,    SHORT_PAUSE_S),
+    "unclaimed":   Rule(Level.ALONE,     Level.ALONE,     PATIENCE, SHORT_PAUSE_S),
     "unexplained": Rule(Level.WATCHED,   Level.ALONE,     5,        SHORT_PAUSE_S),
     "oom kill":    Rule(Level.ELSEWHERE, Level.ELSEWHERE, 5,        SHORT_PAUSE_S),
     "crash":       Rule(Level.ELSEWHERE, Level.ELSEWHERE, 3,        LONG_PAUSE_S),
