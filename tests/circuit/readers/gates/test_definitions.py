@@ -264,3 +264,20 @@ def test_a_reversed_controlled_preparation_does_not_go_by_its_base_even_on_zeros
     circuit = QuantumCircuit(3)
     circuit.append(gate, range(3)), circuit.h(0)
     assert_same_state(compiled(circuit.reverse_ops()), circuit.reverse_ops())
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 7])
+@pytest.mark.parametrize("form", ["plain", "inverse", "annotated", "nested", "loop"])
+def test_a_definition_that_is_wider_than_its_gate_is_refused(count, form):
+    gate, body = Gate("wide", count, []), QuantumCircuit(count + 1)
+    body.x(count), body.cx(count, 0)
+    gate.definition = body
+    if form in ("inverse", "annotated"):
+        gate = gate.inverse(annotated=form == "annotated")
+    inner, circuit = QuantumCircuit(8), QuantumCircuit(8)
+    inner.append(gate, range(count))
+    if form == "loop":
+        circuit.for_loop(range(2), None, inner, circuit.qubits, [])
+    else:
+        circuit.compose(inner, wrap=form == "nested", inplace=True)
+    assert "more qubits" in refusal(circuit)

@@ -56,9 +56,15 @@ _IN_PLACE_OF_AERS = {
 
 def definition_of(operation: Any, keeps_parts: bool = False) -> QuantumCircuit:
     """For `keeps_parts`, see `modifiers.Opener`."""
-    return guarded(
+    body = guarded(
         lambda: _definition(operation, keeps_parts), f"check the parameters of `{operation.name}`."
     )
+    if body.num_qubits > operation.num_qubits or body.num_clbits > operation.num_clbits:
+        raise Refusal(
+            f"the definition of `{operation.name}` has more qubits or bits than it has itself.",
+            "correct the definition. If the gate is from Qiskit's library, install a newer Qiskit.",
+        )
+    return body
 
 
 def parts_of(circuit: QuantumCircuit, wires: Sequence[int]) -> Iterator[tuple[Any, list[int]]]:
