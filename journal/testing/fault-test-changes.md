@@ -1190,7 +1190,8 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The scripts of three open bugs about sectors and small products | Replaced by `test_many_small_pieces.py` | They are fixed | Their cases pass on real nodes. The new tests use pretend grants, so none holds a real node to `--memory`, or samples to a time |
 | `promises/ending.py`, the observer, and `Researcher` | The waiver for a deleted job's unsaved result is gone | [Progress notes](../saving/progress-notes.md) | As strict as before the waiver: all of `promises/` is the same as in b5007318. The simulator's note never goes stale, so it misses [this loss](../bugs/backups/a-stale-note-spoke-for-an-old-store.md) |
 | `let_leave`, `NarrowLink`, and `checkpoint_on_two_workers` | A node is told that it is turned away, a link can belong to one sender, and a set-up became a function | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit, seed or assertion changed. `let_leave` takes the revocation from the ledger, so it does not test how a node finds out: `test_peers.py` does |
-| `test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status` | It is no longer expected to fail, kills only once the run is in the database, and also tries a sound and a revoked token | [That file lags the log by 0.1 s](../bugs/operating/a-lone-coordinator-gives-no-status.md) | Not yet read by another |
-| `_fill_as_another_program` in `test_full_disks.py` | The disk is full before the first commit, where it filled 0.1 s later | No commit should slip in before | Not yet read by another |
+| `test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status` | It is no longer expected to fail, kills only once the run is in the database, and also tries a sound and a revoked token | [That file lags the log by 0.1 s](../bugs/operating/a-lone-coordinator-gives-no-status.md) | Read by a model that did not write the change. Stricter on tokens. The wait leaves out a kill just after a commit, which the README lists as open |
+| `_fill_as_another_program` in `test_full_disks.py` | The disk is full before the first commit, where it filled 0.1 s later | No commit should slip in before | Stricter, as read by a model that did not write the change. But the deleted script of that bug also fetched a result from real coordinators, which no test does now |
 | The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name |
 | `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | No lie, limit or assertion changed. It has yet to be read by somebody else |
+| The script of the open bug about a second death | Replaced by "while another joins" in `test_member.py` | [It is fixed](../bugs/store/a-second-death-stopped-the-store.md) | Read by a model that did not write the change. It tries more moments, but has no coordinators, and so no limit of 30 s. It missed [a loss](../bugs/store/a-founder-confirmed-writes-alone.md) |

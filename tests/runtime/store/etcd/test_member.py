@@ -527,3 +527,36 @@ def test_a_member_is_taken_back_however_long_its_values_take_to_check(
     cluster.kill("c0")
     cluster.start("c0")
     cluster.wait_until_serving()
+
+
+def test_a_leader_cannot_go_on_in_a_store_that_was_founded_anew_until_another_votes(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with closing(cluster.store("c0")) as store:
+        term = eventually(lambda: store.lead("c0"))
+        cluster.kill("c1")
+        is_joining = hold_up_joining(monkeypatch, "add")
+        cluster.start("c1")
+        eventually(is_joining.is_set)
+        cluster.kill("c2")
+        eventually(lambda: cluster.members["c0"].voters == ("c0",))
+        with pytest.raises(StoreError):
+            store.commit(term, {"alone": CONFIRMED})
+        assert eventually(lambda: [store.lead("c0")]) == [None]
+        monkeypatch.undo()
+        assert eventually(lambda: store.lead("c0")) > term
+        assert cluster.contents().keys() == {"early"}
+
+
+def test_nobody_leads_while_only_two_of_five_coordinators_vote(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(EtcdMember, "unseat_after_s", 1.0)
+    cluster.kill("c2")
+    eventually(lambda: cluster.voter_count() == 2)
+    cluster.write(by_two_of_three=CONFIRMED)
+    three = cluster.config.coordinators
+    more = (replace(three[0], name=f"c{i}", machine=f"m{i}", host=f"{three[0].host}{i}") for i in (3, 4))
+    five = replace(cluster.config, coordinators=(*three, *more))
+    with closing(etcd_store.EtcdStore(five, three[:2])) as store:
+        assert eventually(lambda: [store.lead("c0")]) == [None]

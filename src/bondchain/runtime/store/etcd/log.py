@@ -7,7 +7,7 @@ have had this format since etcd 2. They hold protocol buffers, of which we read 
     entry         1 kind, 2 term, 3 index, 4 data          hard state   1 term, 3 commit index
     change        2 kind, 3 member id                      membership   1 voters, 2 learners
     snapshot      file: 1 checksum, 2 data, in which 2 is its metadata: 1 membership, 2 index, 3 term
-    an ordinary entry's data: 5 a request to delete, in which 1 is the key
+    an ordinary entry's data: 1 its id, 5 a request to delete, in which 1 is the key
 
 Only `leave_only_voter` changes anything.
 """
@@ -36,6 +36,7 @@ _CHECKSUM_BYTES = 2  # For each of those. A whole report must fit into one frame
 _PIECE_BYTES = 2**22  # Of a file of 64 MB. The next is read only if frames go on there.
 # Guards leave word in the log by deleting a key that never exists: one of these, and a coordinator's name.
 IS_BACK, IS_GONE = b"member-is-back/", b"member-is-gone/"
+LEADER_KEY = b"leader"  # Deleting it ends the term of the coordinator that leads: see store.py.
 _MALFORMED = (ValueError, IndexError, TypeError)
 
 LogPosition = tuple[int, int]  # A term and an index.
@@ -128,10 +129,12 @@ def leave_only_voter(data_dir: Path, term: int) -> None:
     """Append to a stopped member's log that all other voters are removed, and that all of it is committed.
 
     etcd's own --force-new-cluster would drop the entries beyond the commit index, which may be confirmed.
+    The leading coordinator is deposed first, or it would go on to confirm writes that are on this disk alone.
     """
     disk = read_disk(data_dir)
     assert disk is not None
-    index, records = disk.last_index, []
+    index, deposal = disk.last_index + 1, _encode({1: 1, 5: _encode({1: LEADER_KEY})})
+    records = [(_ENTRY, _encode({2: term, 3: index, 4: deposal}))]
     for other in sorted((disk.committed_voters | disk.latest_voters) - {disk.member_id}):
         index += 1
         change = _encode({2: _REMOVE, 3: other})

@@ -35,7 +35,7 @@ from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.etcd.client import EtcdClient, EtcdRefused
-from bondchain.runtime.store.etcd.log import last_values
+from bondchain.runtime.store.etcd.log import LEADER_KEY, last_values
 from bondchain.runtime.store.etcd.padding import Padding
 from bondchain.runtime.store.etcd.room import Gauge
 from bondchain.runtime.store.store import (
@@ -50,7 +50,7 @@ from bondchain.runtime.store.store import (
     without_stale_census,
 )
 
-_LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
+_LEADER, _PULSE, _STAMP, _NOTE, _DATA = LEADER_KEY, b"pulse", b"stamp", b"note/", b"data/"
 _FOUNDING, _BACKUP, _FULL = b"founding", b"backup", b"full/"
 _DISKS_ARE_FULL = "the store is full, as the disks of {} are. Make room there"
 _BACKUP_LAPSES_S = 60  # After its last page, so that a backup which was killed holds nothing up for long.
@@ -159,12 +159,14 @@ class _LeaseWatch:
 class EtcdStore:
     """A `Store`: ../store.py says what each method promises."""
 
-    def __init__(self, config: Config, members: Sequence[CoordinatorConfig], fewest_voters: int = 2) -> None:
+    def __init__(self, config: Config, members: Sequence[CoordinatorConfig], fewest_voters: int = 0) -> None:
         """Talks to these members, starting with the first.
 
-        A store that is founded anew has one voter at first. Nobody leads it until a commit reaches two disks.
+        A store that is founded anew has one voter at first. Nobody leads it until `fewest_voters` vote,
+        by default most of the coordinators.
         """
-        self._fewest_voters, self._coordinator_count = fewest_voters, len(config.coordinators)
+        self._coordinator_count = len(config.coordinators)
+        self._fewest_voters = fewest_voters or max(2, self._coordinator_count // 2 + 1)
         self._client = EtcdClient(config, members)
         self.stand_in: Callable[[], StandIn | None] = lambda: None
         self._lease_lock = threading.Lock()
