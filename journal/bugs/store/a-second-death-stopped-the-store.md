@@ -19,7 +19,7 @@ The others stop and back it, it founds the store anew, and they join it as learn
 **A wrong guess.** The first version wrote an empty entry. But the log of the one that died may list only itself and the founder as voters. With an old disk of the founder's, those two would later have restarted without the third, and lost its writes.
 So the entry names the member, a learner repeats it every 2 s, and a restart waits for whoever is named in the last 1,000 entries of a log. Unseating a member or giving it up takes that back.
 
-**Tests.** In `tests/runtime/store/etcd/test_member.py`, "while another joins" at each step of joining and "only paused" failed before. "old disk of the founder" is for the wrong guess. The last three of `test_start_rules.py` try the rule.
+**Tests.** In `tests/runtime/store/etcd/test_member.py`, "while another joins" at each step of joining and "only paused" failed before. "old disk of the founder" is for the wrong guess. Three tests in `test_start_rules.py` try the rule.
 
 In 39 rounds under steady writes, a member came back with its own, an empty or a garbled disk, and another was killed up to 1.2 s later. The store always went on, at worst after 26 s on crowded cores, and none of 9,629 confirmed writes was lost.
 
@@ -28,3 +28,7 @@ If a coordinator dies for good while it joins, a restart of the others within 1,
 
 **What still waits.** A coordinator that starts when the other is already down: nobody can tell that from an old disk beside a laggard. Two that die at once while a third of five joins.
 And a death in the very commit of the promotion, if the learner's log is then the longer.
+The first two are two faults at once, for which no time is promised. The last breaks P36, and "while it promotes" in `test_start_rules.py` is expected to fail.
+
+An independent test, by a model, found one more: an etcd that freezes while its guard answers. Nobody is missing then, so the rule does not apply. `tests/open_bugs/faults/frozen_etcd_stops_the_store_while_another_joins.py` shows it.
+No fix was tried. The guard could end its silent etcd once all have reported, so that rule 2 applies. The same test found that [the founder confirmed writes alone](a-founder-confirmed-writes-alone.md).

@@ -150,3 +150,11 @@ def test_of_five_all_four_must_back_the_longest_log() -> None:
     assert decide("c0", names, [founder, *backers]).step is StartStep.FOUND_ANEW
     assert decide("c0", names, [founder, *backers[:2], others[2]]).step is StartStep.WAIT
     assert decide("c0", names, [founder, *backers[:2]]).step is StartStep.WAIT
+
+
+@pytest.mark.xfail(reason="the learner may have confirmed writes", raises=AssertionError, strict=True)
+def test_two_go_on_if_the_third_dies_while_it_promotes_the_one_with_the_longer_log() -> None:
+    founder = EtcdReport("c0", EtcdPhase.LEADERLESS, disk(0, 31, {0, 2}, {0, 1, 2}))
+    founder = replace(founder, disk=replace(founder.disk, returned=frozenset({"c1"})))
+    learner = replace(RETURNING, disk=disk(1, 32, {0, 2}, {0, 1, 2}))
+    assert steps(founder, learner) != ["wait", "wait"]
