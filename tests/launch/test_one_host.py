@@ -1,6 +1,7 @@
 import os
 import resource
 from functools import partial
+from pathlib import Path
 
 import psutil
 import pytest
@@ -132,7 +133,34 @@ def test_a_file_name_that_is_too_long_is_refused() -> None:
     assert done.returncode == 2 and "too long" in done.stderr and "Traceback" not in done.stderr
 
 
-def test_stopping_another_hosts_cluster_kills_no_local_group_with_its_number(tmp_path):
+def hide_open_files(monkeypatch):
+    """As Linux does from the same user in another container, or after `newgrp`."""
+    readlink = Path.readlink
+
+    def refuse(path):
+        if path.is_relative_to("/proc"):
+            raise PermissionError
+        return readlink(path)
+
+    monkeypatch.setattr(Path, "readlink", refuse)
+
+
+def test_a_cluster_is_stopped_though_its_open_files_are_hidden(tmp_path, monkeypatch):
+    assert bondchain("cluster", "up", "--dir", tmp_path, "--nodes", 1).returncode == 0
+    try:
+        hide_open_files(monkeypatch)
+        one_host.stop(tmp_path)
+        assert files.read_if_locked(tmp_path / "lock") is None
+    finally:
+        bondchain("cluster", "down", "--dir", tmp_path)
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_stopping_another_hosts_cluster_kills_no_local_group_with_its_number(
+    tmp_path, monkeypatch, is_hidden
+):
+    if is_hidden:
+        hide_open_files(monkeypatch)
     with one_host.lock(tmp_path) as held, psutil.Popen(["sleep", "600"], start_new_session=True) as bystander:
         try:
             print(bystander.pid, file=held, flush=True)

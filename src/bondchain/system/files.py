@@ -178,10 +178,20 @@ def group_has_open(group: int, path: Path) -> bool:
     os.killpg(group, 0)
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            for descriptor in (process / "fd").iterdir() if os.getpgid(int(process.name)) == group else ():
-                with suppress(OSError):
-                    if descriptor.readlink().name == path.name and descriptor.samefile(path):
-                        return True
+            if os.getpgid(int(process.name)) == group and _has_open(process, path):
+                return True
+    return False
+
+
+def _has_open(process: Path, path: Path) -> bool:
+    """Linux hides that even from the same user, in another container or group. Then any of ours counts."""
+    try:
+        for descriptor in (process / "fd").iterdir():
+            with suppress(FileNotFoundError):
+                if descriptor.readlink().name == path.name and descriptor.samefile(path):
+                    return True
+    except PermissionError:
+        return b"\0-m\0bondchain." in (process / "cmdline").read_bytes()
     return False
 
 
