@@ -2,9 +2,11 @@
 
 from contextlib import contextmanager
 from copy import deepcopy
+from functools import partial
 
 import pytest
 
+from bondchain.protocol.effects import Elected
 from bondchain.protocol.leader import tidying
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete
 from bondchain.runtime.folder_note import FolderNote
@@ -12,7 +14,7 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_adoption import JOBS, Swaps, swaps
 from tests.simulation.files.test_notice import leave_for_good
-from tests.simulation.files.test_restored_store import without_adoption
+from tests.simulation.files.test_restored_store import ledger_of, put_in_place, without_adoption
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
 from tests.simulation.test_saving import switch_off, switch_on
@@ -148,3 +150,18 @@ def test_under_a_copy_neither_a_day_nor_a_word_about_absent_disks_ends_the_wait(
         switch_on(cluster, absent * (fault != "off"))
         cluster.world.run_for(60)
         assert "m0" in holders(cluster, "r1/input")
+
+
+def test_machines_that_an_earlier_release_has_declared_gone_hold_up_no_deletion(monkeypatch):
+    elected = partial(Elected, machines_in_file=("m0", "m1", "m2", "old1", "old2"))
+    monkeypatch.setattr("tests.simulation.harness.processes.Elected", elected)
+    with without_checkpoints("a plain run") as (_, cluster):
+        command(cluster, Cancel("r1"))
+        cluster.world.run_for(10)
+        declared = ledger_of(cluster).cluster_with(machines={"old1": "gone", "old2": "gone"})
+        switch_off(cluster, list(cluster.machines))
+        put_in_place(cluster, cluster.store.keys | declared)
+        switch_on(cluster, list(cluster.machines))
+        assert holders(cluster) and command(cluster, Delete("r1")) == "r1"
+        cluster.world.run_for(20)
+        assert not holders(cluster)
