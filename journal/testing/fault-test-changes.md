@@ -1192,5 +1192,8 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `let_leave`, `NarrowLink`, and `checkpoint_on_two_workers` | A node is told that it is turned away, a link can belong to one sender, and a set-up became a function | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit, seed or assertion changed. `let_leave` takes the revocation from the ledger, so it does not test how a node finds out: `test_peers.py` does |
 | `test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status` | It is no longer expected to fail, kills only once the run is in the database, and also tries a sound and a revoked token | [That file lags the log by 0.1 s](../bugs/operating/a-lone-coordinator-gives-no-status.md) | Not yet read by another |
 | `_fill_as_another_program` in `test_full_disks.py` | The disk is full before the first commit, where it filled 0.1 s later | No commit should slip in before | Not yet read by another |
-| The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name |
+| The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name. Read by a model that did not write the change |
+| `test_nor_if_all_notes_are_put_back_with_the_store` and `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | Each has three cases, and the second shortens the wait of a day to 10 s. Only its case with no sign is expected to fail | [Notes no longer suffice](../bugs/backups/a-copy-passed-for-the-newest-store.md) | Stricter: the old cases must now pass. Read by a model that did not write the change |
+| `mount_point_passes_for_a_new_disk.py`, and the test of a note that cannot be written | The script became `test_nor_if_that_machines_note`, and such a note now names no folder | [It proves nothing](../bugs/operating/a-mount-point-passed-for-a-new-disk.md) | As strict together, but no longer on real processes. Read by a model that did not write the change |
+| `test_a_job_of_release_0_1_whose_readings_are_still_here_was_not_deleted` | Its cluster is in one folder | [Fixed machines now always keep that backup](../bugs/backups/a-copy-replaced-an-old-releases-backup.md) | As strict: no assertion changed, and a new test has fixed machines. Read by a model that did not write the change |
 | `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | No lie, limit or assertion changed. It has yet to be read by somebody else |
