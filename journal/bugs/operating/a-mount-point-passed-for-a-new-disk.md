@@ -10,7 +10,7 @@
 A first folder needs that word too if its machine has no note on disk, or if it was blank when first seen by a store that was put back over one with other disks.
 
 We first recorded a blank folder with the next commit that came anyway. A repair and a change of leader got in between, so such a store now commits it at once.
-A machine that has lost its note, under a copy of which no sign exists, still looks exactly like a new one. Only asking for the word for every machine would cover that.
+A machine that has lost its note, under a copy of which no sign exists, still looks exactly like a new one. Only asking for the word for every machine would cover that. It is a known issue, with [an expected failure](a-late-note-let-a-mount-point-be-drained.md).
 
 **Test.** `test_nor_if_that_machines_note` and `test_nor_once_it_has_served_for_a_day`, in `tests/simulation/files/test_draining.py`.
 

@@ -20,7 +20,14 @@ from bondchain.schemas.status import Restoration
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_recomputing import recompute
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
-from tests.simulation.files.test_restored_store import Story, ledger_of, put_in_place, story, without_adoption
+from tests.simulation.files.test_restored_store import (
+    Story,
+    ledger_of,
+    put_in_place,
+    story,
+    submit_a_small_job,
+    without_adoption,
+)
 from tests.simulation.harm.leavers import WipingOperator
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import WIPED_BACKUPS_FROM, simulate
@@ -200,6 +207,40 @@ def test_nor_if_that_machines_note(note):
         switch_on(cluster, ["m1", "m3"])
         cluster.crash(cluster.leader(), 1.0)
         assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
+        declare(cluster, "serving", "m2")
+        assert drain(cluster, "m2").drained
+
+
+NO_SIGN = pytest.param("none", marks=pytest.mark.xfail(reason="an open bug", raises=Breach, strict=True))
+
+
+@pytest.mark.parametrize("sign", ["comes after another job", NO_SIGN])
+def test_nor_if_its_note_is_lost_and_the_sign_of_the_newer_store(sign):
+    with scene(machine_count=2) as cluster:
+        save(cluster, "done")
+        backup = dict(cluster.store.keys)
+        notes = {name: deepcopy(each.note) for name, each in cluster.machines.items()}
+        cluster.add_machine(), cluster.add_machine()
+        cluster.world.run_for(10)
+        command(cluster, Put("note", b"2"))
+        cluster.world.run_for(2)
+        switch_off(cluster, list(cluster.machines))
+        cluster.machines["m2"].volume.restore({})
+        for name, note in (notes | {"m2": FolderNote("m2")}).items():
+            cluster.machines[name].note = note
+        put_in_place(cluster, backup)
+        switch_on(cluster, ["m0", "m2"])
+        cluster.until(lambda: files_of_runs(cluster, "m2"))
+        switch_on(cluster, ["m1"])
+        cluster.world.run_for(10)
+        command(cluster, Put("note", b"3"))
+        submit_a_small_job(cluster, "bob")
+        cluster.until(lambda: ledger_of(cluster).cluster.last_run > 1)
+        if sign != "none":
+            switch_on(cluster, ["m3"])
+        if drain(cluster, "m2").drained:
+            raise Breach("a bare mount point is not called drained", "m2")
+        assert "not mounted" in listed(cluster, "m2").why_not_drained
         declare(cluster, "serving", "m2")
         assert drain(cluster, "m2").drained
 

@@ -118,7 +118,8 @@ class Drain:
         has_no_note = not (
             self._roster.machines[name].noted_mark or has_new_word(name, self._roster, cluster)
         )
-        return has_no_note or 0 < self._notes.other_disks_through <= cluster.first_seen.get(name, 0)
+        # The sign of that store may come many jobs late, so it does not say which folders came before it.
+        return has_no_note or bool(self._notes.other_disks_through and cluster.first_seen.get(name))
 
     def tick(self, evacuation_count: int) -> None:
         self.is_ready = False
