@@ -152,13 +152,15 @@ def test_under_a_copy_neither_a_day_nor_a_word_about_absent_disks_ends_the_wait(
         assert "m0" in holders(cluster, "r1/input")
 
 
-def test_machines_that_an_earlier_release_has_declared_gone_hold_up_no_deletion(monkeypatch):
+@pytest.mark.parametrize("state", ["gone", "draining"])
+def test_machines_that_have_left_without_a_mark_hold_up_no_deletion(state, monkeypatch):
     elected = partial(Elected, machines_in_file=("m0", "m1", "m2", "old1", "old2"))
     monkeypatch.setattr("tests.simulation.harness.processes.Elected", elected)
     with without_checkpoints("a plain run") as (_, cluster):
         command(cluster, Cancel("r1"))
         cluster.world.run_for(10)
-        declared = ledger_of(cluster).cluster_with(machines={"old1": "gone", "old2": "gone"})
+        ids = {"old1": "1_a_1", "old2": "1_a_2"} if state == "draining" else {}
+        declared = ledger_of(cluster).cluster_with(machines={"old1": state, "old2": state}, drain_ids=ids)
         switch_off(cluster, list(cluster.machines))
         put_in_place(cluster, cluster.store.keys | declared)
         switch_on(cluster, list(cluster.machines))

@@ -76,8 +76,8 @@ class Deletions:
         drained = {name for name in cluster.drain_ids if cluster.machines.get(name) == "draining"}
         unseen = {name for name, mark in cluster.marks.items() if mark not in shown} - drained
         awaited = unseen | cluster.new_disk_words.keys() - {*seen, *cluster.machines}
-        given_up = (name for name, state in cluster.machines.items() if state != "draining")
-        unknown = self._machines_in_file.difference(seen, cluster.marks, cluster.new_disk_words, given_up)
+        have_left = drained | {name for name, state in cluster.machines.items() if state != "draining"}
+        unknown = self._machines_in_file.difference(seen, cluster.marks, cluster.new_disk_words, have_left)
 
         def is_due(job: str, since_s: float) -> bool:
             number = job_number(job)
