@@ -113,7 +113,8 @@ def test_guests_that_have_only_the_shared_file_compute_under_names_of_their_own(
         (shared,) = keys.generate(config, [replace(config.machine("guests"), guest=True)])
         shutil.copy(shared, tmp_path)
         replace(config, keys_dir=tmp_path).save(path := tmp_path / "cluster.toml")
-        bondchain("slurm", "add", "--config", path, "--machines", 2, "--cores", 1, env=slurm.environment)
+        options = "--config", path, "--machines", 2, "--cores", 1
+        bondchain("slurm", "add", *options, env=slurm.environment, cwd=tmp_path)  # Its log goes there.
         eventually(lambda: sum(each.guest and each.reachable for each in cluster.operator.machines()) == 2)
         job = submission(32, tuning=Tuning(balance=False))
         cluster.operator.wait(run := cluster.operator.submit(workload("lab", tmp_path, 60, 20), job))
