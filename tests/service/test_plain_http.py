@@ -9,6 +9,7 @@ import httpx
 import pytest
 
 from bondchain.client import Client
+from bondchain.config import keys
 from bondchain.config.keys import load_operator_token
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host as local
@@ -104,6 +105,31 @@ def test_nor_read_the_token_if_a_tunnel_leads_there_from_a_port_of_the_new_numbe
             client = Client([tunnel.url], token)
             assert client.wait(client.submit(bell(tmp_path), submission())).gate_count
     assert stranger.heard and token.encode() not in stranger.heard
+
+
+def test_new_keys_do_not_make_a_cluster_forget_its_move(tmp_path):
+    with one_host(tmp_path) as cluster:
+        token = cluster.user().token
+    with Stranger(port_of(cluster)) as stranger:
+        with one_host(tmp_path) as moved:
+            pass
+        shutil.rmtree(moved.config.keys_dir)
+        with one_host(tmp_path) as renewed, pytest.raises(BadInput, match="not sent"):
+            stranger.leads_to = port_of(renewed)
+            Client([stranger.url], token).runs()
+    assert stranger.heard and token.encode() not in stranger.heard
+
+
+def test_but_the_operator_can_make_it_forget(tmp_path):
+    config = local.configure(tmp_path, local.HostOptions(nodes=1))
+    keys.keep_track_of_moves(config, has_just_moved=True)
+    keys.generate_token(config)
+    config.moved_path.unlink()
+    keys.keep_track_of_moves(config, has_just_moved=False)
+    assert not config.moved_path.exists()
+    shutil.rmtree(config.keys_dir)
+    keys.keep_track_of_moves(config, has_just_moved=False)
+    assert not config.moved_path.exists()
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="there is no curl")

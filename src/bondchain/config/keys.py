@@ -50,8 +50,16 @@ def generate_token(config: Config) -> None:
     _write_if_missing(config.keys_dir / TOKEN, _new_token)
 
 
-def note_move(config: Config) -> None:
-    _write_if_missing(config.moved_path, bytes)
+def keep_track_of_moves(config: Config, has_just_moved: bool) -> None:
+    """Call it before any key is made. A spare mark beside the keys' folder outlasts a change of keys."""
+    spare, has_keys = config.keys_dir.with_name("spare-port-mark"), (config.keys_dir / TOKEN).exists()
+    if has_just_moved or (spare.exists() and not has_keys):
+        _write_if_missing(config.moved_path, bytes)
+    with suppress(OSError):  # A cluster must start on a full disk too.
+        if config.moved_path.exists():
+            spare.touch(0o600)
+        else:
+            spare.unlink()
 
 
 def generate(

@@ -289,8 +289,8 @@ def start(folder: Path, options: HostOptions, attached: bool) -> tuple[Config, c
         PortClaims() as ports,
     ):
         config = configure(folder, options, ports=ports)
-        if config_path(folder).exists() and Config.load(config_path(folder)).api_urls != config.api_urls:
-            keys.note_move(config)
+        earlier = Config.load(config_path(folder)) if config_path(folder).exists() else config
+        keys.keep_track_of_moves(config, has_just_moved=earlier.api_urls != config.api_urls)
         config.save(config_path(folder))
         if attached:  # The supervisor makes the other keys, as it loads that library anyway.
             keys.generate_token(config)
