@@ -1193,4 +1193,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status` | It is no longer expected to fail, kills only once the run is in the database, and also tries a sound and a revoked token | [That file lags the log by 0.1 s](../bugs/operating/a-lone-coordinator-gives-no-status.md) | Not yet read by another |
 | `_fill_as_another_program` in `test_full_disks.py` | The disk is full before the first commit, where it filled 0.1 s later | No commit should slip in before | Not yet read by another |
 | The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name |
-| `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | No lie, limit or assertion changed. It has yet to be read by somebody else |
+| `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | As strict, as read by a model that did not write the change. No lie, limit or assertion changed, and `test_extremes.py` and `test_extreme_shares.py` still wait until the guest has been given a run |
+| `test_quarantine.py`: bad input, and a large state | Each needs a failure on a second machine | [One machine could fail a run](../bugs/security/one-machine-could-fail-a-run.md) | As strict, as read by a model that did not write the change: each still names the very attempt that fails the run |
+| `test_peers.py`, `test_keys.py`, `test_stream.py` and `test_revocation.py` | A guest's name has its seal, and the old form must be refused | [Guests could pass for each other](../bugs/security/guests-could-pass-for-each-other.md) | As strict, by the same reader. `test_commands.py` and `test_tokens.py` only follow new signatures |
+| Six scripts of open bugs about guards | Replaced by tests | They are fixed, but for the cases that are strict expected failures | By the same reader: each has a test of its case. The one for revoked guests sends reports of its own, where the script used Slurm, so it does not show that a guest at work loses its work. That was checked by hand under Slurm |
