@@ -1196,5 +1196,8 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_nor_if_all_notes_are_put_back_with_the_store` and `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | Each has three cases, and the second shortens the wait of a day to 10 s. Only its case with no sign is expected to fail | [Notes no longer suffice](../bugs/backups/a-copy-passed-for-the-newest-store.md) | Stricter: the old cases must now pass. Read by a model that did not write the change |
 | `mount_point_passes_for_a_new_disk.py`, and the test of a note that cannot be written | The script became `test_nor_if_that_machines_note`, and such a note now names no folder | [It proves nothing](../bugs/operating/a-mount-point-passed-for-a-new-disk.md) | As strict together, but no longer on real processes. Read by a model that did not write the change |
 | `test_a_job_of_release_0_1_whose_readings_are_still_here_was_not_deleted` | Its cluster is in one folder | [Fixed machines now always keep that backup](../bugs/backups/a-copy-replaced-an-old-releases-backup.md) | As strict: no assertion changed, and a new test has fixed machines. Read by a model that did not write the change |
-| `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | No lie, limit or assertion changed. It has yet to be read by somebody else |
+| `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | As strict, as read by a model that did not write the change. No lie, limit or assertion changed, and `test_extremes.py` and `test_extreme_shares.py` still wait until the guest has been given a run |
+| `test_quarantine.py`: bad input, and a large state | Each needs a failure on a second machine | [One machine could fail a run](../bugs/security/one-machine-could-fail-a-run.md) | As strict, as read by a model that did not write the change: each still names the very attempt that fails the run |
+| `test_peers.py`, `test_keys.py`, `test_stream.py` and `test_revocation.py` | A guest's name has its seal, and the old form must be refused | [Guests could pass for each other](../bugs/security/guests-could-pass-for-each-other.md) | As strict, by the same reader. `test_commands.py` and `test_tokens.py` only follow new signatures |
+| Six scripts of open bugs about guards | Replaced by tests | They are fixed, but for the cases that are strict expected failures | By the same reader: each has a test of its case. The one for revoked guests sends reports of its own, where the script used Slurm, so it does not show that a guest at work loses its work. That was checked by hand under Slurm |
 | The script of the open bug about a second death | Replaced by "while another joins" in `test_member.py` | [It is fixed](../bugs/store/a-second-death-stopped-the-store.md) | Read by a model that did not write the change. It tries more moments, but has no coordinators, and so no limit of 30 s. It missed [a loss](../bugs/store/a-founder-confirmed-writes-alone.md) |
