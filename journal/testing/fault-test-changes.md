@@ -1190,3 +1190,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The scripts of three open bugs about sectors and small products | Replaced by `test_many_small_pieces.py` | They are fixed | Their cases pass on real nodes. The new tests use pretend grants, so none holds a real node to `--memory`, or samples to a time |
 | `promises/ending.py`, the observer, and `Researcher` | The waiver for a deleted job's unsaved result is gone | [Progress notes](../saving/progress-notes.md) | As strict as before the waiver: all of `promises/` is the same as in b5007318. The simulator's note never goes stale, so it misses [this loss](../bugs/backups/a-stale-note-spoke-for-an-old-store.md) |
 | `let_leave`, `NarrowLink`, and `checkpoint_on_two_workers` | A node is told that it is turned away, a link can belong to one sender, and a set-up became a function | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit, seed or assertion changed. `let_leave` takes the revocation from the ledger, so it does not test how a node finds out: `test_peers.py` does |
+| `test_a_large_site_gets_time_before_its_link_is_called_silent` | It grants room first | [Sites wait for room](../bugs/shortages/arriving-sites-overfilled-a-node.md) | Stricter: the same limits after the grant, and no excuse before it. Read by a model that did not write the change |
+| `test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken`, and the simulator's `NarrowLink` and `Process` | The case of two workers must pass. Packets can share a narrow link, be dropped, and wait for room | [Two workers can be apart](../bugs/links/two-workers-never-counted-as-apart.md), and [links can be held](../bugs/notice/a-begun-hand-over-crowded-out-last-copies.md) | Stricter: no limit, seed or assertion changed. The simulator answers a wish at once and reserves nothing, so it shows no task that waits for promised memory. Read by a model that did not write the change |
