@@ -433,6 +433,22 @@ def test_a_link_that_becomes_very_slow_is_not_called_cut_off():
         assert not [reason for reason in reasons if "is cut off" in reason]
 
 
+def test_two_workers_are_not_apart_while_large_sites_crawl_between_them(monkeypatch):
+    monkeypatch.setattr(Link, "unanswered_s", lambda *_: 0.0)
+    with scene(machine_count=3, grace_s=GRACE_S) as cluster:
+        cluster.until(cluster.leader)
+        cluster.only_keep_files("n0")
+        cluster.world.run_for(1)
+        cluster.submit(qubit_count=20, depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        show_backlogs(cluster, "n1")
+        reasons = slow_down_packets(cluster, 5 * GRACE_S)
+        cluster.until(lambda: cluster.run.restart_count and cluster.run.plan)
+        assert not cluster.leader().core.roster.links.are_workers_apart
+        assert any("is very slow" in reason for reason in reasons)
+        assert len(cluster.run.plan.participants) == 1
+
+
 def test_a_site_that_takes_longer_to_cross_than_the_grace_period_costs_no_rollback():
     with scene(grace_s=GRACE_S) as cluster:
         cluster.submit(depth=3000, checkpoint_every_s=1000)

@@ -278,7 +278,7 @@ class HealthCheck:
         else:
             idle_s -= self._await("anything else", step_s)
             reason, extra_s = _why_all_wait(plan, reports), moving_s
-            if slow := list(self._unanswered_since_s):
+            if slow := list(self._unanswered_since_s) or self._crawling_links(reports):
                 suspect, others = _commonest_end(slow, reports)
                 reason = f"the link between {suspect} and {name_some(others)} is very slow"
                 suspects = self._whom_to_avoid(suspect, others)
@@ -290,6 +290,11 @@ class HealthCheck:
             self._tell_the_roster(broken, found_after_s=idle_s)
             return self._time_out(reason, suspects)
         return Stall(reason, loading)
+
+    def _crawling_links(self, reports: Reports) -> list[_Unanswered]:
+        """Those with payloads to deliver, if bytes still cross all of them."""
+        links = _undelivered_links(reports)
+        return links if all(self.link_waits.quiet_s(*link) < SILENT_AFTER_S for link in links) else []
 
     def _failing_to_fetch(self, loading: tuple[str, ...]) -> tuple[str, ...]:
         roster = self._roster

@@ -36,8 +36,12 @@ class LinkWaits:
 
     def is_only_slow(self, sender: str, receiver: str, reports: Reports) -> bool:
         """Has anything crossed between the two lately, and since the sender began to wait for an answer?"""
-        quiet_s = self._roster.clock.now_s - self._crossed_s.get(frozenset((sender, receiver)), -math.inf)
-        return quiet_s < min(SILENT_AFTER_S, reports[sender].unanswered_s[receiver] - HEARD_WITHIN_S)
+        waited_s = reports[sender].unanswered_s[receiver]
+        return self.quiet_s(sender, receiver) < min(SILENT_AFTER_S, waited_s - HEARD_WITHIN_S)
+
+    def quiet_s(self, one: str, other: str) -> float:
+        """For how long nothing has been seen to cross between these nodes."""
+        return self._roster.clock.now_s - self._crossed_s.get(frozenset((one, other)), -math.inf)
 
     def warning(self, attempt: int) -> str:
         if attempt != self._attempt or self._share <= 0.5:
