@@ -1201,3 +1201,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_peers.py`, `test_keys.py`, `test_stream.py` and `test_revocation.py` | A guest's name has its seal, and the old form must be refused | [Guests could pass for each other](../bugs/security/guests-could-pass-for-each-other.md) | As strict, by the same reader. `test_commands.py` and `test_tokens.py` only follow new signatures |
 | Six scripts of open bugs about guards | Replaced by tests | They are fixed, but for the cases that are strict expected failures | By the same reader: each has a test of its case. The one for revoked guests sends reports of its own, where the script used Slurm, so it does not show that a guest at work loses its work. That was checked by hand under Slurm |
 | The script of the open bug about a second death | Replaced by "while another joins" in `test_member.py` | [It is fixed](../bugs/store/a-second-death-stopped-the-store.md) | Read by a model that did not write the change. It tries more moments, but has no coordinators, and so no limit of 30 s. It missed [a loss](../bugs/store/a-founder-confirmed-writes-alone.md) |
+| `test_a_large_site_gets_time_before_its_link_is_called_silent` | It grants room first | [Sites wait for room](../bugs/shortages/arriving-sites-overfilled-a-node.md) | Stricter: the same limits after the grant, and no excuse before it. Read by a model that did not write the change |
+| `test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken`, and the simulator's `NarrowLink` and `Process` | The case of two workers must pass. Packets can share a narrow link, be dropped, and wait for room | [Two workers can be apart](../bugs/links/two-workers-never-counted-as-apart.md), and [links can be held](../bugs/notice/a-begun-hand-over-crowded-out-last-copies.md) | Stricter: no limit, seed or assertion changed. The simulator answers a wish at once and reserves nothing, so it shows no task that waits for promised memory. Read by a model that did not write the change |
