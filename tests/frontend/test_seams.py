@@ -98,6 +98,27 @@ def test_an_empty_stage_passes_the_layout_on():
         run(stage_of(0, False), after=idle)
 
 
+def test_a_stage_that_only_measures_or_swaps_is_not_an_empty_one():
+    flip, measure, swap = (QuantumCircuit(3) for _ in range(3))
+    flip.x(0), measure.measure_all(), swap.swap(0, 1)
+    first = run(transpile(flip, initial_layout=[2, 1, 0]), 4, keep_state=True)
+    assert run(transpile(measure, initial_layout=[2, 1, 0]), after=first, shots=5).outcomes == {"001": 5}
+    for plain in measure, swap:
+        with pytest.raises(BadInput, match="left its qubit 0 on qubit 2"):
+            run(plain, after=first, shots=5)
+
+
+def test_a_removed_swap_can_bring_the_qubits_home():
+    (swap := QuantumCircuit(3)).swap(0, 2)
+    home = transpile(swap, initial_layout=[2, 1, 0], optimization_level=2)
+    second = run(home, after=run(mirrored(), 4, keep_state=True))
+    third = run(stage_of(0, False), after=second)
+    assert third.values == pytest.approx([np.cos(0.3), np.cos(0.3) ** 2, np.cos(0.3)])
+    for earlier in second, third:
+        with pytest.raises(BadInput, match="left its qubit 0 on qubit 0"):
+            run(mirrored(), after=earlier)
+
+
 def test_a_transpiled_stage_that_noted_no_layout_may_be_followed(tmp_path):
     first = run(mirrored(), 4, "Z2", save_state=tmp_path / "state")
     assert run(mirrored(), after=replace(first, final_layout=())).values == pytest.approx([np.cos(0.6)])

@@ -59,8 +59,34 @@ def test_the_state_of_a_transpiled_run_is_not_moved_again(tmp_path):
     (state := prepared([1, 2, 0])).save(tmp_path / "state")
     for given in state, state.in_order([2, 0, 1]), tmp_path / "state":
         assert counts_from(given, [1, 2, 0]) == {"010": 5}
-        with pytest.raises(BadInput, match="left its qubits elsewhere"):
-            counts_from(given, [2, 0, 1])
+        assert counts_from(given, [2, 0, 1]) == counts_from(given, [3, 0, 1]) == {"010": 5}
+
+
+def test_a_circuit_that_may_have_either_numbering_is_refused_a_laid_out_state():
+    with pytest.raises(BadInput, match="left its qubit 0 on qubit 1"):
+        counts_from(prepared([1, 2, 0]), [0, 1, 2])
+
+
+@pytest.mark.filterwarnings("ignore:The circuit was transpiled")
+@pytest.mark.parametrize("left_on", [[0, 1, 2], [1, 2, 0], [3, 0, 1]])
+@pytest.mark.parametrize("expected_on", [[0, 1, 2], [3, 0, 1]])
+def test_a_transpiled_runs_state_follows_the_layout_on_a_device_with_a_spare_qubit(left_on, expected_on):
+    first, second = QuantumCircuit(3), QuantumCircuit(3)
+    first.x(1)
+    second.measure_all()
+    first, second = (
+        transpile(circuit, coupling_map=CouplingMap.from_line(4), initial_layout=layout)
+        for circuit, layout in ((first, left_on), (second, expected_on))
+    )
+    (result,) = Sampler(4, start_state=run(first, 4, keep_state=True)).run([second], shots=5).result()
+    assert result.data.meas.get_counts() == {"010": 5}
+
+
+def test_a_circuit_with_no_layout_takes_a_laid_out_state_as_it_is_and_warns():
+    (circuit := QuantumCircuit(3)).measure_all()
+    sampler = Sampler(4, start_state=prepared([1, 2, 0]))
+    with pytest.warns(UserWarning, match="on qubits 1, 2, 0"):
+        assert sampler.run([circuit], shots=5).result()[0].data.meas.get_counts() == {"100": 5}
 
 
 def test_a_state_that_does_not_tell_of_its_layout_is_refused_only_where_that_matters(tmp_path):

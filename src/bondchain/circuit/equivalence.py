@@ -20,6 +20,7 @@ from bondchain.mps.basis import USERS_AXIS, basis_matrices
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
 from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import has_moved
 
 GATE_ROUNDING = 1e-12  # Of one matrix, which may be the product of thousands.
 SITE_ROUNDING = 1e-9  # Of the difference that a site has carried through all its gates.
@@ -80,6 +81,8 @@ def _has_same_wiring(old: Header, new: Header) -> bool:
     notes = {"needs_zero_start": False, "hides_measurements": False, "has_global_phase": False}
     notes |= {"bits_read_first": False, "ends_between_points": False, "named_registers": False}
     notes |= {"initial_layout": False, "opens_with_barrier": False, "is_only_a_kick": False}
+    if not any(has_moved(each.wiring.final_layout) for each in (old, new)):
+        notes["final_layout"] = False
     wirings = ((replace(each.wiring, **notes), each.earlier_values) for each in (old, new))
     return not old.is_compiled or len(set(wirings)) == 1
 

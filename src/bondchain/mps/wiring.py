@@ -28,7 +28,7 @@ class Wiring(Struct, frozen=True):
     measured_qubits: tuple[int, ...] = ()  # For each classical bit, the last qubit measured into it.
     # How those bits are grouped, in order of declaration. Any beyond the last group are shown in no result.
     register_sizes: tuple[int, ...] = ()
-    final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit. Empty if none moved.
+    final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit, if that may matter.
     needs_zero_start: bool = False  # The compiler relied on the start |0...0>, as for a leading reset.
     hides_measurements: bool | UnsetType = UNSET  # It has final measurements that no bit shows.
     # The classical bit of each final measurement under a condition. Each has two *extra bits*, which follow
@@ -56,11 +56,10 @@ class Wiring(Struct, frozen=True):
     ) -> "Wiring":
         """If some bits belong to no register, all of them form one group, as in Qiskit's counts."""
         groups = register_sizes if sum(register_sizes) == bit_count else [bit_count]
-        has_moved = any(place != qubit for qubit, place in enumerate(final_layout))
         return cls(
             tuple(qubit_of_bit.get(bit, UNMEASURED) for bit in range(bit_count)),
             tuple(size for size in groups if size),
-            tuple(final_layout) if has_moved else (),
+            tuple(final_layout),
             hides_measurements=NO_BIT in qubit_of_bit or UNSET,
         )
 
@@ -168,6 +167,14 @@ def count_outcomes(bits: Array, wiring: Wiring) -> dict[str, int]:
     return dict(sorted(Counter(_rows_as_text(characters)).items()))
 
 
+def has_moved(layout: Sequence[int]) -> bool:
+    return any(place != qubit for qubit, place in enumerate(layout))
+
+
+def shown_places(layout: Sequence[int]) -> str:
+    return ", ".join(map(str, layout[:SHOWN_QUBITS])) + ", ..." * (len(layout) > SHOWN_QUBITS)
+
+
 def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:
     warnings = []
     if shots and set(wiring.measured_qubits) == {UNMEASURED} and not wiring.set_bits:
@@ -175,8 +182,8 @@ def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:
             "The circuit has classical bits but measures nothing into them, so every outcome is 0. "
             "The samples hold all the qubits."
         )
-    if layout := wiring.final_layout:
-        places = ", ".join(map(str, layout[:SHOWN_QUBITS])) + ", ..." * (len(layout) > SHOWN_QUBITS)
+    if has_moved(wiring.final_layout):
+        places = shown_places(wiring.final_layout)
         warnings.append(
             f"{WAS_TRANSPILED}, and its original qubits, from 0 on, end on qubits {places}. "
             "Any start, observables, samples and amplitudes use the transpiled circuit's numbers: move an "

@@ -34,6 +34,7 @@ from bondchain.frontend.state import State, renumbered
 from bondchain.mps.tensor import Array
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
+from bondchain.results.layouts import check_layout_suits, laid_out_warnings
 from bondchain.results.members import LargeLadder
 from bondchain.results.result import Result
 from bondchain.system.forks import in_background
@@ -136,29 +137,25 @@ class Launcher:
         return replace(job, circuit=circuit, values=values, request=request, ladder=ladder)
 
     def _with_start_laid_out(self, circuit: QuantumCircuit) -> JobDescription:
-        """A start is that of the qubits before transpiling.
-
-        But it has a device's numbers if it also covers the spare ones, or if its own run was laid out.
-        """
+        """A start is that of the qubits before transpiling, unless it also covers a device's spare ones."""
         job, count = self.template, circuit.num_qubits
-        bits, state = job.request.start_bits, job.start_state
-        places = initial_layout(circuit) if bits or state else ()
-        if places in ((), tuple(range(count))) or len(places) != (state.qubit_count if state else len(bits)):
+        if state := job.start_state:
+            moves = _moves_of_state(state, initial_layout(circuit), count)
+            return replace(job, start_state=self._moved(state, moves)) if moves else job
+        bits = job.request.start_bits
+        if not bits or len(places := initial_layout(circuit)) != len(bits):
             return job
-        if state and state.label.final_layout != ():
-            _check_is_laid_out(state.label.final_layout, places)
-            return job
-        places += tuple(sorted(set(range(count)).difference(places)))
-        if not state:
-            moved = "".join(bit for _, bit in sorted(zip(places, bits.ljust(count, "0"), strict=True)))
-            return replace(job, request=structs.replace(job.request, start_bits=moved))
-        if (start := self._starts.get(places)) is None:
-            wide = state.add_qubits(count - state.qubit_count)
-            start = renumbered(wide, places)
-            start = start.in_order() if job.request.keep_order else start
+        placed = zip(_with_spares(places, count), bits.ljust(count, "0"), strict=True)
+        moved = "".join(bit for _, bit in sorted(placed))
+        return replace(job, request=structs.replace(job.request, start_bits=moved))
+
+    def _moved(self, state: State, moves: tuple[int, ...]) -> State:
+        if (start := self._starts.get(moves)) is None:
+            start = renumbered(state.add_qubits(len(moves) - state.qubit_count), moves)
+            start = start.in_order() if self.template.request.keep_order else start
             self._starts.clear()  # In place, as copies of this launcher share it.
-            self._starts[places] = start
-        return replace(job, start_state=start)
+            self._starts[moves] = start
+        return start
 
     def start(
         self,
@@ -257,16 +254,34 @@ def pub_metadata(pub: Any, results: list[Result], *more_names: str) -> dict[str,
     return metadata
 
 
-def _check_is_laid_out(left_on: tuple[int, ...] | None, expected_on: tuple[int, ...]) -> None:
+def _moves_of_state(state: State, expected_on: tuple[int, ...], count: int) -> tuple[int, ...]:
+    """Where each of its qubits goes, for a circuit of `count` qubits with this layout. Empty: it stays."""
+    left_on, width = state.label.final_layout, state.qubit_count
     as_it_is = "To take its qubits as they are, use bondchain.run."
+    if not expected_on:
+        for warning in laid_out_warnings(left_on):
+            warnings.warn(warning, stacklevel=1)
+        return ()
+    # This is also what a circuit in a device's numbers gets when it is transpiled again.
+    is_trivial = expected_on == tuple(range(count))
+    if not left_on and (is_trivial or len(expected_on) != width):
+        return ()
     if left_on is None:
         raise BadInput(
             "the start state does not say whether its qubits are laid out: an earlier release has saved it, "
             "or it stems from a transpiled run, and is not that run's end.",
             f"if its circuit was not transpiled, give State.from_arrays(state.to_arrays()). {as_it_is}",
         )
-    if left_on != expected_on[: len(left_on)]:
-        raise BadInput(
-            "the start state's circuit was transpiled, and left its qubits elsewhere than this one expects.",
-            f"transpile this one with that final layout as its initial_layout. {as_it_is}",
-        )
+    left_on = left_on or tuple(range(width))
+    if is_trivial or len(left_on) != len(expected_on) or width > count:
+        fix = f"transpile this one once, with that final layout as its initial_layout. {as_it_is}"
+        check_layout_suits(left_on, expected_on, fix)
+        return ()
+    if (left_on, width) == (expected_on, count):
+        return ()
+    moves = zip(_with_spares(left_on, count), _with_spares(expected_on, count), strict=True)
+    return tuple(place for _, place in sorted(moves))
+
+
+def _with_spares(layout: tuple[int, ...], count: int) -> tuple[int, ...]:
+    return *layout, *sorted(set(range(count)).difference(layout))

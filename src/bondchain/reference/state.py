@@ -40,6 +40,7 @@ from bondchain.mps.site import (
     write_sites,
 )
 from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, read_pattern, sector_slices
+from bondchain.mps.wiring import has_moved
 from bondchain.results.following import End
 from bondchain.results.result import Result
 from bondchain.system.memory import ensure_room
@@ -148,9 +149,8 @@ class StateSurvey(Struct, frozen=True):
         else:
             outline = StartOutline(label.order, has_counts=has_definite_counts(patterns))
         outline = replace(outline, lacks_phase=label.lacks_phase or any(each.has_drawn for each in sites))
-        outline = replace(
-            outline, compiler_error=label.compiler_error, may_be_laid_out=label.final_layout != ()
-        )
+        may_be_laid_out = label.final_layout is None or has_moved(label.final_layout)
+        outline = replace(outline, compiler_error=label.compiler_error, may_be_laid_out=may_be_laid_out)
         whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
         digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
         bonds = tuple(pattern.shape[0] for pattern in patterns[1:])

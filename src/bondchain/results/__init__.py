@@ -5,6 +5,7 @@
     assembly.py    making one from a run's points, or from the results of a list's members
     following.py   whether a job may give an earlier run more steps
     past.py        what else earlier runs leave to such a job: warnings, seeds and classical bits
+    layouts.py     whether a state has its qubits where a transpiled circuit expects them
     joining.py     a run's series after that of the run which it continues
     stacking.py    the series of a list's members as one
     arithmetic.py  which fingerprints a result depends on

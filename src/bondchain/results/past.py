@@ -18,6 +18,7 @@ from bondchain.mps.wiring import WAS_TRANSPILED, Register
 from bondchain.readout.request import MAX_POINTS, Request
 from bondchain.results.assembly import truncation_warning
 from bondchain.results.following import NEW_SERIES, End, ends_in_measurements
+from bondchain.results.layouts import check_layout_suits
 from bondchain.results.result import Result
 
 OF_EARLIER = "In an earlier run: "
@@ -79,7 +80,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                 "name its run, and that run's own state is not at hand.",
                 f"give the state as the run kept or saved it. {NEW_SERIES}",
             )
-        if header.gate_count or header.wiring.initial_layout:
+        if header.gate_count or header.wiring.has_final_measurements or header.wiring.initial_layout:
             self._check_layout(header)
         if self.broken_spacing and self.broken_spacing == request.every_layers:
             raise BadInput(
@@ -108,16 +109,11 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     def _check_layout(self, header: Header) -> None:
         if not self.final_layout and any(each.startswith(WAS_TRANSPILED) for each in self.warnings):
             return  # The result of an earlier release has only that warning, and no layout.
-        unmoved = range(header.qubit_count)
-        places = zip(self.final_layout or unmoved, header.wiring.initial_layout or unmoved, strict=False)
-        for qubit, (left_on, expected_on) in enumerate(places):
-            if left_on != expected_on:
-                raise BadInput(
-                    f"the earlier circuit left its qubit {qubit} on qubit {left_on}, and this one expects it "
-                    f"on qubit {expected_on}.",
-                    "run the stages without transpiling them. To go on with the qubits where they are, use "
-                    "start_state.",
-                )
+        fix = (
+            "transpile no stage, or give each the last one's final layout as its initial_layout. To go on "
+            "with the qubits where they are, use start_state."
+        )
+        check_layout_suits(self.final_layout, header.wiring.initial_layout or (), fix)
 
     def passed_on(self, result: Result) -> Result:
         """The result of the job that has this past."""
@@ -129,7 +125,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             earlier_seeds=self.seeds,
             earlier_set_bits=self.set_bits,
             ends_in_kick=result.ends_in_kick if result.depth else self.ends_in_kick,
-            final_layout=result.final_layout or (() if result.gate_count else self.final_layout),
+            final_layout=result.final_layout or self.final_layout,
         )
 
 

@@ -171,7 +171,8 @@ def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[A
     request = msgpack.decode(paths[1].read_bytes(), type=Request)
     point = msgpack.decode(paths[2].read_bytes(), type=Point)
     result = assemble(header, Truncation(1), request, [point], "")  # A label says nothing of the truncation.
-    past = replace(Past.of(earlier.passed_on(result)), warnings=earlier.warnings)  # Its own need all points.
+    result = earlier.passed_on(result)
+    past = replace(Past.of(result), warnings=earlier.warnings)  # Its own need all points.
     return StateLabel.of(result), header.final_axes, past
 
 

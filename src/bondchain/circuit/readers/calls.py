@@ -26,7 +26,7 @@ from bondchain.circuit.readers.gates.preparations import definition_on_zeros
 from bondchain.circuit.readers.gates.shared import blocks_of
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
-from bondchain.mps.wiring import Wiring
+from bondchain.mps.wiring import Wiring, has_moved
 
 MOST_COMPARED_CALLS = 256
 
@@ -328,9 +328,12 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     layout = []
     if _was_transpiled(circuit) and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
+    places = initial_layout(circuit) if options.start and options.keep_layout else ()
+    if layout == list(range(circuit.num_qubits)) and not has_moved(places):
+        layout = []  # It is as good as not transpiled.
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
     wiring = options.with_opening_noted(wiring, bool(calls.opens_with_barrier))
-    if options.start and options.keep_layout and (places := initial_layout(circuit)):
+    if places:
         wiring = replace(wiring, initial_layout=places)
     if circuit.cregs and (local := circuit.cregs[-1]).name == kinds.LOCAL_BITS:
         shown = Wiring.of({}, circuit.num_clbits - local.size, register_sizes[:-1])
