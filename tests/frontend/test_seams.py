@@ -136,3 +136,11 @@ def test_a_unitary_run_from_a_reordered_state_has_entropies_and_shots():
     for result in run(step.assign_parameters([0.4]), after=first, **asked), *swept.members:
         assert result.entropies == pytest.approx([1, 2, 3, 2, 1])
         assert result.overlap == pytest.approx(np.cos(0.2))
+
+
+def test_reading_a_laid_out_state_tells_where_its_qubits_are():
+    state = run(mirrored(), 4, keep_state=True).state
+    with pytest.warns(UserWarning, match="on qubits 2, 1, 0"):
+        (told,) = state.read().warnings
+    assert "on qubits 2, 1, 0" in told
+    assert not run(stage_of(0, False), 4, keep_state=True).state.read().warnings

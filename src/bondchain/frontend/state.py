@@ -6,6 +6,7 @@ for, so a job can start from one that would not fit on this host.
 
 import os
 import tempfile
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cached_property
@@ -25,6 +26,7 @@ from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.reference import editing, export, importing
 from bondchain.reference import state as saved
 from bondchain.results.following import End
+from bondchain.results.layouts import laid_out_warnings
 from bondchain.results.result import Result
 
 RUN_PREFIX = "run:"  # With a run's id, it names the state that the run has kept on its cluster.
@@ -138,7 +140,11 @@ class State:
             "progress": False,
         }
         circuit = QuantumCircuit(self.qubit_count, name="no gates")
-        return run(circuit, observables=observables, start_state=start, **exact | options)
+        result = run(circuit, observables=observables, start_state=start, **exact | options)
+        for warning in laid_out_warnings(self.label.final_layout):
+            result.warnings.append(warning)
+            warnings.warn(warning, stacklevel=2)
+        return result
 
     def __repr__(self) -> str:
         if self.name:
