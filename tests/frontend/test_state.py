@@ -230,3 +230,10 @@ def test_a_state_in_a_folder_stays_the_one_that_was_named(tmp_path, monkeypatch)
     for each in state, unused:
         with pytest.raises(BadInput, match="no longer holds the state"):
             each.read()
+
+
+@pytest.mark.parametrize("asked", [{"error_bars": True}, {"tolerance": 1e-6}])
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_product_state_is_read_with_error_bars(count, asked):
+    result = State.from_arrays([ONE] * count).read("X0", **asked)
+    assert result.values == pytest.approx([1]) and result.error_bars["X0"] < 1e-9

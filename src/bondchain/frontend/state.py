@@ -132,7 +132,7 @@ class State:
 
         needs_given_order = options.get("entropies") or options.get("keep_order")
         start = self.in_order() if self.order and (needs_given_order or "spectra" in options) else self
-        cap = max(start.bond_dimensions, default=1)
+        cap = max([2, *start.bond_dimensions])  # Error bars need a smaller cap beside it.
         exact: dict[str, Any] = {
             "max_bond": cap,
             "cutoff": editing.EXACT.cutoff,
