@@ -144,3 +144,17 @@ def test_reading_a_laid_out_state_tells_where_its_qubits_are():
         (told,) = state.read().warnings
     assert "on qubits 2, 1, 0" in told
     assert not run(stage_of(0, False), 4, keep_state=True).state.read().warnings
+
+
+@pytest.mark.parametrize("later_order", [[], [1, 3, 0, 2]])
+@pytest.mark.parametrize("bra_order", [[], [2, 0, 3, 1], [3, 2, 0, 1]])
+def test_a_series_goes_on_with_its_bra_whatever_the_order_of_its_starts(bra_order, later_order):
+    step = QuantumCircuit(4)
+    step.ry(0.7, range(4)), step.cx(range(3), range(1, 4)), step.barrier()
+    state = run(step, 8, keep_state=True).state
+    bra, start = state.in_order(bra_order), state.in_order([2, 0, 3, 1])
+    asked = {"at_barriers": True, "entropies": True, "shots": 10, "keep_state": True}
+    first = run(step, 8, start_state=start, bra=bra, **asked)
+    both = run(step, after=first, start_state=first.state.in_order(later_order), bra=bra)
+    whole = run(step.compose(step), 8, start_state=state, bra=state, **asked)
+    assert both.series.overlap == pytest.approx(whole.series.overlap)

@@ -30,7 +30,7 @@ from bondchain.frontend.options import (
     START_AND_TIMES,
     JobOption,
     make_job,
-    with_start_in_order,
+    with_states_in_order,
 )
 from bondchain.frontend.state import Connect, names_a_run
 from bondchain.frontend.text_files import read_observables, read_parameters
@@ -163,7 +163,7 @@ def _read_job(
         job = make_job(circuits[0], caps, texts, connect, **options | files)
         if table := _only("--parameters", parameters):
             job = job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
-        return with_start_in_order(job.for_each(circuits) if len(circuits) > 1 else job)
+        return with_states_in_order(job.for_each(circuits) if len(circuits) > 1 else job)
 
     return JobAsGiven(job_for, arguments)
 

@@ -165,7 +165,8 @@ def make_job(
 ) -> JobDescription:
     """The circuit is a path or a `QuantumCircuit`. An option that is None has its default.
 
-    `connect` is called only if an option names a run on a cluster.
+    `connect` is called only if an option names a run on a cluster. Once a job with a bra or an earlier run
+    has all its circuits, it must go through `with_states_in_order`.
     """
     check_names(given, JOB_OPTIONS)
     given = {name: value for name, value in given.items() if value is not None}
@@ -203,10 +204,9 @@ def make_job(
     if start and _must_be_put_in_order(start, request, names_a_shot):
         start = _in_order(start)
     if bra is not None:
-        others["bra"] = bra = in_order_of_run(state_named(start if is_echo else bra, connect), start, request)
+        others["bra"] = state_named(start if is_echo else bra, connect)
     if earlier:
         others |= {"past": past, "inherits_limit": names_no_cap and values["tolerance"] is not None}
-        going_on.check_goes_on(earlier, request, bool(noise), bra)
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
 
 
@@ -220,22 +220,32 @@ def _must_be_put_in_order(start: State, request: Request, names_a_shot: bool) ->
     )
 
 
-def with_start_in_order(job: JobDescription) -> JobDescription:
-    """For the whole job, with all its circuits. If none is dynamic, its shots have no draws to keep."""
-    each, start = job.members or (job,), job.start_state
-    if not (start and _must_be_put_in_order(start, structs.replace(each[0].request, shots=0), False)):
+def with_states_in_order(job: JobDescription) -> JobDescription:
+    """For the whole job, with all its circuits.
+
+    The bra is moved only here. Swaps change its digest, by which a later stage is held to the same one.
+    """
+    start, bra, request = job.start_state, job.bra, (job.members or (job,))[0].request
+    without_draws = structs.replace(request, shots=0)
+    if start and _must_be_put_in_order(start, without_draws, False) and not _has_draws(job):
+        start = _in_order(start)
+        bra = start if bra is job.start_state else bra
+    states: dict[str, Any] = {"start_state": start, "bra": bra and in_order_of_run(bra, start, request)}
+    if job.earlier:
+        going_on.check_goes_on(job.earlier, request, bool(job.noise), states["bra"])
+    if (start, states["bra"]) == (job.start_state, job.bra):
         return job
-    for own in {id(own.circuit): own for own in each}.values():
-        request = structs.replace(own.request, entropies=False, spectra=())
-        alone: dict[str, Any] = {"earlier": None, "past": UNSET, "keep_state": False, "save_state": None}
-        if is_dynamic(replace(own, request=request, **alone)):
-            return job
-    start = _in_order(start)
-    states: dict[str, Any] = {
-        "start_state": start,
-        "bra": job.bra and in_order_of_run(job.bra, start, job.request),
-    }
     return replace(job, members=tuple(replace(own, **states) for own in job.members), **states)
+
+
+def _has_draws(job: JobDescription) -> bool:
+    alone: dict[str, Any] = {"earlier": None, "past": UNSET, "keep_state": False, "save_state": None}
+    return any(
+        is_dynamic(
+            replace(own, request=structs.replace(own.request, entropies=False, spectra=()), bra=None, **alone)
+        )
+        for own in {id(own.circuit): own for own in job.members or (job,)}.values()
+    )
 
 
 def _in_order(start: State) -> State:

@@ -20,7 +20,7 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription, as_rows
 from bondchain.frontend.operators import observable_texts
-from bondchain.frontend.options import JOB_OPTIONS, make_job, with_start_in_order
+from bondchain.frontend.options import JOB_OPTIONS, make_job, with_states_in_order
 from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
@@ -170,7 +170,7 @@ def describe_job(
     elif parameters is not None:
         rows, is_one_point = as_rows(parameters, job.circuit)
         job = job.at_points(rows)[0] if is_one_point else job.for_points(rows)
-    job = with_start_in_order(job)
+    job = with_states_in_order(job)
     return dataclasses.replace(job, save_state=_optional_path(save_state), keep_state=keep_state)
 
 
