@@ -51,6 +51,7 @@ def test_no_stage_reads_an_earlier_one_as_zero():
 
 HEAD = 'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q; bit[2] c;'
 LOW, HIGH, FLIP = "c[0] = measure q[0];", "c[1] = measure q[0];", "if (c[1]) x q[1];"
+WIDE = "bit[8] w;" + "".join(f"w[{bit}] = measure q[0];" for bit in range(8))
 
 
 @pytest.fixture
@@ -73,6 +74,10 @@ def after_writing(run_text, writing, more):
         (HIGH, f"if (c[0]) {{ {HIGH} }} else {{ {HIGH} }} {FLIP}"),
         (HIGH, f"if (c[0]) {{ {HIGH} {FLIP} }}"),
         (LOW, "if (c == 1) x q[1];"),
+        (HIGH, f"if (c[0]) {{ {HIGH} }} z q[0]; if (c[0]) {{ {FLIP} }}"),
+        (HIGH, f"if (c[0]) {{ {HIGH} }} if (!c[0]) {{ {HIGH} }} {FLIP}"),
+        (HIGH, f"if (!c[0]) {{ z q[0]; }} else {{ {HIGH} }} if (c[0]) {{ {FLIP} }}"),
+        (HIGH, f"{WIDE} if (w == 255) {{ {HIGH} }} if (c[0]) {{ if (w == 255) {{ {FLIP} }} }}"),
     ],
 )
 def test_a_stage_that_can_read_no_earlier_one_goes_on(run_text, writing, more):
@@ -86,11 +91,22 @@ def test_a_stage_that_can_read_no_earlier_one_goes_on(run_text, writing, more):
         (HIGH, f"if (c[0]) {{ {HIGH} }} else {{ {FLIP} }}"),
         (HIGH, f"if (c[0]) {{ z q[0]; }} else {{ {HIGH} }} {FLIP}"),
         ('c = "11";', FLIP),
+        (HIGH, f"if (c[0]) {{ {HIGH} }} if (!c[0]) {{ {FLIP} }}"),
+        (HIGH, f"if (c[0]) {{ {HIGH} }} h q[0]; {LOW} if (c[0]) {{ {FLIP} }}"),
+        (HIGH, f"{WIDE} if (w == 255) {{ if (c[0]) {{ {HIGH} }} }} if (w == 255) {{ {FLIP} }}"),
     ],
 )
 def test_a_stage_that_may_read_an_earlier_one_is_refused(run_text, writing, more):
     with pytest.raises(BadInput, match="classical bit 1"):
         after_writing(run_text, writing, more)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BadInput, reason="Conditions on over six bits are compared as written."
+)
+def test_a_stage_goes_on_if_a_wide_condition_implies_another(run_text):
+    more = f"{WIDE} if (w != 0) {{ {HIGH} }} if (w == 255) {{ {FLIP} }}"
+    assert after_writing(run_text, HIGH, more).values == pytest.approx([-1])
 
 
 @pytest.mark.parametrize("earlier", ["bit[1] c;", "bit[1] c; bit[1] d;", "bit[1] c; bit lone;"])

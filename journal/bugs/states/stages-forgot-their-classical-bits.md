@@ -6,7 +6,7 @@
 
 **The cause.** Bits begin at 0 in each circuit.
 
-**The fix.** The compiler notes the bits that a circuit may read first, and a result passes on those that any stage may have left at 1. A result without shots has them in `set_bits`. If they meet, the job is refused. That is cautious: a write under a condition counts only in its branch, unless every branch has it, and a stage between that clears the bit does not count. Carrying values over was not tried, as nothing says that two circuits mean the same by a bit.
+**The fix.** The compiler notes the bits that a circuit may read first, and a result passes on those that any stage may have left at 1. A result without shots has them in `set_bits`. If they meet, the job is refused. That is cautious: a write under a condition counts only in its branch, unless every branch has it or [a later condition implies it](a-write-counted-only-in-its-own-branch.md), and a stage between that clears the bit does not count. Carrying values over was not tried, as nothing says that two circuits mean the same by a bit.
 
 **The test.** `tests/results/test_past.py`.
 

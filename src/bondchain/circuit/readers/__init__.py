@@ -13,6 +13,7 @@
     final_measurements.py  finds the measurements that are final, for writes.py
     branch_barriers.py  which barriers in branches may be read, for dynamic.py
     classical.py    classical bits and expressions on them, for dynamic.py
+    implication.py  whether a condition implies others, for classical.py
     sweep.py        reads a parametrised circuit for all its points at once
     bulk.py         a shortcut for large files with plain syntax
     text_loops.py   writes out the loops of OpenQASM 3 for it

@@ -8,6 +8,7 @@ from qiskit.circuit.classical import expr
 from qiskit.circuit.classical.types import Bool, Uint
 
 from bondchain.circuit.dynamic.events import NEVER_WRITTEN, bits_in
+from bondchain.circuit.readers.implication import implies_any
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.expressions import MAX_WIDTH, Expression, Formula, Register, evaluate, is_sound
 
@@ -17,6 +18,7 @@ _OPERATORS = {
     "GREATER": "<", "GREATER_EQUAL": "<=",  # Their operands are exchanged.
     "SHIFT_LEFT": "<<", "SHIFT_RIGHT": ">>", "ADD": "+", "SUB": "-", "MUL": "*", "DIV": "/",
 }  # fmt: skip
+KEPT_GUARDS = 8  # Of each cell. Forgetting one can only refuse a sound stage: see results/past.py.
 _TOO_LARGE = Refusal("a classical expression is too wide or too deep.", "store its parts in bits first.")
 
 # A *cell* is one bit of a circuit's memory: the number of a classical bit, or a variable and a digit.
@@ -76,11 +78,24 @@ class Memory:
         self.constants = {NEVER_WRITTEN: 0}  # The bits whose values are known beforehand.
         self.sampled_qubits: dict[int, int] = {}  # By the bit of a measurement that is known to be final.
         self.surely_written: list[set[Cell]] = [set()]  # In the circuit, and in each open branch.
-        self.read_first: set[Cell] = set()  # Those that were read while they were not among the above.
+        self.read_first: set[Cell] = set()  # Those that may have been read before they were written.
+        self.guard: Expression = 1  # The condition on all that is added now.
+        self._written_if: dict[Cell, list[Expression]] = {}  # The guards of its last writes, newest first.
         self._holders: dict[int, Cell] = {}
 
     def hold(self, cell: Cell, bit: int) -> None:
         self.bits[cell], self._holders[bit] = bit, cell
+
+    def note_write(self, cell: Cell) -> None:
+        self.surely_written[-1].add(cell)
+        self._written_if[cell] = [self.guard, *self._written_if.get(cell, ())][:KEPT_GUARDS]
+
+    def _note_reads(self, cells: list[Cell]) -> None:
+        for cell in set(cells).difference(*self.surely_written) - self.read_first:
+            if cell not in self._written_if or not implies_any(self.guard, self._written_if[cell]):
+                self.read_first.add(cell)
+            else:
+                self.surely_written[-1].add(cell)
 
     def cells_in(self, value: Expression) -> list[Cell]:
         return [self._holders[bit] for bit in bits_in(value)]
@@ -163,7 +178,7 @@ class Memory:
             return int(node.value)
         if isinstance(node, expr.Var):
             cells = self.cells(node, bit_of)
-            self.read_first |= set(cells).difference(*self.surely_written)
+            self._note_reads(cells)
             return self.value_of(cells)
         if isinstance(node, expr.Index):
             return digit(self.translate(node.target, bit_of), self.translate(node.index, bit_of))

@@ -45,7 +45,6 @@ class CellWriter:
         self._append, self._measuring, self._finals = append, measuring, finals
         self._folds_known_bits = folds_known_bits
         self.memory, self.search = Memory(), FinalitySearch()
-        self.guard: Expression = 1  # The condition on all that is added now.
         self.bit_count = bit_count  # The circuit's bits, and the extra ones so far.
         self.overwritten_bits: list[int] = []  # As in Wiring.
         self.qubit_near: dict[int, int] = {}  # For each of the program's bits, where it is written.
@@ -54,6 +53,10 @@ class CellWriter:
         self.outcome_bits: dict[Measurement, int] = {}  # Of those that are not known to be final.
         self._flags_on: dict[Cell, list[tuple[Cell, int]]] = defaultdict(list)  # Each with its qubit.
         self._new_bits, self._last_event = count(), NONE
+
+    @property
+    def guard(self) -> Expression:
+        return self.memory.guard
 
     @contextmanager
     def branch(self, condition: Expression) -> Iterator[None]:
@@ -99,9 +102,9 @@ class CellWriter:
 
     @contextmanager
     def _under(self, guard: Expression) -> Iterator[None]:
-        outer, self.guard = self.guard, guard
+        outer, self.memory.guard = self.guard, guard
         yield
-        self.guard = outer
+        self.memory.guard = outer
 
     def _assign(self, cell: Cell, content: _Content) -> None:
         self.search.hold(cell, content.outcomes)
@@ -158,7 +161,7 @@ class CellWriter:
             self._write(flag, 0)
         if self.guard == 1:
             self._flags_on.pop(cell, None)
-        self.memory.surely_written[-1].add(cell)
+        self.memory.note_write(cell)
 
     # Events
 
