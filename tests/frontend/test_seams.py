@@ -98,6 +98,16 @@ def test_an_empty_stage_passes_the_layout_on():
         run(stage_of(0, False), after=idle)
 
 
+def test_stages_that_have_done_nothing_may_be_followed_by_any_layout():
+    first = run(QuantumCircuit(3), 4, start_bits="100", keep_state=True)
+    unbroken = run(mirrored(), 4, start_bits="100")
+    for earlier in first, run(QuantumCircuit(3), after=first):
+        assert run(mirrored(), after=earlier).values == pytest.approx(unbroken.values)
+    idle = run(QuantumCircuit(3), after=run(stage_of(0, False), after=first))
+    with pytest.raises(BadInput, match="left its qubit 0 on qubit 0"):
+        run(mirrored(), after=idle)
+
+
 def test_a_stage_that_only_measures_or_swaps_is_not_an_empty_one():
     flip, measure, swap = (QuantumCircuit(3) for _ in range(3))
     flip.x(0), measure.measure_all(), swap.swap(0, 1)

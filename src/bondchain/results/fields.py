@@ -417,6 +417,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     registers: tuple[Register, ...] = ()  # Those that hold such bits.
     earlier_seeds: tuple[int, ...] = ()  # These two are of the runs that it follows: see past.py.
     earlier_set_bits: tuple[int, ...] = ()
+    follows_gates: bool | None = None  # Whether any of those runs had gates. None: it follows no run.
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
     state_digest: str  # Empty while the run goes on.
     arithmetic: str  # See arithmetic.py.

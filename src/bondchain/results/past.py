@@ -44,6 +44,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     has_final_measurements: bool = False  # As in `End`, which not every state has.
     is_state_in_doubt: bool = False  # Only its readings say that the start state is the last stage's.
     final_layout: Annotated[tuple[_Number, ...], Meta(max_length=MOST_BITS)] = ()  # The last stage's.
+    has_gates: bool = True  # Until a stage has had some, the start may be in any circuit's numbers.
 
     @classmethod
     def of(cls, result: Result) -> Self:
@@ -68,6 +69,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             result.ends_in_kick,
             End.of(result).has_final_measurements,
             final_layout=result.final_layout,
+            has_gates=bool(result.gate_count or result.follows_gates),
         )
 
     def check_may_begin(self, request: Request, header: Header) -> None:
@@ -107,6 +109,8 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             )
 
     def _check_layout(self, header: Header) -> None:
+        if not (self.final_layout or self.has_gates):
+            return
         if not self.final_layout and any(each.startswith(WAS_TRANSPILED) for each in self.warnings):
             return  # The result of an earlier release has only that warning, and no layout.
         fix = (
@@ -122,6 +126,7 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         return replace(
             result,
             warnings=[*earlier, *result.warnings],
+            follows_gates=self.has_gates,
             earlier_seeds=self.seeds,
             earlier_set_bits=self.set_bits,
             ends_in_kick=result.ends_in_kick if result.depth else self.ends_in_kick,

@@ -92,7 +92,7 @@ class KeptStates:
         self.check_is_in_reach(name)
         of_result = *job.program_and_request, last_point
         note, end, past = self._note_of(
-            of_result, tuple(shard.file for shard in shards), job.spec.past or Past()
+            of_result, tuple(shard.file for shard in shards), job.spec.past or Past(has_gates=False)
         )
         by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
         in_order = tuple(sorted(by_content, key=lambda shard: shard.sites))
