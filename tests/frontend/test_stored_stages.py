@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
+from qiskit import transpile
 
 from bondchain import State
 from bondchain.errors import BadInput
@@ -14,7 +15,7 @@ from bondchain.frontend import remote
 from bondchain.frontend.options import make_job
 from bondchain.schemas.submission import Tuning
 from tests import command
-from tests.service.clusters import one_host
+from tests.service.clusters import one_host, submission
 from tests.service.researcher import Researcher
 from tests.stages import kicks, run
 
@@ -58,3 +59,22 @@ def test_a_stored_stage_opens_although_a_new_one_is_refused(tmp_path):
         follow(after=first)
     stored = follow(after=replace(first, measured_qubits=(), has_final_measurements=False))
     assert follow(after=first).state_digest == stored.state_digest
+
+
+def test_uploaded_shards_hold_the_next_stage_to_their_past(ada):
+    def follow(first, more, key, **changes):
+        request = replace(first.settings.request, **changes)
+        with first.state.as_folder() as folder:
+            asked = submission(16, key, request=request)
+            return ada.client.submit(ada.file("more.qasm", more), asked, folder, series=first.plain_series)
+
+    uneven = run(kicks(3), 16, every_layers=4, keep_state=True)
+    sampled = run(kicks(1), 16, at_barriers=True, shots=5, seed=1, sample_series=True, keep_state=True)
+    mirrored = transpile(kicks(1), initial_layout=range(kicks(1).num_qubits)[::-1])
+    laid_out = run(mirrored, 16, at_barriers=True, keep_state=True)
+    for first, problem in (uneven, "between two such points"), (sampled, "seed 1"), (laid_out, "its qubit 0"):
+        with pytest.raises(BadInput, match=problem):
+            follow(first, kicks(1), problem)
+    name = follow(sampled, kicks(1), "sound", seed=2)
+    assert follow(sampled, kicks(1), "sound", seed=2) == name
+    assert ada.client.wait(name).earlier_seeds == (1,)

@@ -27,6 +27,13 @@ def test_a_series_keeps_its_spacing():
     assert len(run(kicks(1), after=second, every_layers=2).series) == 5
 
 
+@pytest.mark.xfail(strict=True, reason="Earlier releases did not note whether a circuit ends between points.")
+def test_so_does_that_of_an_earlier_release():
+    old = replace(first := run(kicks(3), 16, every_layers=4, keep_state=True), ends_between_points=False)
+    with pytest.raises(BadInput, match="between two such points"):
+        run(kicks(3), after=old, start_state=first.state)
+
+
 def test_no_seed_samples_a_series_twice(where):
     first = run(kicks(1), 16, shots=20, seed=1, sample_series=True, **KEPT)
     with pytest.raises(BadInput, match="seed 1"):

@@ -168,7 +168,7 @@ class State:
         order[place:place] = range(at, at + count)
         layout = self.label.final_layout
         layout = layout and tuple(qubit + int(count) * (qubit >= int(at)) for qubit in layout)
-        of_no_run = self.label._replace(made_by="", end=None, final_layout=layout)
+        of_no_run = self.label._replace(made_by="", end=None, past="", final_layout=layout)
         return _in_memory(editing.with_zero_sites(self._own_sites(), count, place), order, of_no_run)
 
     def in_order(self, order: Sequence[int] = ()) -> "State":

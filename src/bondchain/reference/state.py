@@ -42,6 +42,7 @@ from bondchain.mps.site import (
 from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, read_pattern, sector_slices
 from bondchain.mps.wiring import has_moved
 from bondchain.results.following import End
+from bondchain.results.past import Past
 from bondchain.results.result import Result
 from bondchain.system.memory import ensure_room
 
@@ -85,6 +86,7 @@ class StateLabel(NamedTuple):
     end: End | None = None  # How that run ended.
     compiler_error: float = 0.0  # As in that run's result.
     final_layout: tuple[int, ...] | None = ()  # Likewise. None if that is not known.
+    past: str = ""  # The JSON of that run's `Past`, without warnings. It is for a job that brings none.
 
     @classmethod
     def of(cls, result: Result) -> "StateLabel":
@@ -92,7 +94,8 @@ class StateLabel(NamedTuple):
         digests = result.start_digest, result.state_digest
         label = cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
         layout = result.final_layout or (None if result.start_may_be_laid_out else ())
-        return label._replace(compiler_error=result.compiler_error, final_layout=layout)
+        past = json.encode(replace(Past.of(result), warnings=())).decode()
+        return label._replace(compiler_error=result.compiler_error, final_layout=layout, past=past)
 
     def is_of(self, result: Result) -> bool:
         """Is this the label of the state that the result's run ended in?"""
@@ -230,7 +233,7 @@ def save_state(folder: Path, sites: Iterable[Site], label: StateLabel = NO_LABEL
 
 def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list[Path]:
     """Into a folder that exists. They are not yet durable."""
-    paths, texts = [], {"parent": label.parent, "made_by": label.made_by}
+    paths, texts = [], {"parent": label.parent, "made_by": label.made_by, "past": label.past}
     texts |= {"spare_site": "1" * label.is_one_qubit, "no_phase": "1" * label.lacks_phase}
     texts["end"] = json.encode(label.end).decode("latin-1") if label.end else ""
     texts["compiler_error"] = repr(label.compiler_error) if label.compiler_error else ""
@@ -293,11 +296,13 @@ def _opened_shard(path: Path) -> Iterator[IO[bytes]]:
 
 def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
     names = "parent", "made_by", "spare_site", "no_phase", "end", "compiler_error", "final_layout"
-    parent, made_by, spare, no_phase, end, error, places = read_texts(file, *names)
+    parent, made_by, spare, no_phase, end, error, places, past = read_texts(file, *names, "past")
     ended = json.decode(end, type=End) if end else None
     compiler_error = json.decode(error or "0", type=Distance)
     layout = json.decode(places or ("null" if made_by else "[]"), type=tuple[int, ...] | None)
-    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase), ended, compiler_error, layout)
+    return StateLabel(
+        order, parent, made_by, bool(spare), bool(no_phase), ended, compiler_error, layout, past
+    )
 
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:

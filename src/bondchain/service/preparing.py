@@ -81,9 +81,6 @@ class Preparation:
         bra = self._given_state("bra", parts.get("bra", []))
         if "series" in parts and ("members" in parts or not (start and self.submission.request.wants_series)):
             raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
-        if "series" in parts and start and start.kept and not self.submission.past:
-            past = self.stored.past if self.stored else start.kept.past
-            self.submission = replace(self.submission, past=past or msgspec.UNSET)
         spec = self._of_list(start, bra) if "members" in parts else self._of_circuit(start, bra, weaves)
         states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
         kept = {part: each.kept for part, each in states.items() if each and each.kept}
@@ -121,9 +118,9 @@ class Preparation:
             bra.survey.check_suits_as_bra(header)
         if not given:
             check_needs_no_state(header)
-        if submission.past and not self.stored:
-            submission.past.check_may_begin(request, header)
         series = self._earlier_series(given, request, header) if given else ""
+        if self.submission.past and not self.stored:
+            self.submission.past.check_may_begin(request, header)
         start = self._shards_of(given, header)
         if submission.keep_state:
             check_has_one_state(request, header)
@@ -151,14 +148,20 @@ class Preparation:
         )
 
     def _earlier_series(self, start: GivenState, request: Request, header: Header) -> str:
-        """The name of its content, if there is one. Raises BadInput unless the job may follow it."""
+        """The name of its content, if there is one. Raises BadInput unless the job may follow it.
+
+        A submission that has a series but no past gets that of its start state.
+        """
         if "series" not in self.upload.parts:
             return ""
         start.survey.check_suits(header)
         self.upload.check([path := self.upload.only("series"), *start.paths[:1]])
         end = start.kept.end if start.kept else start.paths[0].absolute()
         request = replace(request, probes=True) if self.submission.ladder else request
-        rewrite_series(path, None if self.stored else end, request, header, self.limits)
+        in_shards = rewrite_series(path, None if self.stored else end, request, header, self.limits)
+        if not self.submission.past:
+            past = self.stored.past if self.stored else start.kept.past if start.kept else in_shards
+            self.submission = replace(self.submission, past=past or msgspec.UNSET)
         return self._keep(path, ".series")
 
     def _of_list(self, given: GivenState | None, bra: GivenState | None) -> Spec:

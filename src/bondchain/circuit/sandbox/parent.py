@@ -33,6 +33,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.state import StateSurvey
 from bondchain.results.following import End
 from bondchain.results.members import ListOutline
+from bondchain.results.past import Past
 from bondchain.system import children
 
 START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
@@ -172,17 +173,17 @@ def survey_state(paths: list[Path], limits: CompileLimits) -> StateSurvey:
 
 def rewrite_series(
     path: Path, end: End | Path | None, request: Request, header: Header, limits: CompileLimits
-) -> None:
+) -> Past | None:
     """Check in a child that a job may follow this series, and replace its JSON by our own MessagePack.
 
-    In place of the earlier run's `end`, it takes a shard of that run's state.
+    In place of the earlier run's `end`, it takes a shard of that run's state, and returns any past in that.
     """
     arguments = path.absolute(), end, request, header
     try:
         reply = _ask("rewrite_series", arguments, limits, can_begin_again=lambda: False)
     except TimeoutError:
         raise CompilerGaveOut(f"checking the earlier series took more than {limits.time_s:g} s.") from None
-    _answer(reply, "the earlier series", path, limits)
+    return next(iter(msgspec.convert(_answer(reply, "the earlier series", path, limits), list[Past])), None)
 
 
 def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:

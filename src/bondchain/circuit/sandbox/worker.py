@@ -32,9 +32,10 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.start import starting_from
-from bondchain.reference.state import StateSurvey, label_in_shard, rewrite_shards, survey_of
+from bondchain.reference.state import StateLabel, StateSurvey, label_in_shard, rewrite_shards, survey_of
 from bondchain.results.following import End, check_may_follow
 from bondchain.results.members import ListedCircuit, ListOutline, decode_list, list_shots, write_list
+from bondchain.results.past import Past
 from bondchain.results.result import Series
 from bondchain.system.children import adopt_orphans, die_when_closed
 from bondchain.system.memory import total_bytes
@@ -113,15 +114,19 @@ def _list_shots(
     return ListOutline.of(listed)
 
 
-def _rewrite_series(path: Path, end: End | Path | None, request: Request, header: Header) -> int:
+def _rewrite_series(path: Path, end: End | Path | None, request: Request, header: Header) -> list[Past]:
     try:
         series = msgspec.json.decode(path.read_bytes(), type=Series)
         path.write_bytes(msgspec.msgpack.encode(series))
     except (ValueError, OverflowError, RecursionError) as error:
         fix = "send the `series` of the earlier run's result, as it is."
         raise BadInput(f"the earlier series is malformed: {error}.", fix) from None
-    check_may_follow(label_in_shard(end).end if isinstance(end, Path) else end, series, request, header)
-    return len(series)
+    label = label_in_shard(end) if isinstance(end, Path) else StateLabel(end=end)
+    check_may_follow(label.end, series, request, header)
+    try:
+        return [msgspec.json.decode(label.past, type=Past)] if label.past else []
+    except (ValueError, RecursionError) as error:
+        raise BadInput(f"the start state's `past` is malformed: {str(error)[:200]}.") from None
 
 
 TASKS: dict[str, Callable[..., object]] = {
