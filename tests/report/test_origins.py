@@ -1,7 +1,8 @@
 """A result says what its run began from, wherever it ran."""
 
 import pytest
-from qiskit import QuantumCircuit
+from msgspec.structs import replace
+from qiskit import QuantumCircuit, qasm2
 from qiskit_aer.noise import NoiseModel, pauli_error
 
 import bondchain
@@ -9,8 +10,11 @@ from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.run import as_ladder
 from bondchain.report.page import command
+from bondchain.results.result import Origin
 from tests.circuits import ghz
+from tests.command import bondchain as call
 from tests.command import shared_cluster
+from tests.stages import kicks, run
 
 
 def saved(folder, bits):
@@ -40,3 +44,20 @@ def test_only_runs_from_one_state_at_different_caps_are_a_ladder(tmp_path):
     for rungs in [run(2, zeros), run(4, ones)], [run(2, None), run(4, ones)], [run(4, ones), run(4, ones)]:
         with pytest.raises(BadInput, match="not the rungs of one ladder"):
             as_ladder(rungs)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize(
+    ("before", "now"), [({}, {}), ({"tolerance": 1e-3}, {}), ({"tolerance": 1e-3}, {"error_bars": True})]
+)
+def test_the_command_to_repeat_a_stage_gives_its_whole_series(before, now, tmp_path):
+    qasm2.dump(kicks(2), step := tmp_path / "step.qasm")
+    run(step, 16, "Z0", at_barriers=True, save_state=tmp_path / "state", **before).save(
+        tmp_path / "first.json"
+    )
+    second = run(step, after=tmp_path / "first.json", **now)
+    call(*command(second)[1:], "--out", "again.json", cwd=tmp_path, check=True)
+    again = bondchain.load(tmp_path / "again.json")
+    assert (again.plain_series, again.tolerance) == (second.plain_series, second.tolerance)
+    for unnamed in second.with_origin(Origin()), replace(second, origin=Origin(), follows_gates=None):
+        assert "--after EARLIER_RESULT" in " ".join(command(unnamed))

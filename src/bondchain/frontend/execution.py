@@ -716,6 +716,7 @@ class Execution:
             bool(job.noise),
             final_state,
             job.bra.name if job.bra else "",
+            after=job.earlier_name,
         )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)

@@ -65,6 +65,7 @@ class JobDescription:
     weaves: bool = True  # As in `CompileOptions`.
     keep_state: bool | None = False  # The result is to hold the final state. None: if there is just one.
     earlier: Result | None = None  # Of the run that this one gives more steps.
+    earlier_name: str = ""  # Its file, or a name such as "run:r12", if it was given so.
     past: Past | UnsetType = UNSET  # This and the next are as in `Submission`.
     inherits_limit: bool = False
     may_be_stored: bool = False  # In a folder. Its cluster then decides whether it may follow `earlier`.

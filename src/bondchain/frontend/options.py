@@ -5,6 +5,7 @@ keywords and their documentation, and a report the command that repeats its run.
 its name in `Request`, so a new kind of reading needs only a row here.
 """
 
+import os
 from collections.abc import Iterable
 from dataclasses import replace
 from numbers import Integral
@@ -174,8 +175,8 @@ def make_job(
     bra = given.pop("bra", None)
     past: Past | UnsetType = UNSET
     names_no_cap = max_bond is None
-    if "after" in given:
-        earlier, start, past = going_on.earlier_run(given.pop("after"), start, connect)
+    if (after := given.pop("after", None)) is not None:
+        earlier, start, past = going_on.earlier_run(after, start, connect)
         observables = list(observables) or earlier.settings.request.observables
         max_bond, given = going_on.taken_over(earlier, max_bond, given)
     noise = noise_text(given.pop("noise_model", None))
@@ -207,6 +208,7 @@ def make_job(
         others["bra"] = state_named(start if is_echo else bra, connect)
     if earlier:
         others |= {"past": past, "inherits_limit": names_no_cap and values["tolerance"] is not None}
+        others["earlier_name"] = os.fspath(after) if isinstance(after, str | os.PathLike) else ""
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
 
 

@@ -14,6 +14,7 @@ from msgspec.structs import asdict
 from bondchain.frontend.options import JOB_OPTIONS, SPEED
 from bondchain.report.figures import Plate, group_observables
 from bondchain.results import tables
+from bondchain.results.ladder import choose_ladder
 from bondchain.results.result import Result
 from bondchain.results.tables import TextTable
 
@@ -22,6 +23,7 @@ MOST_ROWS = 5000
 COMMONEST_SAMPLES = 8
 MOST_OBSERVE_CHARACTERS = 300  # In the command that repeats the run.
 OBSERVABLES_FILE, PARAMETERS_FILE, ANY_CIRCUIT = "observables.txt", "point.csv", "CIRCUIT"
+ANY_EARLIER = "EARLIER_RESULT"
 CIRCUIT_SUFFIXES = ".qasm", ".qasm2", ".qasm3", ".qpy", ".program"
 
 
@@ -56,6 +58,8 @@ def page(result: Result, plates: Sequence[Plate]) -> str:
 def command(result: Result) -> list[str]:
     """The words of a command that repeats the run. Many observables are left to OBSERVABLES_FILE."""
     caps = ",".join(str(rung.max_bond) for rung in result.ladder or [result])
+    if result.tolerance and _is_later_stage(result):
+        caps = str(result.bond_limit or result.max_bond)
     circuit = _file_of(result)
     words = ["bondchain", "run", f"./{circuit}" if circuit.startswith("-") else circuit, "--max-bond", caps]
     if _needs_file(result):
@@ -64,7 +68,10 @@ def command(result: Result) -> list[str]:
         words += [word for text in result.settings.request.observables for word in ("--observe", text)]
     words += [] if result.origin.point is None else ["--parameters", PARAMETERS_FILE]
     given = asdict(result.settings) | asdict(result.settings.request)
-    given["start_state"] = result.origin.start_state or ("START_STATE" if result.start_digest else None)
+    if _is_later_stage(result):
+        given |= _options_of_stage(result)
+    else:
+        given["start_state"] = result.origin.start_state or ("START_STATE" if result.start_digest else None)
     given["bra"] = result.origin.bra or ("BRA" if result.settings.request.bra_digest else None)
     given = {name: value for name, value in given.items() if value is not UNSET}
     given["noise_model"] = "NOISE_MODEL" if result.has_noise_model or result.origin.has_noise_model else None
@@ -78,6 +85,25 @@ def command(result: Result) -> list[str]:
         elif value != option.default or option.default:  # A later release may have other defaults.
             words += [option.flag, str(value)]
     return words
+
+
+def _is_later_stage(result: Result) -> bool:
+    """In the result of an earlier release, only the series shows it."""
+    gate_indices = result.plain_series.gate_indices if result.plain_series else ()
+    return result.follows_gates is not None or max(gate_indices, default=0) > result.gate_count
+
+
+def _options_of_stage(result: Result) -> dict[str, object]:
+    """It names its own kind of ladder, or it would take over the earlier run's."""
+    caps = [rung.max_bond for rung in result.ladder]
+    has_bars = len(caps) > 1 and choose_ladder(caps, True, None) == choose_ladder(caps, False, None)
+    return {
+        "after": result.origin.after or ANY_EARLIER,
+        "start_state": result.origin.start_state or None,
+        "tolerance": result.tolerance,
+        "trust": result.trust if result.tolerance else None,
+        "error_bars": has_bars and not result.tolerance,
+    }
 
 
 def _file_of(result: Result) -> str:
@@ -165,6 +191,8 @@ def _repeat(result: Result) -> str:
         body = _shown_command(result)
     if _file_of(result) == ANY_CIRCUIT:
         body += f"<p>{ANY_CIRCUIT} is its file. qiskit.qpy.dump writes one for a circuit built in Python.</p>"
+    if _is_later_stage(result) and not result.origin.after:
+        body += f"<p>{ANY_EARLIER} is the run that it follows: its JSON file, or a name such as run:r12.</p>"
     if values := ",".join(map(repr, result.origin.parameters)):
         body += f"<details open><summary>{PARAMETERS_FILE}</summary><pre>{values}</pre></details>"
     elif (point := result.origin.point) is not None:

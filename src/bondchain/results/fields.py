@@ -214,6 +214,7 @@ class Origin(Struct, frozen=True):
     bra: str = ""
     point: int | None = None  # Its number in a sweep,
     parameters: tuple[float, ...] = ()  # and its values, if the client that sent them has filled this in.
+    after: str = ""  # The file or the name of the run that it follows, if it was given so.
 
 
 class Frame(Struct, frozen=True):
