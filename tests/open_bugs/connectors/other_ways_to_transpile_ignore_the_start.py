@@ -1,9 +1,10 @@
 """Promised: a circuit that is transpiled for a backend with a start takes no idle qubit for an ancilla in 0.
 
-The scene: the backend has a start and a basis. An `mcx` is transpiled with `translation_method`, or for the
-backend's `target`, and no longer flips its target. The control calls `transpile(circuit, backend)`.
+The scene: the backend has a start and a basis. An `mcx` is transpiled with `translation_method`, for the
+backend's `target`, or to `basis_gates`, and no longer flips its target. The control calls
+`transpile(circuit, backend)`. An `Estimator` or a `Sampler` with that start is as wrong.
 
-The cause: only the backend's own translation stage tells Qiskit of the start, and neither call uses that.
+The cause: only the backend's own translation stage tells Qiskit of the start, and no such call uses that.
 
 Found by a model, in an independent test of the fixes to circuits.
 """
@@ -22,10 +23,11 @@ def scene():
     circuit = QuantumCircuit(7)
     circuit.mcx([0, 1, 2, 3], 4)
     circuit.measure_all()
-    ways = {"backend": backend, "translation_method": "translator"}, {"target": backend.target}
+    ways = [{"backend": backend, "translation_method": "translator"}, {"target": backend.target}]
+    ways.append({"basis_gates": ["cx", "rz", "sx"]})
     lowered = [transpile(circuit, backend) if CONTROL else transpile(circuit, **way) for way in ways]
     counts = backend.run(lowered, shots=4).result().get_counts()
-    return "" if counts == [{"1111111": 4}] * 2 else f"the counts are {counts}, and not all of 1111111"
+    return "" if counts == [{"1111111": 4}] * 3 else f"the counts are {counts}, and not all of 1111111"
 
 
 judge(scene, "the target is flipped", may_refuse=True)

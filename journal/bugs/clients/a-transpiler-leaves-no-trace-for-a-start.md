@@ -1,0 +1,11 @@
+# A transpiler leaves no trace of what a start needs
+
+**Open.** Suspected by an independent test of the clients, by a model. Both cases repeat.
+
+**How it showed.** A `Sampler` put its start on other qubits of a circuit that was transpiled twice. And an `mcx` that `transpile(basis_gates=...)` had lowered was wrong from a start that had its idle qubits at 1.
+
+**Cause.** A second `transpile` takes the device's qubits for the user's, and replaces the layout. Lowering takes idle qubits for ancillas in 0, unless it is told otherwise.
+
+**What was tried.** We looked for a trace in the circuit that reaches us. After six kinds of second `transpile`, its layout was that of the second alone, or none. Its registers and metadata were those of a circuit that was written by hand. The lowered `mcx` has no layout and no metadata. Each is thus a sound circuit with another meaning, and to refuse it would refuse sound input. Only a call that names our backend runs any code of ours, and that code does not see an `Estimator`'s start.
+
+**Test.** `second_transpiling_loses_the_layout.py` and `other_ways_to_transpile_ignore_the_start.py` in `tests/open_bugs/connectors/`.
