@@ -8,7 +8,17 @@ from itertools import count
 from random import Random
 
 from bondchain.errors import OutOfMemory
-from bondchain.protocol.effects import CallRefused, Commit, Committed, Deposed, Elected, LogBug, Send, Tick
+from bondchain.protocol.effects import (
+    CallRefused,
+    Commit,
+    Committed,
+    Deposed,
+    DropPackets,
+    Elected,
+    LogBug,
+    Send,
+    Tick,
+)
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
@@ -17,7 +27,15 @@ from bondchain.protocol.messages import Identity
 from bondchain.protocol.names import draw_tag
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.permits import permit_for
-from bondchain.protocol.tasks import ComputeTask, DeleteFolder, HoldWork, RecordDrain, Task, TaskDone
+from bondchain.protocol.tasks import (
+    ComputeTask,
+    DeleteFolder,
+    FindRoom,
+    HoldWork,
+    RecordDrain,
+    Task,
+    TaskDone,
+)
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
@@ -108,7 +126,9 @@ class Process:
             if isinstance(effect, Send):
                 self.cluster.network.send(self.machine.name, effect.address, effect.message)
                 self._hear_of_refusal(effect.address)
-            elif isinstance(effect, HoldWork):
+            elif isinstance(effect, DropPackets):
+                self.cluster.network.queues.pop((self.machine.name, effect.address), None)
+            elif isinstance(effect, HoldWork | FindRoom):
                 self.after(READING_S, self.feed, TaskDone(effect, self._perform(effect)))
             elif isinstance(effect, Task) and not isinstance(effect, ComputeTask):
                 self.machine.tasks[effect] = self

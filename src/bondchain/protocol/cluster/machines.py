@@ -54,6 +54,7 @@ class KnownMachine(Struct):
     is_leaving: bool = False  # See leader/departures.py, for this and the next four.
     may_leave: bool = False
     is_link_reserved: bool = False
+    has_time_to_spare: bool = False  # At their present pace, its last copies arrive well within its notice.
     room_for_sites_bytes: float = math.inf
     called_off: tuple[str, ...] = ()
     drain_to_record: str = ""  # See leader/drains.py, for this and the next.
