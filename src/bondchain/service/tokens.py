@@ -17,6 +17,7 @@ The store itself may be an old copy. So a token is also refused if runtime/revoc
 import math
 import secrets
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import chain
 
@@ -25,7 +26,7 @@ from cryptography.fernet import Fernet, InvalidToken
 
 from bondchain.config.keys import load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
-from bondchain.protocol.leader.commands import Put, Revoke
+from bondchain.protocol.leader.commands import Put, Revoke, Ticket
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Cluster, Ledger, note_key
 from bondchain.protocol.revocations import revocation_of_holder
@@ -75,9 +76,9 @@ class Tokens:
         if min(unconfirmed_s, time.monotonic() - self._started_s) > TRUST_WITNESSES_FOR_S:
             return False
         raw = process.store.read(Ledger.CLUSTER_KEY, stale=True).get(Ledger.CLUSTER_KEY)
-        own_count = msgspec.msgpack.decode(raw, type=Cluster).revocation_count if raw else 0
+        cluster = msgspec.msgpack.decode(raw, type=Cluster) if raw else Cluster()
         with process.lock:
-            roster, witnesses = process.roster, self._witnesses()
+            roster, witnesses = process.roster, self._witnesses(cluster.workers)
             # A node that has had no orders since it started may have forgotten a count.
             heard = {
                 node.identity.machine
@@ -85,17 +86,17 @@ class Tokens:
                 if roster.responsive(name) and node.report.echo != (0, 0)
             }
             has_listened = roster.clock.now_s > SILENT_AFTER_S
-            is_behind = roster.heard_revocation_count > own_count
+            is_behind = roster.heard_revocation_count > cluster.revocation_count
         return (
             has_listened and not is_behind and (not witnesses or 2 * len(heard & witnesses) > len(witnesses))
         )
 
-    def _witnesses(self) -> set[str]:
-        """Hold the lock."""
+    def _witnesses(self, workers: Iterable[str] = ()) -> set[str]:
+        """Hold the lock. `workers` are from our copy of the store, as we may not have read the ledger yet."""
         config, roster, ledger = self._process.config, self._process.roster, self._process.known_ledger
         names = {each.name for each in config.machines if not each.guest} | set(+ledger.copy_counts.copy())
         names |= {name for name, each in roster.machines.items() if not each.guest}
-        names |= set(ledger.cluster.workers)
+        names |= {*ledger.cluster.workers, *workers}
         names -= {each.machine for each in config.coordinators}
         return names - {
             name for name, state in ledger.cluster.machines.items() if state in ("gone", "revoked")
@@ -123,7 +124,13 @@ class Tokens:
         revocations = self._process.revocations
         if not known or _PREFIX + digest in revocations.facts or revocations.covers(known):
             raise Unauthorised("the token is wrong, or has been revoked. Ask the operator for a new one")
+        revocations.check_tokens_count(changes_cluster=False)
         return Caller(known.user, known.operator)
+
+    def check_may_change_cluster(self, caller: Caller) -> None:
+        """Such a change would outlast the news that the caller's token was revoked."""
+        if caller is not OPERATOR:
+            self._process.revocations.check_tokens_count(changes_cluster=True)
 
     def session_key(self, token: str) -> str:
         """The token's digest and a new session's id, which only this process can read from it."""
@@ -182,7 +189,7 @@ class Tokens:
             if key.startswith(_PREFIX)
         }
 
-    def add(self, digest: str, holder: Caller, ticket: int | None = None) -> Token:
+    def add(self, digest: str, holder: Caller, ticket: Ticket | None = None) -> Token:
         if holder.user == OPERATOR.user and not holder.operator:
             raise Refused(f"the name {OPERATOR.user} is kept for operators")
         token_id = digest[:TOKEN_ID_LENGTH]
@@ -193,7 +200,7 @@ class Tokens:
         self._process.ask(Put(_PREFIX + digest, msgspec.json.encode(token), (token.user, token.id)), ticket)
         return token
 
-    def revoke(self, user_or_id: str, ticket: int | None = None) -> list[Token]:
+    def revoke(self, user_or_id: str, ticket: Ticket | None = None) -> list[Token]:
         """It is counted even if there is no such token, as this may repeat a call that was not confirmed."""
         everywhere = revocation_of_holder(user_or_id, time.time())  # A newer store may have more tokens.
         found = {digest: each for digest, each in self.all().items() if user_or_id in (each.user, each.id)}

@@ -3,6 +3,9 @@
 A task never waits while it holds memory. If tasks did, each could take a part of what it needs until none
 could go on, and a run that fits would be refused. So one that cannot have its claim at once is given up,
 which frees all that it has made. It then waits for the whole amount, and begins again.
+
+So does one whose allocation fails, since nobody knows how large that was. It waits to be alone, and gets all
+the room that is measured then. Only if it fails again may its run be at fault.
 """
 
 from collections.abc import Callable
@@ -10,7 +13,7 @@ from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import TypeVar
 
 from bondchain.errors import OutOfMemory
-from bondchain.system.claims import granted_bytes, granting
+from bondchain.system.claims import UNLIMITED_BYTES, granted_bytes, granting
 from bondchain.system.memory import Budget
 from bondchain.system.shortage import is_for_lack_of_memory
 
@@ -32,6 +35,7 @@ class Reservation:
         self._budget, self._most_bytes = budget, most_bytes
         self._least_bytes = most_bytes if least_bytes is None else least_bytes
         self._reserved_bytes = 0
+        self._failed_with_bytes: int | None = None  # What it had reserved when an allocation failed.
         self._granted_bytes = self._spent_bytes = 0  # The latest grant, and what was spent before it.
 
     def run(
@@ -58,9 +62,13 @@ class Reservation:
                 with suppress(_MustWait), granting(self._granted_bytes, self._ask):
                     return task()
             except Exception as error:
-                if is_for_lack_of_memory(error) and not isinstance(error, OutOfMemory):
-                    raise self._budget.refusal(self._reserved_bytes) from None  # Others were quicker.
-                raise
+                if isinstance(error, OutOfMemory) or not is_for_lack_of_memory(error):
+                    raise
+                if self._failed_with_bytes is not None:
+                    refusal = self._budget.refusal(self._failed_with_bytes)
+                    refusal.has_failed_twice = True
+                    raise refusal from None
+                self._failed_with_bytes, self._most_bytes = self._reserved_bytes, UNLIMITED_BYTES
             finally:
                 self._budget.release(self._reserved_bytes)
 

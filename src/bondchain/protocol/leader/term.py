@@ -41,6 +41,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer
+from bondchain.protocol.leader import call_log
 from bondchain.protocol.leader.adoption import Adoptions
 from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import (
@@ -64,6 +65,7 @@ from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs, with_shots_apart
 from bondchain.protocol.leader.orders import Dispatcher
+from bondchain.protocol.leader.point_programs import points_without_program
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.leader.tidying import Tidier
@@ -98,7 +100,7 @@ class Term:
         roster.begin_term(self.number)
         roster.tag = elected.tag
         roster.recall_overlapping_losses(self.ledger.cluster.losses_overlapped_at)
-        self.tidier = Tidier(roster, self.ledger)
+        self.tidier = Tidier(roster, self.ledger, elected.machines_in_file)
         self._dispatcher = Dispatcher(
             handover.address, self.ledger, roster, self._runs, self._containment, self.tidier.deletions.notes
         )
@@ -106,7 +108,7 @@ class Term:
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
-        self.drains = Drains(roster, self.ledger, self.name)
+        self.drains = Drains(roster, self.ledger, self.name, self.tidier.deletions.notes)
         self.departures = Departures(roster, self.ledger)
         self._safekeeping = Safekeeping(roster, self.ledger, self.tidier)
         for job in self.ledger.job_ids():
@@ -224,6 +226,12 @@ class Term:
         self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
         changes = self._obey() if self._roster.store_room.stops_runs else first() or second()
+        if (
+            not changes
+            and self.tidier.deletions.notes.other_disks_through
+            and not self._roster.store_room.stops_runs
+        ):
+            changes = self._disks.note_new_folders()  # At once, as a blank one may be a mount point.
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.machines.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
@@ -259,7 +267,7 @@ class Term:
         ledger = self.ledger.excerpt(
             job for ask in self.asks for job in jobs_named_by(ask.command, self.ledger)
         )
-        if any(isinstance(ask.command, Put | Declare | Recall) for ask in self.asks):
+        if any(ask.ticket or isinstance(ask.command, Put | Declare | Recall) for ask in self.asks):
             ledger.notes = dict(self.ledger.notes)
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
             if self._disks.must_wait(self.asks[0].command):
@@ -280,8 +288,9 @@ class Term:
                 own, answer = carry_out(
                     ask.command, ledger, self._clock.wall_s, is_answering, tag, self.tidier.tombstone_for
                 )
-                if checked(own):
+                if checked(own) and ask.ticket:
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
+                    own = call_log.logged(ask.command, ask.ticket, own, ledger)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
                     raise DiskTrouble(f"nothing was queued, because {shortage}")
             except (DiskTrouble, NotFound, NotLeader, Refused) as refusal:
@@ -397,7 +406,7 @@ class Term:
         """Runs that wait for nodes read no points, so their policy is then asked only if it has news."""
         active = [draft.run.id for draft in job.runs if draft.run.phase == "active"]
         only_waits = bool(active) and not any(name in self.controllers for name in active)
-        has_news = job.entry.has_new_policy or job.has_unjudged_rung
+        has_news = job.entry.has_new_policy or job.has_unjudged_rung or points_without_program(job)
         if job.entry.phase == "active" and (has_news or not only_waits):
             self._job_controller(job.entry.id).decide(job)
         else:
