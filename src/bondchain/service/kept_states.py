@@ -92,7 +92,7 @@ class KeptStates:
         self.check_is_in_reach(name)
         of_result = *job.program_and_request, last_point
         note, end, past = self._note_of(
-            of_result, tuple(shard.file for shard in shards), job.spec.past or Past()
+            of_result, tuple(shard.file for shard in shards), job.spec.past or Past(has_gates=False)
         )
         by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
         in_order = tuple(sorted(by_content, key=lambda shard: shard.sites))
@@ -171,7 +171,8 @@ def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[A
     request = msgpack.decode(paths[1].read_bytes(), type=Request)
     point = msgpack.decode(paths[2].read_bytes(), type=Point)
     result = assemble(header, Truncation(1), request, [point], "")  # A label says nothing of the truncation.
-    past = replace(Past.of(earlier.passed_on(result)), warnings=earlier.warnings)  # Its own need all points.
+    result = earlier.passed_on(result)
+    past = replace(Past.of(result), warnings=earlier.warnings)  # Its own need all points.
     return StateLabel.of(result), header.final_axes, past
 
 
