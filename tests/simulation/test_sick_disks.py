@@ -7,6 +7,7 @@ import pytest
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.commands import Declare, Retune
+from bondchain.protocol.leader.handover import SubmissionUnwritten
 from bondchain.protocol.leader.jobs import NO_ROOM
 from bondchain.protocol.run.run_ahead import LEAST_LEAD_LAYERS
 from bondchain.readout.request import Request
@@ -96,6 +97,26 @@ def test_a_leader_whose_disk_hangs_for_writes_lets_another_lead():
         cluster.submit()
         cluster.until(lambda: cluster.run and cluster.run.phase == "active", within_s=30)
         assert cluster.leader() is not old
+
+
+@pytest.mark.parametrize("calls", [CHANGES, ("sync",)], ids=str)
+def test_an_idle_leader_whose_disk_refuses_submissions_lets_another_lead(calls):
+    with scene(coordinator_count=3, grace_s=10.0) as cluster:
+        old = cluster.until(cluster.leader)
+        cluster.world.run_for(15)
+        old.machine.volume.refused_calls = calls
+        cluster.submit()
+        cluster.until(lambda: cluster.run and cluster.run.phase == "active", within_s=30)
+        assert cluster.leader() is not old
+
+
+def test_submissions_that_a_sound_disk_cannot_hold_are_not_held_against_it():
+    with scene(coordinator_count=3, grace_s=10.0) as cluster:
+        leader = cluster.until(cluster.leader)
+        for _ in range(200):
+            leader.feed(SubmissionUnwritten())
+            cluster.world.run_for(0.25)
+            assert cluster.leader() is leader and not leader.core.roster.excluded_machines()
 
 
 @pytest.mark.parametrize("ailment", ["hanging_calls", "refused_calls"])

@@ -50,7 +50,12 @@ from bondchain.protocol.effects import (
 )
 from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke
-from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
+from bondchain.protocol.leader.handover import (
+    POST_EVERY_S,
+    PostedReachability,
+    Reachability,
+    SubmissionUnwritten,
+)
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
@@ -208,6 +213,9 @@ class CoordinatorProcess:
         """Hold `lock`, and give our term. Raises NotLeader."""
         with self.lock:
             yield self.term()
+
+    def note_unwritten_submission(self) -> None:
+        self._feed(SubmissionUnwritten())
 
     def fetcher(self) -> Fetcher:
         return Fetcher(self._trust)

@@ -175,6 +175,7 @@ class Submissions:
         except CompilerLost as error:
             raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
+            self._process.note_unwritten_submission()
             if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None
             if may_be_queued.is_set():

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from bondchain.protocol.files import DAMAGED, UNREADABLE, is_input
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Prune, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
+from bondchain.protocol.leader.handover import SubmissionUnwritten
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.point import Point
 from bondchain.results.members import SMALL_MEMBERS
@@ -165,6 +166,8 @@ class Researcher:
 
     def _try_to_submit(self, process, folder):
         spec = self._on_disk(process, lambda disk: self._upload(disk, folder))
+        if not spec and process.leads:
+            process.act(process.feed, SubmissionUnwritten())
         process.machine.has_refused_an_upload |= process.machine.volume.lasting == "full"
         run = spec and (yield from ask(process, Submit(spec, folder)))
         if isinstance(run, Refused) and "blank data folder" in str(run):  # It is for an operator to look at.

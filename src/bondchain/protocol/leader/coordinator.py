@@ -26,7 +26,7 @@ from bondchain.protocol.effects import (
 )
 from bondchain.protocol.leader.commands import Ask
 from bondchain.protocol.leader.containment import Containment
-from bondchain.protocol.leader.handover import Handover, PostedReachability
+from bondchain.protocol.leader.handover import Handover, PostedReachability, SubmissionUnwritten
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.messages import Message, Ping, Report
 from bondchain.protocol.tasks import ProbeDisk, TaskDone
@@ -45,6 +45,7 @@ CoordinatorEvent = (
     | StoreRoom
     | Ask
     | PostedReachability
+    | SubmissionUnwritten
 )
 
 
@@ -98,6 +99,8 @@ class Coordinator:
                 self.roster.see_refusal(address)
             case PostedReachability():
                 self.handover.compare(event)
+            case SubmissionUnwritten():
+                self.handover.is_disk_in_doubt = True
             case StoreRoom():
                 self.roster.store_room = event
             case Tick():
@@ -108,7 +111,7 @@ class Coordinator:
                 if term and not self.is_behind:
                     term.tick()
             case TaskDone(task=ProbeDisk()):
-                self.handover.finish_probe(has_passed=not isinstance(event.result, Exception))
+                self.handover.finish_probe(event.result)
             case TaskDone() if term:
                 term.finish_read(event)
             case Elected():

@@ -13,6 +13,7 @@ When the nodes are really down, all count the same and nothing changes.
 Submissions pass through the leader's disk. So among those that reach equally many, one whose disk is nearly
 full is beaten by one that has several times its room. That order too has no circles. A slow or hung disk
 counts as having no room. An error is remembered for long, so a leader probes its disk before it gives way.
+It also does when a submission cannot be written, as in an idle cluster nothing else would meet the error.
 
 A guest could answer only the followers, whoever leads. So a coordinator that has handed over for the sake of
 guests alone counts no guests for a long while, unless it leads. They can then unseat each coordinator once.
@@ -26,7 +27,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.cluster.roster import DISK_TROUBLE_S, SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Send
 from bondchain.protocol.messages import Ping, Report
 from bondchain.protocol.tasks import ProbeDisk
@@ -66,6 +67,10 @@ class PostedReachability(Struct):
     posted: dict[str, Reachability]
 
 
+class SubmissionUnwritten(Struct):
+    """The disk may have failed. But the submission may as well have been too large for it."""
+
+
 class _Candidate(NamedTuple):
     post: Reachability
     renewed_s: float  # When we saw its post change.
@@ -89,6 +94,7 @@ class Handover:
         self._disk_worked_s = self._unbeaten_s = 0.0  # When each was last so.
         self._disk_failed_s = self._probed_s = -math.inf  # The last error, and when the last probe began.
         self._is_probing = False
+        self.is_disk_in_doubt = False  # Since the last tick, a submission could not be written.
         self._better_posts: Counter[str] = Counter()  # By candidate, since we were last unbeaten.
         self.better_candidate = ""  # Who would lead better than we do at this moment, and why.
         self.is_beaten = False  # That has been so for long enough to be believed.
@@ -109,10 +115,15 @@ class Handover:
         answers = roster.machines.is_listed(machine) and not roster.backoff.holds(machine, *_HANGS)
         return answers and self._clock.now_s - self._disk_failed_s >= PROBE_AFTER_S
 
-    def finish_probe(self, has_passed: bool) -> None:
+    def finish_probe(self, result: object) -> None:
         self._is_probing = False
-        if not has_passed:
-            self._disk_failed_s = self._clock.now_s
+        if isinstance(result, Exception):
+            self._roster.backoff.add(self._machine, Why.DISK_FAILED, DISK_TROUBLE_S, str(result))
+            self._note_disk_error()
+
+    def _note_disk_error(self) -> None:
+        self._disk_failed_s = self._clock.now_s
+        self._roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
 
     def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""
@@ -141,8 +152,7 @@ class Handover:
             self._echoes[name] = _Echo(echo, self._clock.now_s)
         if report.identity.machine == self._machine:
             if report.disk_errors > self._disk_errors.get(name, report.disk_errors):
-                self._disk_failed_s = self._clock.now_s
-                self._roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
+                self._note_disk_error()
             self._disk_errors[name] = report.disk_errors
 
     def tick(self) -> Sequence[Send | ProbeDisk]:
@@ -156,8 +166,9 @@ class Handover:
         if len(self._echoes) > len(roster.nodes):
             self._echoes = {name: echo for name, echo in self._echoes.items() if name in roster.nodes}
         self._compare_reach()
-        is_probe_due = self._probed_s <= self._disk_failed_s and not self._is_probing
-        if is_disk_the_problem and is_probe_due and self._candidates and self._may_have_healed:
+        may_have_failed, self.is_disk_in_doubt = self.is_disk_in_doubt and works(self._machine), False
+        is_error_old = is_disk_the_problem and self._probed_s <= self._disk_failed_s and self._may_have_healed
+        if (may_have_failed or is_error_old) and self._candidates and not self._is_probing:
             self._probed_s, self._is_probing = self._clock.now_s, True
             return [ProbeDisk()]
         return self._ping() if self._candidates and not roster.term else []
