@@ -1,6 +1,6 @@
-"""P35, P106: a run that does nothing is called `running` for 15 s at most.
+"""P106: a gate that hangs is found soon.
 
-In the simulator, a gate spins for ever. The run should be restarted, or be called paused, within 30 s. In the
+In the simulator, a gate spins for ever. The run should be restarted, not only paused, within 30 s. In the
 control the gate hangs without using its core.
 
 Found in the project's own records.
@@ -14,11 +14,7 @@ with scene(machine_count=1, grace_s=10.0) as cluster:
     cluster.until(lambda: cluster.saved and cluster.saved.manifests)
     began_s = cluster.world.now_s
     cluster.processes[min(cluster.run.plan.participants)].next_task = "hangs" if CONTROL else "spins"
-    while (
-        cluster.run.attempt == 1
-        and cluster.status().state == "running"
-        and cluster.world.now_s < began_s + 600
-    ):
+    while cluster.run.attempt == 1 and cluster.world.now_s < began_s + 600:
         cluster.world.run_for(1)
     took_s = cluster.world.now_s - began_s
-verdict(took_s > 30, f"the run was called running for {took_s:.0f} s")
+verdict(took_s > 30, f"the run was restarted after {took_s:.0f} s")

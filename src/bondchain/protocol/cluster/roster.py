@@ -285,9 +285,10 @@ class Roster:
             chosen += [node for node in fallback if node.identity.arithmetic not in served]
         return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
 
-    def workers_with_any_disk(self) -> list[Worker]:
+    def workers_with_any_disk(self, or_avoided: bool = False) -> list[Worker]:
         """The nodes that can hold sites and compute, however slowly, and whether or not they can save."""
-        return [node.as_worker() for node in self._able_nodes() if not self._is_suspect(node)]
+        roomy = (node for node in self._able_nodes() if not node.report.is_low_on_memory)
+        return [node.as_worker() for node in roomy if or_avoided or not self._is_suspect(node)]
 
     def is_leaving(self, node: KnownNode) -> bool:
         """Has it been given notice, or is its machine being drained?"""

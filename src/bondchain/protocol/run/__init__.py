@@ -19,6 +19,7 @@
     health.py        whether an attempt should go on, wait, or be given up
     slow_links.py    noticing that it crawls because of its links
     stalls.py        what people are told when a run cannot start or cannot save
+    standstill.py    what they are told when an attempt stands still, but is not to be given up
     escalation.py    the table of what follows from a lost attempt
     quarantine.py    carrying that out
 

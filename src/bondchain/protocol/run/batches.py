@@ -195,7 +195,8 @@ class BatchController(Controller):
             machine for machine in roster.machines.storage_machines() if not roster.fails_to_write(machine)
         ]
         lacks_disks = len(working_disks) < roster.machines.copy_count
-        stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)
+        load_wait = self._why_load_must_wait(draft, reports)
+        stall = self.health.check(plan, reports, self.progress, excused=lacks_disks, load_wait=load_wait)
         stall = self._excuse_loaders(draft, reports, stall)
         if stall and stall.give_up:
             is_mended = stall.loss and self._set_apart(draft, stall.loss)

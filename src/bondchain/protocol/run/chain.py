@@ -49,6 +49,7 @@ from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import (
     Stall,
+    why_last_copies_are_awaited,
     why_memory_is_awaited,
     why_not_loadable,
     why_nothing_is_saved,
@@ -352,13 +353,16 @@ class RunController(Controller):
             return None
 
         unwritten = why_reading_must_wait(reports, workers, roster)
-        must_wait = bool(unwritten) or self._checkpoints.waits_for_last_copies(reports)
-        must_wait |= self.state is RunState.SUSPENDING and self._checkpoints.is_being_saved
-        stall = self.health.check(plan, reports, progress, excused=lacks_disks or must_save or must_wait)
+        link_wait = why_last_copies_are_awaited(self._checkpoints.reserved_links(reports))
+        load_wait = self._why_load_must_wait(draft, reports)
+        is_saving = must_save or (self.state is RunState.SUSPENDING and self._checkpoints.is_being_saved)
+        excused = bool(lacks_disks or is_saving or unwritten or link_wait)  # Each gives its reason below.
+        stall = self.health.check(plan, reports, progress, excused, load_wait)
         stall = self._excuse_loaders(draft, reports, stall)
         if not (stall and stall.give_up) and not self._supply_files(draft, plan, reports):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
-        stall = stall or self.health.check_loading(plan, reports, progress, workers)
+        if not (stall and stall.give_up):
+            stall = self.health.check_loading(plan, reports, progress, workers) or stall
         if stall and stall.give_up:
             if (loss := stall.loss) and loss.is_for_memory:
                 chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.kind == "squeezed")
@@ -381,8 +385,8 @@ class RunController(Controller):
             return Stall(why_nothing_is_saved(roster))
         if draft.run.plan and (must_save or self.state is RunState.SUSPENDING):
             self._checkpoints.go_round_late_disks(draft.plan, reports)
-            return stall or self._checkpoints.why_held_up(draft.plan, reports)
-        return stall or unwritten
+            stall = stall or self._checkpoints.why_held_up(draft.plan, reports)
+        return stall or unwritten or self.health.standstill.why(plan, reports, load_wait or link_wait)
 
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
         """While a silent node is awaited, fetch the shards that the others would load without it."""

@@ -152,7 +152,7 @@ class Checkpoints:
         copies = self._copy_shards(reports, turn=draft.run.checkpoint_count)
         is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
         if not (is_whole and copies):
-            if self.waits_for_last_copies(reports):
+            if self.reserved_links(reports):
                 headway.step_count, headway.last_step_s = 0, self._roster.clock.now_s
             bytes_per_node = progress.state_bytes / len(plan.participants)
             if self._is_overdue({shard.file for shard in shards}, bytes_per_node):
@@ -234,9 +234,9 @@ class Checkpoints:
         has_all_values = self._headway.passed_s is not None
         return has_all_values and not self._problem and self._still_s() <= 2 * TELL_OF_WAIT_S
 
-    def waits_for_last_copies(self, reports: Reports) -> bool:
-        """They have the link of a machine under notice: see leader/departures.py."""
-        return any(self._roster.machines.is_link_reserved(self._roster.machine_of(name)) for name in reports)
+    def reserved_links(self, reports: Reports) -> set[str]:
+        """The machines under notice whose links are kept for last copies: see leader/departures.py."""
+        return set(filter(self._roster.machines.is_link_reserved, map(self._roster.machine_of, reports)))
 
     def why_held_up(self, plan: AttemptPlan, reports: Reports) -> Stall | None:
         """For a run that has nothing left to do but a checkpoint. None while that gets on."""

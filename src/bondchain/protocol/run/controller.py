@@ -30,7 +30,12 @@ from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, ShardsToLoad, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import FailureTracker, why_set_aside
-from bondchain.protocol.run.stalls import Stall, why_no_node_can_run, why_not_loadable
+from bondchain.protocol.run.stalls import (
+    Stall,
+    why_last_copies_are_awaited,
+    why_no_node_can_run,
+    why_not_loadable,
+)
 from bondchain.protocol.run.state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.schemas.shards import Shard
@@ -204,6 +209,19 @@ class Controller(ABC):
         """A machine that does not keep an input gets a working copy, which goes when the job is over."""
         needs_working_copy = is_input(shard.file) and not self._roster.machines.has(machine, shard.file)
         return working_copy_of(shard.file) if needs_working_copy else shard.file
+
+    def _why_load_must_wait(self, draft: Draft, reports: Reports) -> Stall | None:
+        """Shards that only machines under notice have would reach no other node sooner."""
+        machines, leavers = self._roster.machines, set[str]()
+        if not machines.are_last_copies_moving:
+            return None
+        for name, shards in self._awaited_shards(draft, draft.plan, reports):
+            for shard in shards:
+                holders = {copy.machine for copy in machines.places(shard.file)}
+                is_awaited = self._roster.machine_of(name) not in holders
+                if is_awaited and all(machines[each].is_leaving for each in holders):
+                    leavers |= holders
+        return why_last_copies_are_awaited(leavers)
 
     def _excuse_loaders(self, draft: Draft, reports: Reports, stall: Stall | None) -> Stall | None:
         """An attempt that waits for shards which have gone out of reach ends before its nodes are blamed."""

@@ -34,6 +34,7 @@ from bondchain.protocol.run.stalls import (
     why_disks_are_awaited,
     why_silent,
 )
+from bondchain.protocol.run.standstill import Standstill
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
 SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
@@ -61,6 +62,7 @@ class HealthCheck:
     def __init__(self, run: str, roster: Roster) -> None:
         self._run, self._roster = run, roster
         self.link_waits = LinkWaits(roster)
+        self.standstill = Standstill(roster)
         self._timeout_count = 0
         self._attempt, self._began_apart = 0, False  # The last one seen, and if workers were apart by then.
         self._unanswered_since_s: dict[_Unanswered, float] = {}
@@ -80,8 +82,13 @@ class HealthCheck:
         """A checkpoint was saved, so the run does get through."""
         self._timeout_count = max(0, self._timeout_count - 1)
 
-    def check(self, plan: AttemptPlan, reports: Reports, progress: Progress, excused: bool) -> Stall | None:
-        """`excused` says that the attempt is known to wait for something that a restart would not bring."""
+    def check(
+        self, plan: AttemptPlan, reports: Reports, progress: Progress, excused: bool, load_wait: Stall | None
+    ) -> Stall | None:
+        """`excused` says that the attempt is known to wait for something that a restart would not bring.
+
+        `load_wait` is given if that holds for a load.
+        """
         if plan.attempt != self._attempt:
             self._attempt, self._began_apart = plan.attempt, self._roster.links.are_workers_apart
         self.link_waits.observe(plan.attempt, reports)
@@ -95,6 +102,7 @@ class HealthCheck:
         # Nothing excuses a participant that cannot load: sites that were sent to it would wait for ever.
         may_be_idle = (excused or are_answers_coming) and not loading
         has_got_on = self._has_got_on(plan, reports, progress)
+        self.standstill.observe(reports, has_got_on)
         now_s = self._roster.clock.now_s
         step_s, self._checked_s = now_s - self._checked_s, now_s
         if stall or may_be_idle or has_got_on:
@@ -105,21 +113,21 @@ class HealthCheck:
             # This is not idle time, but nor does it undo any: a node is also busy when it merely moves sites.
             self._busy_s += step_s
             return None
-        return self._check_idleness(plan, reports, progress, loading, step_s)
+        return self._check_idleness(plan, reports, progress, load_wait, step_s)
 
     def check_loading(
         self, plan: AttemptPlan, reports: Reports, progress: Progress, workers: list[Worker]
     ) -> Stall | None:
-        """A small state that is still loading through a slow or failing disk is loaded sooner elsewhere."""
-        roster = self._roster
-        if progress.held_bytes > SLOWEST_LOAD_BYTES_PER_S or not workers:
+        """A load through a slow or failing disk is done sooner elsewhere, if it is small or stands still."""
+        roster, is_small = self._roster, progress.held_bytes <= SLOWEST_LOAD_BYTES_PER_S
+        if not (workers and (is_small or self.standstill.has_lasted)):
             return None
         granted = {worker.name for worker in workers}
         for name, participant in still_loading(plan, reports).items():
             if participant.brings_sites and name in reports and name not in granted:
                 machine = roster.machine_of(name)
                 for why, ailment in _AILMENTS.items():
-                    if roster.backoff.holds(machine, why):
+                    if roster.backoff.holds(machine, why) and (is_small or why is not Why.SLOW_DISK):
                         return Stall(f"the disk of {machine} is {ailment}", give_up=True)
         return None
 
@@ -250,13 +258,16 @@ class HealthCheck:
         return any(self._roster.is_excluded(self._roster.machine_of(name)) for name in holders)
 
     def _check_idleness(
-        self, plan: AttemptPlan, reports: Reports, progress: Progress, loading: tuple[str, ...], step_s: float
+        self, plan: AttemptPlan, reports: Reports, progress: Progress, load_wait: Stall | None, step_s: float
     ) -> Stall | None:
         """No node computes. People soon hear what is awaited, however long it is then waited for."""
         idle_s = self._roster.clock.waited_s(self._alive_s) - self._busy_s
         if idle_s <= TELL_OF_IDLENESS_S:
             return None
-        node_count = len(plan.participants)
+        if load_wait:
+            self._await("last copies", step_s)
+            return load_wait
+        node_count, loading = len(plan.participants), tuple(still_loading(plan, reports))
         broken: list[_Unanswered] = []  # If the attempt has to be given up.
         moving_s = progress.held_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
         if suspects := loading:

@@ -100,10 +100,17 @@ def why_memory_is_awaited(run: Run, roster: Roster, state_bytes: int) -> Stall |
     } - roster.declared.states.keys()
     if not away:
         return None
-    at_hand_bytes = sum(each.memory_bytes for each in roster.workers_with_any_disk() if each.name in alike)
+    at_hand = roster.workers_with_any_disk(or_avoided=True)
+    at_hand_bytes = sum(each.memory_bytes for each in at_hand if each.name in alike)
     if LEAST_FOOTPRINT * state_bytes <= at_hand_bytes:
         return None
     return Stall(f"the run needs the memory of {name_some(sorted(away))}, and is saved until that is back")
+
+
+def why_last_copies_are_awaited(machines: set[str]) -> Stall | None:
+    """For a run that needs the links of these machines, which were given notice. None if there are none."""
+    reason = f"the run waits while saved files are copied from {name_some(sorted(machines))}, which will stop"
+    return Stall(reason) if machines else None
 
 
 def sick_machines_of(plan: AttemptPlan, roster: Roster) -> set[str]:
