@@ -20,7 +20,7 @@ class Standstill:
         self._shares_done: set[tuple[str, str, float]] = set()  # Of long tasks, with their nodes and kinds.
 
     def observe(self, reports: Reports, has_got_on: bool) -> None:
-        shares_done = {
+        shares_done: set[tuple[str, str, float]] = {
             (name, task.work, task.done) for name, report in reports.items() for task in report.long_tasks
         }
         if has_got_on or any(done for _, _, done in shares_done - self._shares_done):
