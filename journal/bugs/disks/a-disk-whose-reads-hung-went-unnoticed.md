@@ -22,4 +22,4 @@ A short time limit on the leader's reads would have refused results that are onl
 
 **Cost.** A coordinator starts a thread for each file that it opens, and for each read of a large one. That was not measured. The first call that meets the hang waits 12 s.
 A child that builds a large result has no such limit, but reads only files that the coordinator has just read. A node that hangs while reading a page of its program
-falls silent, and is replaced like any silent node.
+falls silent, and is replaced like any silent node. [Its disk is now named too.](a-read-that-silenced-a-node-named-no-disk.md)

@@ -13,6 +13,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     folder_note.py  a machine's own notes of its folder, and of the store's last commit
     etcd_headroom.py the room that its files leave to etcd
     hang_timer.py   noticing that a write or a read hangs
+    hang_alarm.py   telling of a read that has stopped a node altogether
     impatient_disk.py a coordinator's disk, whose reads are given up if they hang
     checked_file.py an open file that gives only the bytes that were checked
     watched_file.py an open file whose reads and writes can be followed and stopped

@@ -52,6 +52,7 @@ from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
 from bondchain.runtime.folder_note import DurableFolderNote
+from bondchain.runtime.hang_alarm import HangAlarm
 from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
@@ -133,6 +134,7 @@ class NodeProcess:
         self._recorder = Recorder(predecessor(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
         self._node = Node(identity, coordinators, self._recorder.last_death)
+        self._alarm = HangAlarm(self._file_system.reads, peers.Peers(trust), coordinators)
         self._tracer = tracer_if_wanted(identity)
         self._lock = threading.Lock()
         self._tasks: SimpleQueue[ComputeTask] = SimpleQueue()
@@ -159,6 +161,7 @@ class NodeProcess:
         watch_thread_starts()
         with single_threaded():
             self._workers = [start_thread(f"worker {k}", self._work) for k in range(identity.threads)]
+            start_thread("alarm", self._alarm.run)
             start_thread("room", self._find_room_for_wishes)
             self._listener.start(services, count_partners=self._count_partners)
             while True:
@@ -329,6 +332,7 @@ class NodeProcess:
         """With no memory to encode it, a message is lost, as any may be. A packet's run gives way."""
         if isinstance(message, Report):
             message = replace(message, revocations=self._revocations.file.digest)
+            self._alarm.see_report(message)
         try:
             return self._peers.post(address, message)
         except MemoryError as error:

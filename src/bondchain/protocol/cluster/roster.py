@@ -137,6 +137,8 @@ class Roster:
         if not identity.guest and self.own_machine not in ("", identity.machine):
             self.machines.copy_count = 2  # A machine needs no entry in the file to join.
         if (node := self._sender_if_news(report)) is None:
+            if self.nodes[identity.name].identity == identity:  # See runtime/hang_alarm.py.
+                self.note_hung_read(identity.machine, report.hung_read_s)
             return
         node.is_dead = False
         self._hung_up.pop(identity.address, None)
