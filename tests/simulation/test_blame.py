@@ -65,6 +65,17 @@ def test_a_harmful_run_fails_alone(harm, clock, machine_count, threads):
         assert harm == "is killed" or "To fix" in (run.reason if has_proof else run.failure_history.verdict)
 
 
+def test_a_failed_run_shows_how_far_it_got_and_claims_no_checkpoint_that_it_lacks(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.run.checkpoints.Checkpoints._is_due", lambda *_: False)
+    with scene(machine_count=2) as cluster:
+        begin(cluster, Poisoner(cluster, Poison("raises", clock=None)))
+        cluster.until(lambda: cluster.run.phase == "failed")
+        cluster.world.run_for(5)
+        status = cluster.status()
+        assert status.saved_gate_index is None and status.gates_done > status.gate_count / 2
+        assert "checkpoints" not in status.reason
+
+
 @pytest.mark.parametrize("stuck", range(3))
 def test_a_quarantined_run_does_not_wait_for_a_node_that_another_run_cannot_leave(stuck):
     with scene(moves_per_s=0.001, machine_count=6, grace_s=10.0) as cluster:

@@ -10,4 +10,4 @@
 
 **Test.** `test_neither_a_restart_nor_cancelling_brings_zeros` in `tests/service/test_run_page.py`.
 
-**Cost.** A run's entry has the new field `gates_when_cancelled`. Cancelling writes one timeline, of up to about 100 KB.
+**Cost.** A run's entry has the new field `gates_when_ended`. Cancelling writes one timeline, of up to about 100 KB.

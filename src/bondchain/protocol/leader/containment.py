@@ -23,6 +23,7 @@ from bondchain.protocol.effects import Emit, LogBug
 from bondchain.protocol.failures import describe
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger
 from bondchain.protocol.names import job_of
+from bondchain.protocol.run.quarantine import WHAT_IS_KEPT
 from bondchain.schemas.refusals import Refused
 from bondchain.system.shortage import is_for_lack_of_memory, is_short_of_memory
 
@@ -134,7 +135,7 @@ def _fail(draft: Draft | JobDraft, error: str) -> None:
     draft.end(
         "failed",
         f"the leader cannot manage it: {error}.\n  To fix: this is a bug in bondchain. Please report "
-        "it, with the leader's log. Its checkpoints are kept: submitting it again resumes it.",
+        f"it, with the leader's log. {WHAT_IS_KEPT}",
     )
 
 

@@ -181,20 +181,26 @@ class ActiveRuns:
         """What status is to go on saying of the job's runs, if they are cancelled in the ledger `after`."""
         changes: Changes = {}
         for run in after.runs_in(job) if job in after.runs else ():
-            before, controller = self._ledger.runs.get(run.id), self.controllers.get(run.id)
-            if run.phase != "cancelled" or before is None or before.phase == "cancelled":
-                continue
-            status = run_status(before, self._ledger.saved[run.id], self._roster, controller, detail=False)
-            if not status.gates_done:
-                continue
             draft = Draft(run, after.saved[run.id], self._clock.wall_s)
-            draft.update(gates_when_cancelled=status.gates_done)
-            if isinstance(controller, RunController) and before.plan and run is after.main_run(job):
-                controller.timeline.add(draft.wall_s, controller.progress, before.plan.layout)
-                draft.extra[timeline_key(run.id)] = controller.timeline.encode()
-            changes |= draft.changes(after)
+            if run.phase == "cancelled" and self.note_last_state(draft, is_main=run is after.main_run(job)):
+                changes |= draft.changes(after)
         after.apply(changes)
         return changes
+
+    def note_last_state(self, draft: Draft, is_main: bool) -> bool:
+        """For a run that ends unfinished in this draft. Says whether there was anything to note."""
+        name = draft.run.id
+        before, controller = self._ledger.runs.get(name), self.controllers.get(name)
+        if before is None or before.phase == draft.run.phase:
+            return False
+        status = run_status(before, self._ledger.saved[name], self._roster, controller, detail=False)
+        if not status.gates_done:
+            return False
+        draft.update(gates_when_ended=status.gates_done)
+        if isinstance(controller, RunController) and before.plan and is_main:
+            controller.timeline.add(draft.wall_s, controller.progress, before.plan.layout)
+            draft.extra[timeline_key(name)] = controller.timeline.encode()
+        return True
 
     def close(self, name: str) -> None:
         """Forget all that is in memory about a run, except its timeline."""

@@ -215,8 +215,8 @@ def run_status(
         whole_count = members_done - sum(each.member_count for each in saved.begun)
         gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
         gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
-    if run.phase == "cancelled":
-        gates_done = max(gates_done, run.gates_when_cancelled)
+    if run.phase in ("cancelled", "failed"):
+        gates_done = max(gates_done, run.gates_when_ended)
     is_untouched = not (
         gates_done or run.spec.inputs.start or (run.ended_at and run.attempt) or saved.is_read
     )

@@ -374,6 +374,9 @@ class Term:
         job = with_shots_apart(job)
         if self._upkeep.is_abandoned(job) or can_never_be_confirmed(job.entry, self.ledger):
             return erase(job.entry)
+        for draft in job.runs:
+            if draft.run.phase == "failed" and draft.run.id in self.controllers:
+                self._runs.note_last_state(draft, is_main=draft.run.id == self.ledger.main_run(name).id)
         self._upkeep.shorten_old_history(job)
         return job.changes(self.ledger)
 

@@ -291,7 +291,7 @@ class Run(LedgerEntry, frozen=True):
     # Once an attempt's nodes have brought a batch to a later term: its tag, and the member up to which
     # batches are dealt. Nodes are stopped before a store is put back, so no other store has saved those.
     dealt: tuple[str, int] = ("", 0)
-    gates_when_cancelled: int = 0  # Only status goes by it.
+    gates_when_ended: int = 0  # Only status goes by it.
 
     @property
     def is_outdated(self) -> bool:

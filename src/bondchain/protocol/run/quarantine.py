@@ -26,7 +26,7 @@ from bondchain.protocol.run.escalation import LARGER_BY, LayersReached, LostAtte
 SHORTEST_SPELL_S, LONGEST_SPELL_S = 10.0, 3600.0
 AWAY_S = 120.0  # A node that has been silent for longer, while others of its machine compute, was removed.
 
-WHAT_IS_KEPT = "Its checkpoints are kept: submitting it again resumes it."
+WHAT_IS_KEPT = "Whatever it has saved is kept: submitting it again resumes it."
 
 
 class Loss(Struct, frozen=True):
