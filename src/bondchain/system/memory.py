@@ -15,12 +15,14 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 
 from bondchain.errors import BadInput, OutOfMemory, describe_shortage
+from bondchain.system.claims import MOST_OVERDRAWN_BYTES, NEGLIGIBLE_BYTES
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
@@ -38,6 +40,7 @@ HEAP_ADDRESS_BYTES = 64 * 2**20
 THREAD_ADDRESS_BYTES = 72 * 2**20  # A stack, and the scratch memory of BLAS and of our kernel.
 HEAPS_SHARE, THREADS_SHARE = 1 / 16, 1 / 4  # The most that they may take of what that limit leaves.
 LEAST_NODE_BYTES = 384 * 2**20  # An idle node holds about a third of this, and sets another third aside.
+REMEMBERED_JOBS = 4096  # Far more than come to a node between two attempts at one run.
 _M_ARENA_MAX = -8  # For mallopt.
 
 
@@ -107,9 +110,9 @@ def ensure_room(needed_bytes: int) -> int:
 
     It costs a fraction of a millisecond.
     """
-    room = room_bytes()
+    room = _room_for_claim(needed_bytes)
     if needed_bytes > room:
-        room = room_bytes(reusable_bytes=free_unused_memory())
+        room = _room_for_claim(needed_bytes, reusable_bytes=free_unused_memory())
     if needed_bytes > room:
         raise BadInput(
             f"the bonds have outgrown the memory: {describe_shortage(needed_bytes, room)}.",
@@ -141,6 +144,15 @@ def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
     rooms = [machine.available - int(RESERVE_SHARE * machine.total), _own_room(reusable_bytes)]
     rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _cgroups(root)]
     return min(rooms) - RESERVE_BYTES
+
+
+def _room_for_claim(least_bytes: int, reusable_bytes: int = 0) -> int:
+    """Work that grows by small pieces may fill the reserve, since it is measured again after every few."""
+    room = room_bytes(reusable_bytes=reusable_bytes)
+    if least_bytes > NEGLIGIBLE_BYTES:
+        return room
+    with_reserve = room + RESERVE_BYTES - MOST_OVERDRAWN_BYTES  # Its last piece may overdraw the grant.
+    return max(room, min(with_reserve, MOST_OVERDRAWN_BYTES))
 
 
 def limit_heaps(count: int) -> None:
@@ -213,7 +225,7 @@ class Budget:
         if not self._take_if_it_fits(needed_bytes):
             if self._reserved_bytes:
                 return None
-            room = self._make_room(needed_bytes if least_bytes is None else least_bytes)
+            room = self._make_room(needed_bytes if least_bytes is None else least_bytes, room_bytes)
             self._renew_allowance(needed_bytes := min(needed_bytes, room), room)
             self._take(needed_bytes)
         return needed_bytes
@@ -255,7 +267,8 @@ class Budget:
                 if (room := room_bytes() - others_bytes) < needed_bytes:
                     if others_bytes:
                         return None
-                    needed_bytes = min(needed_bytes, self._make_room(least_bytes))
+                    measure = partial(_room_for_claim, least_bytes)
+                    needed_bytes = min(needed_bytes, self._make_room(least_bytes, measure))
                 self._allowance_bytes = min(self._allowance_bytes, room)
             self._allowance_bytes = max(0, self._allowance_bytes - needed_bytes)
             self._reserved_bytes += max(0, needed_bytes - reserved_bytes)
@@ -317,11 +330,11 @@ class Budget:
             share_bytes == machine_bytes or _largest_sibling_bytes() < due_bytes
         )
 
-    def _make_room(self, needed_bytes: int) -> int:
+    def _make_room(self, needed_bytes: int, measure: Callable[..., int]) -> int:
         """No other task runs, so all that can help is to free what is idle and wait a little."""
         self._end_idle_children()
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
-        while (room := room_bytes(reusable_bytes=free_unused_memory())) < needed_bytes:
+        while (room := measure(reusable_bytes=free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:
                 low_before_bytes, refusal = self._low_below_bytes, self.refusal(needed_bytes)
                 if refusal.room_bytes >= needed_bytes:  # It came free at the last moment.
@@ -333,6 +346,24 @@ class Budget:
 
     def _used_bytes(self) -> int:
         return max(0, _resident_bytes() - self._idle_bytes) + self._children_bytes()
+
+
+class FirstLimits:
+    """The limits under which each job came to this node. Whoever has lowered one since may raise it again."""
+
+    def __init__(self) -> None:
+        self.note = lru_cache(REMEMBERED_JOBS)(lambda job: _changeable_limits())
+
+    def excuse(self, job: str, refusal: OutOfMemory) -> None:
+        """If a limit has been lowered, the refusal is no more the job's fault than other programs are."""
+        if any(now < first for now, first in zip(_changeable_limits(), self.note(job), strict=True)):
+            refusal.is_squeezed = True
+            refusal.args = (f"{refusal}, as the node's limit was lowered after the job began",)
+
+
+def _changeable_limits() -> tuple[int, int]:
+    limit = _address_limit()
+    return 2**62 if limit == resource.RLIM_INFINITY else limit, total_bytes()
 
 
 class _HeapStatistics(ctypes.Structure):

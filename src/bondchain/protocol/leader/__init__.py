@@ -3,6 +3,7 @@
     coordinator.py  following, taking the lead, and giving it up
     term.py         what a new leader does first, and what it does at each tick
     commands.py     what people ask for
+    call_log.py     the latest calls, so that a repeat undoes none
     disk_watch.py   disks that are gone, absent, or another store's
     drains.py       draining a machine, until its disk says that it may be wiped
     departures.py   moving the files of machines that have been given notice
@@ -19,6 +20,7 @@
     kept_limits.py  how many jobs and bytes a researcher may keep
     binding.py      which arithmetic a job is bound to
     jobs.py         starting and stopping the members of a job, as its policy asks
+    point_programs.py  compiling the points of a sweep that are set apart
     reads.py        reading files without holding up a tick
     orders.py       turning what is committed into orders for nodes
     containment.py  keeping a bug about one run or machine from stopping the others

@@ -21,6 +21,7 @@
     stalls.py        what people are told when a run cannot start or cannot save
     standstill.py    what they are told when an attempt stands still, but is not to be given up
     escalation.py    the table of what follows from a lost attempt
+    accusations.py   a second machine's word before a run is failed
     quarantine.py    carrying that out
 
 It may import cluster/, placement/ and the files of protocol/.

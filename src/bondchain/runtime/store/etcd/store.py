@@ -7,6 +7,7 @@
                twice, or after a later one, changes nothing.
     founding   a random name for this store, which the guards go by: see origin.py.
     note/NAME  each coordinator's reachability, which it alone writes.
+    full/NAME  is there while the disk of that coordinator's member is full.
     backup     is there while a backup reads an old revision, which the guards then do not compact.
     data/...   the callers' keys, with values compressed and checksummed.
 
@@ -24,8 +25,9 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
@@ -49,7 +51,8 @@ from bondchain.runtime.store.store import (
 )
 
 _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
-_FOUNDING, _BACKUP = b"founding", b"backup"
+_FOUNDING, _BACKUP, _FULL = b"founding", b"backup", b"full/"
+_DISKS_ARE_FULL = "the store is full, as the disks of {} are. Make room there"
 _BACKUP_LAPSES_S = 60  # After its last page, so that a backup which was killed holds nothing up for long.
 _KEEPS_CENSUS = b"census"
 _TOKEN_BYTES = 16
@@ -58,11 +61,13 @@ _SLOWEST_KEYS_PER_S = 2000  # Likewise. etcd takes longer over a key than over i
 _COMPRESS_FROM_BYTES = 512
 _FEWEST_PAGE_KEYS, _MOST_PAGE_KEYS = 16, 4096
 _PAGE_BYTES = 2**23
+_MOST_WALKED_PAGES = 16  # Walking a key costs etcd far less than sending it.
 _GROUP_KEYS = 1000
 _READ_PATIENCE = {"slow_after_s": 1.5, "timeout_s": 15.0}
 # Other refusals, as for want of space, may come after an earlier copy of the request has gone through.
 _TOO_LARGE = "request is too large", "message larger than max", "too many operations"
 _PLAIN, _COMPRESSED = b"p", b"z"
+STATUS_PREFIXES = Ledger.PREFIX, "timeline/"  # All that a stand-in has. Histories have too many keys.
 
 _Json = dict[str, Any]
 
@@ -86,6 +91,11 @@ class _RangeReply(msgspec.Struct):
     count: int = 0
 
 
+class _KeyPage(NamedTuple):
+    values: dict[str, bytes]
+    walked_count: int  # All keys of the range, also those beyond the limit.
+
+
 class _OperationReply(msgspec.Struct):
     response_range: _RangeReply = msgspec.field(default_factory=_RangeReply)  # Empty for a write.
 
@@ -107,6 +117,14 @@ class _TxnReply(msgspec.Struct):
 
 
 _parse = msgspec.json.Decoder(_TxnReply, strict=False).decode  # Not strict: etcd sends integers as text.
+
+
+class StandIn(Protocol):
+    """It answers stale reads in place of the members: see resting_copy.py."""
+
+    def read(self, prefix: str, limit: int = 0) -> dict[str, bytes]: ...
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]: ...
 
 
 class _LeaseWatch:
@@ -146,8 +164,9 @@ class EtcdStore:
 
         A store that is founded anew has one voter at first. Nobody leads it until a commit reaches two disks.
         """
-        self._fewest_voters = fewest_voters
+        self._fewest_voters, self._coordinator_count = fewest_voters, len(config.coordinators)
         self._client = EtcdClient(config, members)
+        self.stand_in: Callable[[], StandIn | None] = lambda: None
         self._lease_lock = threading.Lock()
         self._lease = _LeaseWatch(config.lease_s)
         self._term: int | None = None
@@ -208,18 +227,22 @@ class EtcdStore:
         return str(name)
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
-        return self._read_span(prefix, _end_of(prefix), limit, stale)
+        if stale and prefix.startswith(STATUS_PREFIXES) and (stand_in := self.stand_in()):
+            return stand_in.read(prefix, limit)
+        return self._read_span(prefix, _end_of(prefix), limit, stale).values
 
     def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        if all(key.startswith(STATUS_PREFIXES) for key in keys) and (stand_in := self.stand_in()):
+            return stand_in.read_keys(keys)
         return self.read_keys_with_revision(keys)[1]
 
     def read_keys_with_revision(self, keys: Collection[str]) -> tuple[int, dict[str, bytes]]:
         answer = self._read([{"key": _DATA + key.encode()} for key in keys], stale=True)
         return answer.header.revision, answer.values
 
-    def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
+    def pages(self, prefix: str, *, stale: bool = False, start: str = "") -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
-        return _paged(prefix, lambda start, limit: self._read_span(start, _end_of(prefix), limit, stale))
+        return _paged(prefix, max(prefix, start), partial(self._read_span, stale=stale))
 
     @contextmanager
     def snapshot(self) -> Iterator[StoreSnapshot]:
@@ -230,14 +253,16 @@ class EtcdStore:
             _check_none_has_strayed(now.found(1 + index))
         stale_key = None if now.entry(0).value == _KEEPS_CENSUS else CENSUS_KEY
 
-        def read_page(start: str, limit: int) -> dict[str, bytes]:
+        def read_page(start: str, end: str, limit: int) -> _KeyPage:
             nonlocal held_s
             if time.monotonic() > held_s + _BACKUP_LAPSES_S / 6:
                 self._hold_off_compaction()
                 held_s = time.monotonic()
-            return self._read_span(start, _end_of(""), limit, stale=False, revision=now.header.revision)
+            return self._read_span(start, end, limit, stale=False, revision=now.header.revision)
 
-        entries = (entry for page in _paged("", read_page) for entry in page.items() if entry[0] != stale_key)
+        entries = (
+            entry for page in _paged("", "", read_page) for entry in page.items() if entry[0] != stale_key
+        )
         yield StoreSnapshot(now.header.revision, entries)
 
     def _hold_off_compaction(self) -> None:
@@ -331,7 +356,16 @@ class EtcdStore:
         return revision
 
     def room(self) -> StoreRoom:
+        """While most disks are full, the room that full_disk.py holds is kept for people's commands."""
+        noted = self._transact([{"request_range": {"key": _FULL, "range_end": _FULL + b"\xff"}}]).found(0)
+        names = [each.key.removeprefix(_FULL).decode(errors="replace") for each in noted.kvs]
+        if 2 * len(names) > self._coordinator_count:
+            return StoreRoom(_DISKS_ARE_FULL.format(", ".join(names)), stops_runs=True)
         return self._gauge.room()
+
+    def note_disk(self, name: str, *, is_full: bool) -> None:
+        key = _FULL + name.encode()
+        self._transact([_put(key, b"") if is_full else _delete(key)])
 
     def close(self) -> None:
         self.resign()
@@ -345,21 +379,20 @@ class EtcdStore:
         if header and header.revision < (term := self._term or 0):
             raise StoreError(f"a member has answered from revision {header.revision}, before term {term}")
 
-    def _read_span(
-        self, start: str, end: str, limit: int, stale: bool, revision: int = 0
-    ) -> dict[str, bytes]:
+    def _read_span(self, start: str, end: str, limit: int, stale: bool, revision: int = 0) -> _KeyPage:
         """This is no transaction, because a member that is still a learner would refuse one."""
 
-        def parse(raw: bytes) -> dict[str, bytes]:
+        def parse(raw: bytes) -> _KeyPage:
             answer = msgspec.json.decode(raw, type=_RangeReply, strict=False)
             if not stale:
                 self._check_is_current(answer.header)
-            return dict(map(_unpack, answer.kvs))
+            return _KeyPage(dict(map(_unpack, answer.kvs)), answer.count)
 
         request = _span(start, end) | {"limit": limit, "serializable": stale, "revision": revision}
-        return dict(
-            self._client.call("kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE)
+        page: _KeyPage = self._client.call(
+            "kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE
         )
+        return page
 
     def _read(self, ranges: list[_Json], stale: bool = False) -> _TxnReply:
         """Read ranges of the callers' keys at one revision. If a member's copy is damaged, ask another."""
@@ -405,14 +438,30 @@ class EtcdStore:
         return answer
 
 
-def _paged(start: str, read_page: Callable[[str, int], dict[str, bytes]]) -> Iterator[dict[str, bytes]]:
-    """`read_page` is given the first key and the most keys that are wanted."""
-    limit = _FEWEST_PAGE_KEYS
-    while page := read_page(start, limit):
-        yield page
-        start = next(reversed(page)) + "\0"
-        fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
-        limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
+def _paged(
+    prefix: str, start: str, read_page: Callable[[str, str, int], _KeyPage]
+) -> Iterator[dict[str, bytes]]:
+    """`read_page` is given the start and end of a range, and the most keys that are wanted.
+
+    etcd walks all keys of a range, however few are wanted. So where they are many, we ask only for those that
+    begin as the last page's did, and drop one character of that *stem* whenever they run out.
+    """
+    limit, stem = _FEWEST_PAGE_KEYS, prefix
+    while True:
+        page, walked_count = read_page(start, max(start, _end_of(stem)), limit)
+        if page:
+            yield page
+        if len(page) >= limit:
+            start = next(reversed(page)) + "\0"
+            if walked_count > _MOST_WALKED_PAGES * _MOST_PAGE_KEYS:
+                stem = os.path.commonprefix([next(iter(page)), start])  # noqa: RUF071 - keys are no paths
+        elif stem == prefix:
+            return
+        else:
+            start, stem = max(start, _end_of(stem)), stem[:-1]
+        if page:
+            fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
+            limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
 
 
 def _check_none_has_strayed(outside: _RangeReply) -> None:
@@ -476,12 +525,21 @@ def _pack(key: str, value: bytes) -> bytes:
 
 
 def _unpack(entry: _KeyValue) -> tuple[str, bytes]:
-    key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
+    return unpack_stored(entry.key, entry.value)
+
+
+def stored_key(key: str) -> bytes:
+    return _DATA + key.encode()
+
+
+def unpack_stored(etcd_key: bytes, value: bytes) -> tuple[str, bytes]:
+    """The caller's key and value. Raises DamagedValue."""
+    key, packed = unseal(etcd_key.removeprefix(_DATA), value)
     return key, packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])
 
 
 def logged_values(data_dir: Path, key: str, most: int) -> Iterator[bytes]:
     """The intact ones among the last that a stopped member was asked to commit under a caller's key."""
-    for value in last_values(data_dir, stored_key := _DATA + key.encode(), most):
+    for value in last_values(data_dir, stored_key(key), most):
         with suppress(DamagedValue):
-            yield _unpack(_KeyValue(key=stored_key, value=value))[1]
+            yield unpack_stored(stored_key(key), value)[1]
