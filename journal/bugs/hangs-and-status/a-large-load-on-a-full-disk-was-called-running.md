@@ -8,7 +8,7 @@
 
 **Fix.** A load of any size leaves a failing or hung disk once the attempt has [stood still](a-standstill-with-an-excuse-was-called-running.md) for 10 s. If the run needs that machine, it is paused with the node's name.
 
-**Left.** A run that needs the machine's memory still cannot load there, which is a known issue of its own. It holds its nodes until the load times out, and if it is quarantined, other jobs wait for them. That case was not repeated.
+**Left.** A run that needs the machine's memory still cannot load there, which is a known issue of its own. It holds its nodes until the load times out, and if it is quarantined, other jobs wait for them. That case was not repeated. A fix would have the node read its shards from other machines straight into memory, with permits in its orders and room reserved for them. That has not been tried.
 
 **Test.** `test_a_large_state_that_cannot_load_on_a_sick_disk_loads_elsewhere` in `tests/simulation/test_standstills.py`.
 
