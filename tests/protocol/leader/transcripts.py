@@ -148,9 +148,16 @@ class _Stage:
         advance_horizon(progress, *args, **kwargs)
         progress.horizon = max(before, min(progress.horizon, self._allowed_layer))
 
-    def _excuse_the_hold(self, check, health, plan, reports, progress, excused):
+    def _excuse_the_hold(self, check, health, plan, reports, progress, excused, load_wait):
         """Sites that wait for the script are no stall."""
-        return check(health, plan, reports, progress, excused or progress.slowest >= self._allowed_layer)
+        return check(
+            health,
+            plan,
+            reports,
+            progress,
+            excused or progress.slowest >= self._allowed_layer,
+            load_wait=load_wait,
+        )
 
     def _fetch_unless_blocked(self, fetch, *arguments):
         if self._are_copies_blocked:
