@@ -217,3 +217,25 @@ def test_five_coordinators_are_cut_to_three_under_a_run(five: Site) -> None:
     wait_for_status("3 voters, and can bear no failure")
     assert any("restored" in warning for warning in site.status()["warnings"])
     site.finish()
+
+
+@pytest.mark.parametrize("caps", ["4", "2,4"])
+def test_a_job_deleted_since_the_backup_is_computed_if_it_is_submitted_again(tmp_path: Path, caps) -> None:
+    where, file = ("--dir", tmp_path / "cluster"), tmp_path / "store.backup"
+    up = "cluster", "up", *where, "--machines", 2, "--nodes", 2
+    submit = "submit", bell(tmp_path), "--max-bond", caps, "--key", "mine", *where
+    try:
+        must(*up)
+        must("result", run := must(*submit), "--wait", *where)
+        must("store", "backup", file, *where)
+        must("delete", run, *where)
+        eventually(lambda: not any(run in folders for _, folders, _ in os.walk(where[1])))
+        must("cluster", "down", *where)
+        must("store", "restore", file, *where)
+        must(*up)
+        assert must(*submit) == run
+        assert len(list(where[1].glob(f"*/*/{run}/input/*.program"))) == 2
+        must("result", run, "--wait", *where)
+        must("verify", *where)
+    finally:
+        bondchain("cluster", "down", *where)

@@ -20,6 +20,10 @@ def last_restoration(ledger: Ledger) -> Restoration | None:
     return msgspec.json.decode(raw, type=Restoration) if raw else None
 
 
+def is_from_a_backup(restored: Restoration | None, job: str) -> bool:
+    return restored is not None and job_number(job) < restored.first_job
+
+
 class SignsOfNewerStore:
     def __init__(self, ledger: Ledger) -> None:
         """Give the ledger as the term has found it. From then on, two stores count the same numbers."""
@@ -27,7 +31,7 @@ class SignsOfNewerStore:
         self._ledger = ledger
 
     def is_from_a_backup(self, job: str) -> bool:
-        return self._restoration is not None and job_number(job) < self._restoration.first_job
+        return is_from_a_backup(self._restoration, job)
 
     def own_numbers(self, name: str) -> tuple[int, int]:
         """The run's last attempt and checkpoint serial that are no such sign."""

@@ -18,6 +18,7 @@
     kept_states.py a run's final state as an input of another job
     upload.py      receiving files
     disk_probe.py  noticing that the disk which takes them hangs
+    mending.py     submitting a job again whose files are on no disk
     phases.py      waiting for a run to be confirmed or to end
     tokens.py      who is asking
     store_calls.py the store's keys, for an operator on another host

@@ -39,6 +39,7 @@ from bondchain.service.compiling.slots import CompileSlots
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.kept_states import KeptStates
+from bondchain.service.mending import Mending
 from bondchain.service.phases import Phases
 from bondchain.service.preparing import Preparation
 from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
@@ -147,7 +148,7 @@ class Submissions:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
         self._repeats, self.identities = Repeats(process), Identities(process)
-        self._kept_states = KeptStates(process)
+        self._kept_states, self._mending = KeptStates(process), Mending(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -223,7 +224,8 @@ class Submissions:
             await check_token_again(request)
             sent = caller.user, upload.digest()
             async with self._repeats.after_earlier_try(sent):
-                if job := self._repeats.confirmed_job(sent):
+                job = self._repeats.confirmed_job(sent)
+                if job and not await on_thread(self._mending.is_needed, job):
                     await on_thread(self._note_repeat, job, ticket)
                     return job
                 spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
@@ -233,8 +235,10 @@ class Submissions:
                     raise Refused("its sender has been told that nothing was queued")
                 may_be_queued.set()
                 command = Submit(spec, folder, None if caller.operator else self._most_kept)
+                missing = await on_thread(self._mending.missing_inputs, spec)
                 job = await on_thread(self._process.ask, command, ticket)
                 await self._wait_until_confirmed(job, spec)
+                await on_thread(self._mending.finish, job, missing, ticket, CONFIRM_WITHIN_S)
             return job
         finally:
             self._under_way[caller.user] -= 1

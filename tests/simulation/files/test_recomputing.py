@@ -114,3 +114,16 @@ def test_a_finished_job_computes_its_missing_files_again(workload, ladder, part)
         owner.wait_until("done")
         assert all(cluster.files(name) for saved in owner.ledger.saved.values() for name in saved.copies)
         assert kept_shards(owner.ledger, "r1") and owner.result().state_digest == result.state_digest
+
+
+@pytest.mark.parametrize("phase", ["active", "done"])
+def test_a_repeated_submission_replaces_a_missing_circuit(phase):
+    with owner_of(Workload(8, brickwork(8, 200), Request())) as owner:
+        cluster = owner.cluster
+        owner.submit()
+        owner.wait_until(phase)
+        take_away(cluster, "/input/")
+        cluster.world.run_for(60)
+        owner.submit(kept_for_s=5)
+        assert len(cluster.files("/input/")) >= 2 * len(owner.job.input_names)
+        owner.wait_until("done")

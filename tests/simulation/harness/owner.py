@@ -42,12 +42,14 @@ class Owner:
         self.cluster.world.spawn(story())
         return self.cluster.until(lambda: answers)[0]
 
-    def submit(self, ladder=None):
+    def submit(self, ladder=None, kept_for_s=0):
         leader = self.cluster.until(self.cluster.leader)
         self._researcher._ladder, self._upload_count = ladder, self._upload_count + 1
         folder = f"{leader.uploads}/{self._upload_count}"
         answer = self.say(Submit(self._researcher._upload(leader.disk, folder), folder))
         self.cluster.until(lambda: self.job.phase != "staging")
+        if kept_for_s:
+            self.cluster.world.run_for(kept_for_s)
         leader.disk.delete(folder)
         return answer
 

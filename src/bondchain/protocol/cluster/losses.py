@@ -14,6 +14,8 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DAMAGED, UNREADABLE, is_input, run_of
 from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.protocol.names import job_of
+from bondchain.protocol.restoration import is_from_a_backup, last_restoration
+from bondchain.schemas.shards import content_of
 
 _OR_GIVE_UP = (
     "or, if it is lost for good, say so with `bondchain machine gone NAME` for each of these machines"
@@ -39,6 +41,32 @@ def is_lost(roster: Roster, name: str, holders: Collection[str]) -> bool:
         return bool(has(machine, name + DAMAGED)) and not has(machine, name + UNREADABLE)
 
     return all(is_damaged(each) or roster.machines.is_written_off(each) for each in holders)
+
+
+def missing_inputs(roster: Roster, ledger: Ledger, job: str) -> list[str]:
+    """Those that a repeated submission can replace. Only holders that are all off are taken on trust."""
+    machines, copies, entry = roster.machines, ledger.saved[job].copies, ledger.job(job)
+    not_uploaded = entry.spec.kept_contents()
+
+    def is_off(machine: str) -> bool:
+        return not (roster.is_term_young or machines.is_listed(machine) or machines.is_listing(machine))
+
+    uploaded = (name for name in entry.input_names if name in copies and content_of(name) not in not_uploaded)
+    return [name for name in uploaded if not (machines.places(name) or all(map(is_off, copies[name])))]
+
+
+def is_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
+    """So it seems, if a backup has the job as done, and its holders answer and have none of its readings."""
+    machines = roster.machines
+    if ledger.job(job).phase != "done" or not is_from_a_backup(last_restoration(ledger), job):
+        return False
+    saved = [ledger.saved[run.id] for run in ledger.runs_in(job)]
+    readings = {name: each.copies[name] for each in saved for name in each.point_files}
+    return bool(readings) and all(
+        not machines.places(name)
+        and all(machines.has(each, name) is False or machines.is_written_off(each) for each in holders)
+        for name, holders in readings.items()
+    )
 
 
 def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) -> str:

@@ -10,12 +10,13 @@ repairs. But an unfinished job may need any of its files at any moment, so those
 for the checkpoints that it has got beyond.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cache, partial
 from zlib import crc32
 
 from bondchain.protocol.cluster.giving_up import follow_inputs, give_up, take_back, worth_taking_back
 from bondchain.protocol.cluster.losses import is_believed_to_have, is_lost, written_off_holders
+from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import Ring, share_a_rack
 from bondchain.protocol.cluster.replication import Replicator, describe_copies
 from bondchain.protocol.cluster.roster import Roster
@@ -42,10 +43,14 @@ class Review:
         self._safe: Copies = {}  # For each file that needs no repair, the holders that can be trusted.
         self._share_a_rack = cache(partial(share_a_rack, roster))
 
-    def repair(self, is_unfinished: bool) -> None:
-        """Make lost copies again, give up the files that are judged lost, and take back what turns up."""
+    def repair(self, is_unfinished: bool, originals: Mapping[str, FileCopy | None] | None = None) -> None:
+        """Make lost copies again, give up the files that are judged lost, and take back what turns up.
+
+        `originals` are the inputs of a repeated submission, which serve where no copy is left.
+        """
         draft = self._draft
-        repaired, missing = self._copy_again(is_unfinished and not self._roster.is_term_young)
+        is_urgent = is_unfinished and not self._roster.is_term_young
+        repaired, missing = self._copy_again(is_urgent, originals or {})
         self._note_repairs(repaired)
         if lost := self._judge(missing):
             give_up(draft, lost)
@@ -111,7 +116,9 @@ class Review:
         third = replicator.third_copy(name, trusted, spares)
         return (*trusted, third) if third else holders
 
-    def _copy_again(self, is_urgent: bool) -> tuple[Copies, list[str]]:
+    def _copy_again(
+        self, is_urgent: bool, originals: Mapping[str, FileCopy | None]
+    ) -> tuple[Copies, list[str]]:
         """The new holders of the files that have been repaired, and the files that are in no place."""
         roster, machines, replicator = self._roster, self._machines, self._replicator
         repaired, missing, saved = {}, [], self._draft.saved
@@ -137,6 +144,8 @@ class Review:
                 self._safe[name] = tuple(trusted)
             elif not machines.places(name):
                 missing.append(name)
+                if original := originals.get(name):
+                    replicator.secure(name, _turn(name), original, self._ring)
             else:
                 copies = replicator.secure(name, _turn(name), ring=self._ring)
                 if copies and set(copies) != set(holders) and replicator.may_replace(name, holders, copies):

@@ -3,12 +3,14 @@
 A run is *staging* from its submission until its inputs are on enough machines. Only then is it confirmed.
 Most inputs come from its upload. A state that another job has kept comes from the machines that hold it.
 From then on its files are reviewed, often while it is under way, and otherwise when the scrubber comes round.
+If it is submitted again, that upload replaces the inputs that are missing, and the run keeps its phase.
 """
 
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 from zlib import crc32
 
+from bondchain.protocol.cluster.losses import missing_inputs
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator
 from bondchain.protocol.cluster.review import Review
@@ -44,6 +46,7 @@ class Upkeep:
         self._roster, self._ledger, self._clock = roster, ledger, roster.clock
         self._scrubber = Scrubber(roster, ledger)
         self.staging: dict[str, _StagedUpload] = {}
+        self._mending: dict[str, _StagedUpload] = {}  # Of confirmed runs whose inputs are missing.
         self.replicators: dict[str, Replicator] = {}  # Of the runs on the last agenda, in its order.
         self._reviews: dict[str, _LastLook] = {}  # Only of those runs.
         self._old_since_s: dict[str, float] = {}
@@ -53,6 +56,12 @@ class Upkeep:
             self.staging[run.id] = _StagedUpload(folder, self._clock.now_s)
             if replicator := self.replicators.get(run.id):
                 replicator.forget_checks()
+        elif self._lacks_inputs(run.id):
+            self._mending[run.id] = _StagedUpload(folder, self._clock.now_s)
+            self.review_soon(run.id)
+
+    def _lacks_inputs(self, job: str) -> bool:
+        return job in self._ledger.runs and bool(missing_inputs(self._roster, self._ledger, job))
 
     def note_change(self, name: str, run: Run | None) -> None:
         if run and run.phase == "staging":
@@ -68,7 +77,12 @@ class Upkeep:
     def agenda(self, unfinished_jobs: Collection[str], under_way: Iterable[str]) -> list[str]:
         """The runs to look at now: those that are staging or under way, and a few of the others."""
         ledger = self._ledger
-        agenda = {name: None for name in [*self.staging, *under_way] if name in ledger.runs}
+        agenda = {name: None for name in [*self.staging, *self._mending, *under_way] if name in ledger.runs}
+        self._mending = {
+            name: upload
+            for name, upload in self._mending.items()
+            if self._lacks_inputs(name) and self._is_at_hand(upload, ledger.runs[name])
+        }
         busy = (name for name, replicator in self.replicators.items() if replicator.transfers)
         copying = [name for name in busy if name in ledger.runs and name not in agenda]
         repairing = [name for name in copying if name in self._reviews and self._reviews[name].is_urgent]
@@ -80,17 +94,8 @@ class Upkeep:
     def stage(self, draft: Draft) -> None:
         """Confirm the run once its inputs are safe."""
         self._enter_rescued_copies(draft)
-        run, upload = draft.run, self.staging[draft.run.id]
-        # Once the upload is gone, machines that are asked to copy it would be taken for late.
-        may_be_gone = self._clock.waited_s(upload.since_s) > UPLOAD_LASTS_S + copying_s(run.input_names)
-        originals: dict[str, FileCopy | None] = dict.fromkeys(run.input_names)
-        if upload.folder and not may_be_gone:
-            own_machine = self._roster.own_machine
-            originals = {
-                name: FileCopy(own_machine, f"{upload.folder}/{content_of(name)}") for name in originals
-            }
-        for content, source in run.spec.kept_contents().items():
-            originals[input_name(run.id, content)] = self._kept_copy(source, content)
+        run = draft.run
+        originals = self._originals(run, self.staging[run.id])
         replicator = self._replicator(run.id)
         replicator.begin()
         if draft.saved.copies:  # A blank disk may take no file until those that it has lost are given up.
@@ -101,6 +106,22 @@ class Upkeep:
             draft.save(copies)
             draft.update(phase="active")
             draft.record("submitted", owner=run.spec.owner, name=run.spec.name)
+
+    def _is_at_hand(self, upload: _StagedUpload, run: Run) -> bool:
+        """Once the upload is gone, machines that are asked to copy it would be taken for late."""
+        lasts_s = UPLOAD_LASTS_S + copying_s(run.input_names)
+        return bool(upload.folder) and self._clock.waited_s(upload.since_s) <= lasts_s
+
+    def _originals(self, run: Run, upload: _StagedUpload) -> dict[str, FileCopy | None]:
+        originals: dict[str, FileCopy | None] = dict.fromkeys(run.input_names)
+        if self._is_at_hand(upload, run):
+            own_machine = self._roster.own_machine
+            originals = {
+                name: FileCopy(own_machine, f"{upload.folder}/{content_of(name)}") for name in originals
+            }
+        for content, source in run.spec.kept_contents().items():
+            originals[input_name(run.id, content)] = self._kept_copy(source, content)
+        return originals
 
     def _kept_copy(self, job: str, content: str) -> FileCopy | None:
         """Where that job has this shard. That machine makes the first new copy, from its own disk."""
@@ -135,7 +156,8 @@ class Upkeep:
             return
         replicator.begin()
         review = Review(draft, roster, replicator)
-        review.repair(is_unfinished=self._ledger.job(job_of(name)).phase in UNFINISHED)
+        originals = self._originals(draft.run, self._mending[name]) if name in self._mending else None
+        review.repair(self._ledger.job(job_of(name)).phase in UNFINISHED, originals)
         if is_opening:
             for file in draft.run.program_and_request:
                 replicator.bring(file, roster.own_machine)
