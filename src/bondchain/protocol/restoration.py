@@ -13,11 +13,21 @@ from bondchain.protocol.names import job_number
 from bondchain.schemas.status import Restoration
 
 NOTE = "restored"
+MOST_TERMS_PER_S = 10_000  # With etcd a term is a revision, so each write counts.
 
 
 def last_restoration(ledger: Ledger) -> Restoration | None:
     raw = ledger.notes.get(NOTE)
     return msgspec.json.decode(raw, type=Restoration) if raw else None
+
+
+def terms_before_restore(ledger: Ledger) -> int:
+    """A number above every term that nodes can have obeyed before the restore. Orders add it to their term.
+
+    A restored store counts from 1 again, and the one that it replaces may be lost. So only the date can tell.
+    """
+    restored = last_restoration(ledger)
+    return int(restored.restored_at * MOST_TERMS_PER_S) if restored else 0
 
 
 def is_from_a_backup(restored: Restoration | None, job: str) -> bool:

@@ -202,7 +202,7 @@ class CoordinatorProcess:
 
     def term(self) -> Term:
         """Our term as leader, or NotLeader. Without the lock, only look up single values of its ledger."""
-        if (term := self._core.term) is not None and self.roster.highest_term > term.number:
+        if (term := self._core.term) is not None and self.roster.highest_term > self.roster.term > 0:
             raise NotLeader(BEHIND_NODES)
         if term is None or not self.is_leading:
             raise NotLeader

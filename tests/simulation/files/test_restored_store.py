@@ -8,15 +8,16 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
-from msgspec import msgpack
+from msgspec import json, msgpack
 
+from bondchain.protocol import restoration
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, CheckpointName, folder_of
 from bondchain.protocol.leader import commit_count, tidying
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Retune, Revoke
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Ledger, note_key
 from bondchain.protocol.messages import Envelope
 from bondchain.protocol.migration import upgraded
 from bondchain.protocol.names import short_id
@@ -25,6 +26,7 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.etcd.origin import _origin
 from bondchain.schemas.refusals import Refused
+from bondchain.schemas.status import Restoration
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.harness import processes
@@ -659,3 +661,29 @@ def test_late_packets_of_an_attempt_that_the_backup_begins_again_are_ignored(mon
             send(*each)
         until_done(cluster, told.job)
         assert ledger_of(cluster).runs[told.job].attempt == 1
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+def test_a_node_that_has_slept_through_a_restore_obeys_the_new_leader(restore_count):
+    with scene(machine_count=3) as cluster:
+        own = cluster.until(cluster.leader).machine
+        sleeper = next(each for each in cluster.living(processes.NodeProcess) if each.machine is not own)
+        others = [name for name in cluster.machines if name != sleeper.machine.name]
+
+        def restart(term, restored_at=None):
+            sleeper.pauses += 1
+            switch_off(cluster, others)
+            put_in_place(cluster, cluster.store.keys)
+            if restored_at:
+                record = Restoration(restored_at, 0.0, first_job=1)
+                cluster.store.keys[note_key(restoration.NOTE)] = json.encode(record)
+            cluster.store.term = term
+            switch_on(cluster, others)
+            assert term < cluster.until(cluster.leader).core.term.number < term + 50
+            sleeper.resume()
+            cluster.world.run_for(20)
+            assert cluster.leader() and cluster.leader().core.roster.responsive(sleeper.name)
+
+        restart(term=500)
+        for count in range(restore_count):
+            restart(term=100 - 100 * count, restored_at=1.8e9 + count)

@@ -57,7 +57,7 @@ class Roster:
         self.clock, self.grace_s, self.own_machine = clock, grace_s, own_machine
         self.declared = Declarations()
         self.machines = Machines(clock, copy_count, self.declared)
-        self.term = 0  # 0 on a follower.
+        self.term = 0  # As orders number it: see `terms_before_restore`. 0 on a follower.
         self.tag = ""  # The term's, for the names that it gives: see names.py.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.

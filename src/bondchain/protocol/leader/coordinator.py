@@ -61,7 +61,7 @@ class Coordinator:
     @property
     def is_behind(self) -> bool:
         """Nodes have obeyed a later leader: we are deposed without knowing it, or the store lost writes."""
-        return self.term is not None and self.roster.highest_term > self.term.number
+        return self.term is not None and self.roster.highest_term > self.roster.term
 
     @property
     def may_take_lease(self) -> bool:

@@ -73,6 +73,7 @@ from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
 from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.restoration import terms_before_restore
 from bondchain.protocol.tasks import OpenProgram, TaskDone
 from bondchain.schemas.refusals import DiskTrouble, NotFound, NotLeader, Refused
 
@@ -97,7 +98,7 @@ class Term:
         self._last_to_fill_a_commit = ""  # This job now goes last, or it could starve the others.
         self._last_runs_to_fill_a_commit: dict[str, str] = {}  # The same among the runs of each job.
 
-        roster.begin_term(self.number)
+        roster.begin_term(terms_before_restore(self.ledger) + self.number)
         roster.tag = elected.tag
         roster.recall_overlapping_losses(self.ledger.cluster.losses_overlapped_at)
         self.tidier = Tidier(roster, self.ledger, elected.machines_in_file)
