@@ -69,7 +69,7 @@ from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
 from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
-from bondchain.runtime.store.restored import last_job_to_skip
+from bondchain.runtime.store.restored import last_job_to_note, last_job_to_skip
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
@@ -492,7 +492,7 @@ class CoordinatorProcess:
             self._resign(error)
         else:
             self.store_trouble = ""
-            self._founded.note(ledger.cluster.last_run)
+            self._note_last_job(ledger.cluster.last_run)
             founded_by = str(self._founded.path) if self._founded.is_set() else ""
             fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
             skipped = last_job_to_skip(ledger, self._founded.last_job())
@@ -501,12 +501,15 @@ class CoordinatorProcess:
                 Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped, listed)
             )
 
+    def _note_last_job(self, last_run: int) -> None:
+        self._founded.note(last_job_to_note(self._cache.ledger, last_run))
+
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:
             if self._core.term is None:  # Terms begin on the same thread, so none begins meanwhile.
                 with suppress(StoreError):
                     self._cache.catch_up()
-                    self._founded.note(self._cache.ledger.cluster.last_run)
+                    self._note_last_job(self._cache.ledger.cluster.last_run)
 
         while True:
             self._store_thread.submit(crash_on_error(catch_up)).result()
@@ -529,7 +532,7 @@ class CoordinatorProcess:
             self._resign(error)
         else:
             if cluster := commit.changes.get(f"{Ledger.PREFIX}cluster"):
-                self._founded.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
+                self._note_last_job(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, counted)

@@ -3,7 +3,7 @@
 While the store and all data folders are away, only this shows that the cluster is not new. So its file is
 neither with the store nor in a data folder. It lies beside the keys, without which no coordinator starts, or
 in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes. It is the store's last job as of the
-coordinator's last start, or the first job after that. So it shows what an earlier restore has skipped.
+coordinator's last start, or the first job after that. So it shows where a restored store's jobs begin.
 """
 
 import logging

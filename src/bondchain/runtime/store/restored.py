@@ -48,11 +48,19 @@ def restoring_changes(backup: Backup, found: Findings, keep_tokens: bool) -> tup
     return changes, record.first_job
 
 
+def last_job_to_note(ledger: Ledger, last_run: int) -> int:
+    """Skipped numbers count only once a job follows them, or they would pass for another store's jobs."""
+    return max(0, last_run - SKIPPED_NUMBERS) if _awaits_first_job(ledger, last_run) else last_run
+
+
 def last_job_to_skip(ledger: Ledger, noted_job: int) -> int:
-    """0 unless the restore has missed this note of a coordinator's, whose folder only its unit may name."""
+    """The restore may have missed this note of a coordinator's, whose folder only its unit may name."""
+    return noted_job + SKIPPED_NUMBERS if _awaits_first_job(ledger, ledger.cluster.last_run) else 0
+
+
+def _awaits_first_job(ledger: Ledger, last_run: int) -> bool:
     restored = restoration.last_restoration(ledger)
-    is_missed = restored and ledger.cluster.last_run < restored.first_job <= noted_job
-    return noted_job + SKIPPED_NUMBERS if is_missed else 0
+    return restored is not None and last_run < restored.first_job
 
 
 def last_job_in(keys: Mapping[str, bytes]) -> int:
