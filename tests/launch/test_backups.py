@@ -270,6 +270,21 @@ def test_release_0_1_would_neither_use_nor_erase_the_folder_of_a_later_job(tmp_p
         assert (after.runs, after.saved, after.store_id) == (before.runs, before.saved, before.store_id)
 
 
+@pytest.mark.parametrize("sign", ["its folder", "its tombstone", "the count of jobs"])
+def test_nor_would_it_give_the_number_of_a_job_with_a_tag_again(tmp_path, sign) -> None:
+    old = store_of_release_0_1(tmp_path)
+    later = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys) + 2
+    upgrade(old)
+    if sign == "its folder":
+        (old.machine("m0").data_dir / f"r{later}-kqxwbd").mkdir(parents=True)
+    elif sign == "its tombstone":
+        commit(old, {gone_key(f"r{later}-kqxwbd"): b"deleted"})
+    else:
+        commit(old, migrated(old).cluster_with(last_run=later))
+    restore(old, file)
+    assert last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) == later and run_key(f"r{later}") in keys
+
+
 @pytest.mark.parametrize("count", [1, None])
 def test_a_backup_of_release_0_1_gets_its_clusters_id_though_its_runs_were_deleted(tmp_path, count) -> None:
     old = store_of_release_0_1(tmp_path)

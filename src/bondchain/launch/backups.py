@@ -184,7 +184,7 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
         store_id = _check_is_of_this_cluster(config, backup, replaced, last_job)
         draft, first_job = None, None
         if founder in here:
-            found = Findings(last_job, _untagged_jobs(config, backup, replaced), store_id)
+            found = Findings(last_job, {last_job, *_given_numbers(config, backup, replaced)}, store_id)
             changes, first_job = restoring_changes(backup, found, keep_tokens)
             stack.callback(folders.drop_draft, founder.data_dir)
             _build(config, draft := folders.new_draft(founder.data_dir), backup, changes)
@@ -235,10 +235,11 @@ def _keys_of_replaced_store(config: Config) -> dict[str, bytes]:
     return {}
 
 
-def _untagged_jobs(config: Config, backup: Backup, replaced: dict[str, bytes]) -> set[int]:
+def _given_numbers(config: Config, backup: Backup, replaced: dict[str, bytes]) -> set[int]:
     """With some slack, unless this host has all the disks, or a store that has forgotten nothing."""
     stored = [id_in(key) for key in replaced if key.startswith(run_key(""))]
-    numbers = {job_number(run) for run in [*stored, *runs_here(config)] if not tag_of(run)}
+    deleted = [id_in(key) for key in replaced if key.startswith(gone_key(""))]
+    numbers = set(map(job_number, [*stored, *deleted, *runs_here(config)]))
     last_job = last_job_in(backup.ledger_keys)
     if own_folder(config) or (stored and last_job <= last_job_in(replaced) < last_job + SKIPPED_NUMBERS):
         return numbers

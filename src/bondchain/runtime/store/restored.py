@@ -26,7 +26,7 @@ class Findings(NamedTuple):
     """What the host can tell of the cluster whose store is replaced."""
 
     last_job: int  # The highest number that is known to have been given out.
-    untagged_jobs: Collection[int]  # The numbers of those that a release before 0.3 may have taken in.
+    given_numbers: Collection[int]  # Those that jobs may have had. Earlier restores have left gaps.
     store_id: str  # Empty if it is not known.
 
 
@@ -41,7 +41,7 @@ def restoring_changes(backup: Backup, found: Findings, keep_tokens: bool) -> tup
         **({} if keep_tokens else revoking_all(keys)),
     }
     if Ledger.STORE_KEY not in keys:  # Its release needs a run for each number. The migration skips the rest.
-        last_job = max([own, *(each for each in found.untagged_jobs if each <= own + MOST_PLACEHOLDERS)])
+        last_job = max([own, *(each for each in found.given_numbers if each <= own + MOST_PLACEHOLDERS)])
         changes |= migration.placeholders(range(own + 1, last_job + 1), now_s)
         changes |= migration.choosing_id(found.store_id) if found.store_id else {}
     changes[Ledger.CLUSTER_KEY] = msgspec.msgpack.encode(_cluster_in(keys) | {"last_run": last_job})
