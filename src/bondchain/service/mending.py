@@ -57,9 +57,8 @@ class Mending:
         with self._process.leading() as term:
             if job not in term.ledger.runs:
                 return True  # Its owner has deleted it meanwhile.
+            wanted = min(machines.copy_count, len(machines.apart(machines.storage_machines())))
             listers = ([copy.machine for copy in machines.places(name)] for name in names)
             return not missing_inputs(self._roster, term.ledger, job) and all(
-                len(machines.apart(filter(machines.counts, each))) >= machines.copy_count
-                for each in listers
-                if each
+                len(machines.apart(filter(machines.counts, each))) >= wanted for each in listers if each
             )
