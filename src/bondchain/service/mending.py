@@ -8,7 +8,7 @@ import time
 
 from bondchain.protocol.cluster.losses import is_deleted_since_backup, missing_inputs
 from bondchain.protocol.cluster.reach import work_out_of_reach
-from bondchain.protocol.leader.commands import Retune
+from bondchain.protocol.leader.commands import Retune, Ticket
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Spec
 from bondchain.runtime.coordinator import CoordinatorProcess
@@ -36,7 +36,7 @@ class Mending:
             job = term.ledger.find(spec.owner, spec.key)
             return missing_inputs(self._roster, term.ledger, job) if job else []
 
-    def finish(self, job: str, missing: list[str], ticket: int, within_s: float) -> None:
+    def finish(self, job: str, missing: list[str], ticket: Ticket, within_s: float) -> None:
         """Wait until the inputs that were missing are safe, and have a deleted result computed again."""
         deadline_s = time.monotonic() + within_s + copying_s(missing)
         while not self._are_safe(job, missing):
