@@ -1194,7 +1194,3 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `_fill_as_another_program` in `test_full_disks.py` | The disk is full before the first commit, where it filled 0.1 s later | No commit should slip in before | Not yet read by another |
 | The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name |
 | `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | No lie, limit or assertion changed. It has yet to be read by somebody else |
-
-## A saved batch has its count of gates
-
-`test_a_finished_list_runs_again_only_the_batch_that_is_lost` built the batch that it expects from a range and a file. It now takes the lost batch and changes only the file, so it also compares the new count. That is as strict.

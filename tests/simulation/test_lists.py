@@ -5,10 +5,8 @@ from dataclasses import dataclass
 from itertools import groupby
 
 import pytest
-from msgspec.structs import replace
 
 from bondchain.protocol.leader.commands import Retune
-from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.ledger import SavedBatch
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -60,7 +58,7 @@ def test_a_finished_list_runs_again_only_the_batch_that_is_lost(cluster):
     cluster.until(lambda: cluster.run.plan, within_s=600)
     assert [each.batches for each in cluster.run.plan.participants.values()] == [(lost.batch,)]
     cluster.finish()
-    again = replace(lost, file=lost.file.replace(".1.", ".2."))  # The same bytes, by attempt 2.
+    again = SavedBatch(lost.batch, lost.file.replace(".1.", ".2."))  # The same bytes, by attempt 2.
     assert set(cluster.saved.batches) == before - {lost} | {again}
 
 
@@ -192,21 +190,3 @@ def test_status_warns_while_batches_cannot_be_saved(long_members):
     for machine in cluster.machines.values():
         machine.volume.lasting = "hung"
     cluster.until(lambda: any("8 s of work is not saved" in each for each in cluster.status().warnings))
-
-
-IS_ESTIMATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a batch has no count")
-
-
-@pytest.mark.parametrize("is_adopted", [False, pytest.param(True, marks=IS_ESTIMATED)])
-def test_status_needs_no_controller_to_count_the_gates_of_unequal_members(is_adopted):
-    members = [Workload(3, brickwork(3, 2 if seed < 20 else 12), Request(), seed=seed) for seed in range(80)]
-    with scene(machine_count=2) as cluster, constants_set_to({"LONGEST_BATCH_S": 1e-9}):
-        cluster.submit_workload(ListWorkload(members), Tuning())
-        cluster.until(lambda: cluster.saved and len(cluster.saved.batches) >= 10)
-        core, saved = cluster.leader().core, cluster.saved
-        run, controller = replace(cluster.run, plan=None, held=True), core.term.controllers["r1"]
-        controller.observe(run, saved)
-        exact = run_status(run, saved, core.roster, controller).gates_done
-        if is_adopted:
-            saved = replace(saved, batches=tuple(SavedBatch(each.batch, each.file) for each in saved.batches))
-        assert 0 < exact == run_status(run, saved, core.roster, None).gates_done

@@ -215,8 +215,10 @@ def run_status(
     if not plan and not outline:  # What a lost attempt had done beyond its checkpoint is gone.
         gates_done = newest.gate_index if newest else 0
     members_done = _count_small_members(saved, outline) if outline else 0
-    if outline and (members_done or saved.begun) and not controller:
-        gates_done = _saved_gates_of_list(run, saved, outline)
+    if outline and (members_done or saved.begun) and not controller:  # Only that knows each member's gates.
+        whole_count = members_done - sum(each.member_count for each in saved.begun)
+        gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
+        gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
     if run.phase == "cancelled":
         gates_done = max(gates_done, run.gates_when_cancelled)
     is_untouched = not (
@@ -283,16 +285,6 @@ def _holders_in_sight(roster: Roster, name: str, named: tuple[str, ...]) -> tupl
         return named
     listers = (copy.machine for copy in roster.machines.places(name) if roster.machines.counts(copy.machine))
     return tuple(dict.fromkeys([*believed, *listers]))[: len(named)]
-
-
-def _saved_gates_of_list(run: Run, saved: Saved, outline: ListOutline) -> int:
-    """The members of a batch that was saved without its count of gates are taken to be of average size."""
-    uncounted = Saved(batches=tuple(each for each in saved.batches if each.gate_count < 0))
-    small_count = outline.member_count - len(outline.large)
-    gates = run.spec.gate_count * _count_small_members(uncounted, outline) // small_count
-    gates += sum(max(0, each.gate_count) for each in saved.batches)
-    gates += sum(each.gates_done for each in saved.begun)
-    return min(run.spec.gate_count, gates)
 
 
 def _count_small_members(saved: Saved, outline: ListOutline) -> int:

@@ -362,7 +362,6 @@ class SavedBatch(Struct, frozen=True, order=True, array_like=True):
     batch: Batch
     file: str  # A result for each member in the range, or nil for a large one.
     gates_left_out: int = 0  # By members that stopped early.
-    gate_count: int = -1  # Of its members, for status. It is negative unless the leader has filled it in.
 
 
 class Fork(Struct, frozen=True):

@@ -279,8 +279,7 @@ class BatchController(Controller):
                 first_copy = FileCopy(roster.machine_of(name), file)
                 if machines := self.replicator.secure(file, batch.first, first_copy):
                     participants[name] = replace(own, batches=tuple(b for b in own.batches if b != batch))
-                    counted = replace(written, gate_count=int(_total(self._gate_counts, [batch])))
-                    batches = tuple(sorted([*draft.saved.batches, counted]))
+                    batches = tuple(sorted([*draft.saved.batches, written]))
                     begun = tuple(each for each in draft.saved.begun if each.batch != batch)
                     draft.save({file: machines}, batches=batches, begun=begun)
                     draft.record(
