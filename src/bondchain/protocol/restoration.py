@@ -13,11 +13,25 @@ from bondchain.protocol.names import job_number
 from bondchain.schemas.status import Restoration
 
 NOTE = "restored"
+MOST_TERMS_PER_S = 10_000  # With etcd a term is a revision, so each write counts.
 
 
 def last_restoration(ledger: Ledger) -> Restoration | None:
     raw = ledger.notes.get(NOTE)
     return msgspec.json.decode(raw, type=Restoration) if raw else None
+
+
+def terms_before_restore(ledger: Ledger) -> int:
+    """A number above every term that nodes can have obeyed before the restore. Orders add it to their term.
+
+    A restored store counts from 1 again, and the one that it replaces may be lost. So only the date can tell.
+    """
+    restored = last_restoration(ledger)
+    return int(restored.restored_at * MOST_TERMS_PER_S) if restored else 0
+
+
+def is_from_a_backup(restored: Restoration | None, job: str) -> bool:
+    return restored is not None and job_number(job) < restored.first_job
 
 
 class SignsOfNewerStore:
@@ -27,7 +41,7 @@ class SignsOfNewerStore:
         self._ledger = ledger
 
     def is_from_a_backup(self, job: str) -> bool:
-        return self._restoration is not None and job_number(job) < self._restoration.first_job
+        return is_from_a_backup(self._restoration, job)
 
     def own_numbers(self, name: str) -> tuple[int, int]:
         """The run's last attempt and checkpoint serial that are no such sign."""
