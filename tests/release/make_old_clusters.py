@@ -91,6 +91,12 @@ def make(command: str, store: str, folder: Path) -> None:
         (folder / "facts.json").write_text(json.dumps(use(cluster)))
 
 
+def unpack(name: str, folder: Path) -> None:
+    with tarfile.open(DATA / f"{name}.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.3 has none.
+        archive.extractall(folder)
+
+
 def pack(folder: Path, destination: Path) -> None:
     """Folders go first. Copies of a file have one name, and take hardly any room if they are neighbours."""
     paths = sorted(folder.rglob("*"), key=lambda path: (path.name if path.is_file() else "", path))

@@ -1,7 +1,6 @@
 """The migration, on the stores that earlier releases have really written."""
 
 import sqlite3
-import tarfile
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -16,15 +15,9 @@ from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.sqlite import SqliteStore, peek
 from bondchain.runtime.store.store import DamagedValue, StoreError, read_ledger
 from tests.command import bondchain
-from tests.release.make_old_clusters import DATA
+from tests.release.make_old_clusters import unpack
 
 STORE = "cluster/coordinator/store.sqlite"
-
-
-def unpack(archive_name: str, folder: Path) -> None:
-    with tarfile.open(DATA / f"{archive_name}.tar.xz") as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.3 has none.
-        archive.extractall(folder)
 
 
 @pytest.fixture(params=["0.1-sqlite", "b0c0a14", "24e3b521"])

@@ -22,7 +22,7 @@ from bondchain.readout.request import Request
 from bondchain.results.estimates import error_of_the_cap, estimate
 from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms
 from bondchain.results.losses import Nearby, losses_over_time
-from bondchain.results.result import Result
+from bondchain.results.result import Result, Series
 
 LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficients is on terms that are lost.
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
@@ -99,6 +99,38 @@ def with_error_bars(smaller: Result, larger: Result) -> Result:
         not_converged_from=not_converged_from,
         plain_series=series,
         warnings=warnings,
+    )
+
+
+def with_missing_estimates(result: Result) -> Result:
+    """For a ladder that was saved with bars, but with neither estimates nor the probes that they need.
+
+    It gets the limit of any estimate: the bar, or else the furthest that the value can be off.
+    """
+    if result.error_estimates or not result.error_bars:
+        return result
+    terms = Terms(result.settings.request, result)
+
+    def limits(read: Result | Series, tables: Iterable[object], count: int) -> tuple[dict[str, Any], ...]:
+        def by_point(parts: Iterable[object]) -> Array:
+            return np.hstack([np.array(part, float).reshape(count, -1) for part in parts])
+
+        values = by_point([*read.observables.values(), *tables])
+        bars = by_point([*read.error_bars.values(), *read.plain_correlation_error_bars.values()])
+        furthest = np.hstack([part.furthest_from(values[:, part.values]) for part in terms.parts()])
+        return _by_name(np.where(np.isnan(bars), _rounded_up(furthest), bars), result)
+
+    if series := result.plain_series:
+        estimates, tables = limits(series, series.plain_correlations.values(), len(series.gate_indices))
+        series = replace(series, plain_error_estimates=estimates, plain_correlation_error_estimates=tables)
+    last_tables = (each.values for each in result.plain_correlations.values())
+    estimates, tables = map(_at_the_end, limits(result, last_tables, 1))
+    return replace(
+        result,
+        error_estimates=estimates,
+        plain_correlation_error_estimates=tables,
+        plain_series=series,
+        ladder=tuple(map(with_missing_estimates, result.ladder)),
     )
 
 

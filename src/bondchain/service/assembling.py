@@ -26,6 +26,7 @@ from bondchain.reference.shot_blocks import Branches
 from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import FirstValues, Shelf, compacted, for_series, json_pieces
+from bondchain.results.error_bars import with_missing_estimates
 from bondchain.results.joining import continued, read_series
 from bondchain.results.members import MemberList, rung_number
 from bondchain.results.mixture import average, by_circuit
@@ -277,7 +278,7 @@ class Assembly:
             if self._runs[0].earlier and (own := [each for each in parts if isinstance(each, Result)]):
                 named[number] = joined(each.arithmetic for each in own)
             results = (
-                self._with_compilers_arithmetic(each)
+                self._with_compilers_arithmetic(with_missing_estimates(each))
                 if isinstance(each, Result)
                 else result_of_own_run(number, each)
                 for each in parts
