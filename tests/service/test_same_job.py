@@ -1,96 +1,87 @@
-"""A folder or a key finds its job again under other bytes, but never answers for an edited circuit."""
+"""Which stored files count as those of a submission."""
 
-from functools import partial
+import io
 
-import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from msgspec import msgpack
+from msgspec.structs import replace
 
-import bondchain
-from bondchain.errors import BadInput
-from bondchain.mps.site import Site
-from bondchain.mps.tensor import BlockTensor
-from bondchain.reference.state import save_state
-from tests.stages import all_spins_along, exchange
+from benchmarks.lattices import grid, ising
+from bondchain.circuit.compiler import compile_circuit, program_of
+from bondchain.circuit.options import CompileOptions
+from bondchain.readout.request import Request
+from bondchain.results.members import ListedCircuit, write_list
+from bondchain.service.same_job import Leeway, Verdict, compare_inputs
+from tests.release.make_old_clusters import unpack
 
-START = 'OPENQASM 3; include "stdgates.inc"; qubit[3] q; bit[3] c; '
-FIRST_STEP = "ry(0.3) q[0]; cx q[0], q[1]; ry(0.5) q[2]; cx q[1], q[2]; "
-LAST_STEP = " cx q[0], q[1]; cx q[1], q[2]; barrier q;"
-MEASURED = "x q; c[0] = measure q[0]; cx q[0], q[1]; "
+FINISHED = Leeway(is_list=False, takes_any_seed=False, has_drawn_seeds=False, is_finished_earlier=True)
 
 
-def run(folder, text, **options):
-    (folder / "circuit.qasm").write_text(START + text)
-    return bondchain.run(folder / "circuit.qasm", 8, dir=folder / "run", nodes=1, progress=False, **options)
+def test_each_circuit_of_a_list_may_match_by_another_route(tmp_path):
+    def files(name, *members):
+        programs = [
+            program_of(ising(grid(3, 5), steps), CompileOptions(weaves=each)) for steps, each in members
+        ]
+        listed = write_list(
+            file := io.BytesIO(), [ListedCircuit("", Request(), None, each) for each in programs], None
+        )
+        paths = [tmp_path / f"{name}.program", tmp_path / f"{name}.request"]
+        paths[0].write_bytes(file.getvalue())
+        paths[1].write_bytes(msgpack.encode(listed))
+        return paths
+
+    routes = [files(weaves, (4, weaves), (6, weaves)) for weaves in (False, True)]
+    stored, leeway = files("stored", (4, True), (6, False)), Leeway(True, False, False)
+    assert compare_inputs(stored, routes, leeway) == Verdict(True, True)
+    assert not any(compare_inputs(stored, [each], leeway).is_same_job for each in routes)
+    assert not compare_inputs(files("other", (4, True), (4, False)), routes, leeway).is_same_job
+
+
+def verdict(inputs, circuit, leeway, **asked):
+    """On the stored job that has this folder of inputs."""
+    (program,), (stored,) = inputs.glob("*.program"), inputs.glob("*.request")
+    request = replace(msgpack.decode(stored.read_bytes(), type=Request), **asked)
+    (own := circuit.with_suffix(".request")).write_bytes(msgpack.encode(request))
+    compile_circuit(circuit, new := circuit.with_suffix(".program"), CompileOptions.to_read(request))
+    return compare_inputs([program, own], [[new, own]], leeway)
+
+
+@pytest.fixture
+def dynamic(tmp_path):
+    unpack("open-bugs", tmp_path)
+    return tmp_path / "run-folders/dynamic/machines/m0/r1/input", tmp_path / "run-folders/dynamic.qasm"
+
+
+def test_other_staircases_pass_in_a_program_that_will_not_run_again(dynamic):
+    assert verdict(*dynamic, FINISHED) == Verdict(True, True, False)
 
 
 @pytest.mark.parametrize(
-    ("first", "edited", "options"),
+    ("old", "new"),
     [
-        (
-            f"{FIRST_STEP} barrier q; x q[2]; {LAST_STEP}",
-            f"{FIRST_STEP} x q[2]; barrier q; {LAST_STEP}",
-            {"at_barriers": True},
-        ),
-        (
-            f"{MEASURED} if (c[0]) c[1] = measure q[2];",
-            f"{MEASURED} if (c[0]) c[2] = measure q[2];",
-            {"shots": 1, "seed": 1},
-        ),
-        (FIRST_STEP, f"{FIRST_STEP} gphase(0.5);", {}),
+        ("measure q[2]", "measure q[3]"),
+        ("x q[3]", "y q[3]"),
+        ("x q[3]", "x q[2]"),
+        ("if(c==1) ", ""),
+        ("ry(0.4)", "ry(0.4000001)"),
+        ("creg c[1]", "creg c[2]"),
+        ("if(c==1)", "reset q[2]; if(c==1)"),
     ],
-    ids=["a gate crosses a barrier", "a measurement writes another bit", "a saved state's phase"],
 )
-def test_an_edit_that_changes_the_result_but_not_the_final_state_is_refused(tmp_path, first, edited, options):
-    result = run(tmp_path, first, **options)
-    with pytest.raises(BadInput, match="own --dir"):
-        run(tmp_path, edited, **options)
-    assert run(tmp_path, first, **options).state_digest == result.state_digest
+def test_another_dynamic_circuit_is_another_job(dynamic, old, new):
+    inputs, circuit = dynamic
+    circuit.write_text(circuit.read_text().replace(old, new, 1))
+    assert not verdict(inputs, circuit, FINISHED).is_same_job
 
 
-def test_a_start_state_that_is_turned_by_a_small_angle_is_another(tmp_path):
-    def start_state(angle):
-        tensor = BlockTensor.from_dense(np.reshape([np.cos(angle), np.sin(angle)], (1, 2, 1)))
-        save_state(tmp_path / str(angle), [Site(index, tensor, np.ones(1)) for index in range(3)])
-        return tmp_path / str(angle)
-
-    run(tmp_path, FIRST_STEP, start_state=start_state(0.5))
-    with pytest.raises(BadInput, match="own --dir"):
-        run(tmp_path, FIRST_STEP, start_state=start_state(0.5 + 1e-7))
+def test_barriers_between_branches_count_only_if_the_run_may_have_read_there(tmp_path):
+    unpack("7a6028b3-branches", tmp_path)
+    job = *tmp_path.glob("cluster/machines/m0/r2*/input"), tmp_path / "circuit.qasm"
+    assert verdict(*job, FINISHED._replace(last_layer=9)) == Verdict(True, True, False)
+    assert verdict(*job, FINISHED._replace(last_layer=2)) == Verdict(True, False, False)
+    assert verdict(*job, FINISHED._replace(last_layer=9), at_barriers=True) == Verdict(True, False, False)
 
 
-def folder_job(folder, is_list):
-    circuit = [exchange()] * 2 if is_list else exchange()
-    return partial(bondchain.run, circuit, 4, ["X0", "Y0"], dir=folder, nodes=1, progress=False)
-
-
-@pytest.mark.parametrize("is_list", [False, True])
-def test_a_start_state_with_the_same_shards_in_other_bases_is_another(tmp_path, is_list):
-    job = folder_job(tmp_path / "run", is_list)
-    first = job(start_state=all_spins_along([1, 1]))
-    with pytest.raises(BadInput, match="own --dir"):
-        job(start_state=all_spins_along([1, 1j]))
-    rounded_otherwise = all_spins_along([1, 1 + 4e-16])
-    assert job(start_state=rounded_otherwise).state_digest == first.state_digest
-
-
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("is_list", [False, True])
-def test_a_start_state_that_has_lost_weight_is_another(tmp_path, is_list):
-    (pair := QuantumCircuit(4)).ry(1.2, 0)
-    pair.cx(0, 1)
-    cut, job = (
-        bondchain.run(pair, 1, keep_state=True, progress=False).state,
-        folder_job(tmp_path / "run", is_list),
-    )
-    job(start_state=bondchain.State.from_arrays(cut.to_arrays()))
-    with pytest.raises(BadInput, match="own --dir"):
-        job(start_state=cut)
-
-
-def test_a_start_state_that_gives_a_named_seed_other_draws_is_another(tmp_path):
-    state = all_spins_along([1, 1], 3)
-    heir = bondchain.State(state.sites, state.label._replace(parent="0" * 32))
-    run(tmp_path, MEASURED, start_state=state, shots=20, seed=1)
-    with pytest.raises(BadInput, match="own --dir"):
-        run(tmp_path, MEASURED, start_state=heir, shots=20, seed=1)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its checkpoint suits no other program")
+def test_an_unfinished_run_that_lacks_staircases_is_found_by_its_command(dynamic):
+    assert verdict(*dynamic, FINISHED._replace(is_finished_earlier=False)).is_same_job

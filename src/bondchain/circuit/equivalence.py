@@ -5,19 +5,24 @@ only if today's makes the same of its circuit. Two compilers may round otherwise
 a one-qubit gate into another neighbour. So we go through both programs, and carry on each site the one-qubit
 gate by which they differ so far. If they route or order the qubits differently, we cannot tell, and say that
 they differ.
+
+Dynamic programs are compared step by step, or else by their actions alone.
 """
 
-from collections.abc import Iterator
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from enum import IntEnum
 from functools import lru_cache
-from itertools import groupby
+from itertools import groupby, pairwise, zip_longest
 from operator import itemgetter
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.basis import USERS_AXIS, basis_matrices
-from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
+from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe, Staircase
 from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 
@@ -67,6 +72,91 @@ def likeness_of(old: Program, new: Program, with_phase: bool = True, only_mixtur
     if not differences.are_none(with_phase):
         return Likeness.DIFFERENT
     return Likeness.SAME_READINGS if reads_alike else Likeness.SAME_CIRCUIT
+
+
+class Shared(IntEnum):
+    """The states that two dynamic programs have in common."""
+
+    NOTHING = 0
+    THE_END = 1
+    NEW_BARRIERS = 2  # Also that at each barrier of the new program. The old one has more of those.
+    ALL_BARRIERS = 3
+
+
+def what_actions_share(old: Program, new: Program, only_mixtures: bool = False) -> Shared:
+    """Compare what two dynamic programs do to qubits and bits, whatever their staircases and layers.
+
+    That tells whether a finished run was one of this circuit. It does not clear the old program for running:
+    its staircases may not suffice, and it draws other random numbers.
+    """
+    one, other = (replace(each.header, earlier_values=()) for each in (old, new))
+    if not old.is_dynamic or _outline(one) != _outline(other) or not _has_same_wiring(one, other):
+        return Shared.NOTHING
+    axes, other_axes = (np.array([*each.start_axes, *each.final_axes]) for each in (one, other))
+    if one.has_fans or other.has_fans or not _are_close(axes, other_axes):
+        return Shared.NOTHING
+
+    layers = defaultdict[int, list[tuple[int, int]]](list)  # By bond: each action's, in the two programs.
+    for step, twin in zip_longest(_actions(old, only_mixtures), _actions(new, only_mixtures)):
+        if not (step and twin and (step.bond, step.recipe) == (twin.bond, twin.recipe)):
+            return Shared.NOTHING
+        if not _are_close(step.numbers, twin.numbers):
+            return Shared.NOTHING
+        layers[step.bond].append((step.layer, twin.layer))
+    if not all(_keep_their_order(own + layers.get(bond + 1, [])) for bond, own in layers.items()):
+        return Shared.NOTHING
+
+    barriers_before = {
+        (bisect_right(one.barrier_layers, layer), bisect_right(other.barrier_layers, other_layer))
+        for own in layers.values()
+        for layer, other_layer in own
+    }
+    if len(dict(barriers_before)) < len(barriers_before) or not _keep_their_order(barriers_before):
+        return Shared.THE_END
+    is_read_alike = _at_barriers(old.header) == _at_barriers(new.header) and not one.final_axes
+    is_read_alike &= all(count == other_count for count, other_count in barriers_before)
+    return Shared.ALL_BARRIERS if is_read_alike else Shared.NEW_BARRIERS
+
+
+class _ActingStep(NamedTuple):
+    layer: int
+    bond: int
+    recipe: Recipe
+    numbers: Array
+
+
+def _actions(program: Program, only_mixtures: bool) -> Iterator[_ActingStep]:
+    """Bond by bond, the steps that do more than keep the chain canonical."""
+    places = program.header.places or range(program.site_count)
+    for site in np.flatnonzero(program.step_counts).tolist():
+        for _, page in program.pages_of(site):
+            for step in np.flatnonzero(page.bonds == site).tolist():
+                matrix, recipe, operators = page.matrices[page.slots[step]], Recipe(), np.empty(0)
+                if (table := page.recipes) and table.numbers[step] != NO_RECIPE:
+                    recipe, operators = _without_operators(table.recipe(step), table.matrices, only_mixtures)
+                    recipe = replace(recipe, staircase=Staircase.NONE)
+                if recipe != Recipe() or not _are_close(matrix, np.eye(4)):
+                    yield _ActingStep(
+                        int(page.layers[step]), places[site], recipe, np.append(matrix, operators)
+                    )
+
+
+def _are_close(one: Array, other: Array) -> bool:
+    return one.shape == other.shape and np.allclose(one, other, rtol=0, atol=GATE_ROUNDING)
+
+
+def _keep_their_order(pairs: Iterable[tuple[int, int]]) -> bool:
+    return all(earlier[1] <= later[1] for earlier, later in pairwise(sorted(pairs)))
+
+
+def _at_barriers(header: Header) -> object:
+    """What a reading at each barrier takes from the header, with barriers counted in place of layers."""
+    barriers = header.barrier_layers
+    bits = [
+        (bisect_left(barriers, each.layer), each.bit, each.held_by, each.qubit)
+        for each in header.earlier_values
+    ]
+    return bits, header.every_barriers, list(map(header.order_read_at, barriers))
 
 
 def _outline(header: Header) -> object:

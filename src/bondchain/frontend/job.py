@@ -383,6 +383,7 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
             job.names_a_shot,
             start,
             bra,
+            job.weaves,
         )
         return decode_list(list_path.read_bytes())
 

@@ -84,7 +84,7 @@ class Preparation:
         if "series" in parts and start and start.kept and not self.submission.past:
             past = self.stored.past if self.stored else start.kept.past
             self.submission = replace(self.submission, past=past or msgspec.UNSET)
-        spec = self._of_list(start, bra) if "members" in parts else self._of_circuit(start, bra, weaves)
+        spec = (self._of_list if "members" in parts else self._of_circuit)(start, bra, weaves)
         states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
         kept = {part: each.kept for part, each in states.items() if each and each.kept}
         ends = {part: each.end_digest for part, each in kept.items() if each.end_digest}
@@ -161,7 +161,7 @@ class Preparation:
         rewrite_series(path, None if self.stored else end, request, header, self.limits)
         return self._keep(path, ".series")
 
-    def _of_list(self, given: GivenState | None, bra: GivenState | None) -> Spec:
+    def _of_list(self, given: GivenState | None, bra: GivenState | None, weaves: bool) -> Spec:
         submission = self.submission
         if submission.ladder or submission.keep_state:
             raise BadInput(
@@ -180,6 +180,7 @@ class Preparation:
                 bool(submission.names_a_shot),
                 given.survey if given else None,
                 bra.survey if bra else None,
+                weaves,
             )
             outline = self.compilers.do(task, (sources, members, programs), self.limits, ListOutline)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.

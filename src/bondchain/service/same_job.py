@@ -23,41 +23,64 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.mps.tensor import Array, BlockTensor, sector_slices
+from bondchain.protocol.drafts import draft_job
 from bondchain.protocol.files import FetchError
 from bondchain.protocol.ledger import Spec
 from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import noise
 from bondchain.reference.start import read_note
+from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, decode_list
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import in_child
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.schemas.shards import content_of
-from bondchain.service.assembling import Results, sources_of
+from bondchain.service.assembling import Assembly, Results, open_checked, sources_of
 
 # A site of a start state may have been turned into another basis and back, in either precision.
 SINGLE_ROUNDING, DOUBLE_ROUNDING = 1e-6, 1e-12
 # The errors of a start state that every release has stored as they came. The others grow only with these.
 CARRIED = "discarded", "log_fidelity", "wipeouts", "blurred", "surprise"
+NEGLIGIBLE_WEIGHT = 1e-9  # The discarded weight is about the chance of drawing a branch that was cut off.
 
 
 class Verdict(NamedTuple):
     is_same_job: bool
     reads_same_states: bool = False
+    has_same_staircases: bool = True
+
+
+class Leeway(NamedTuple):
+    """What decides how far a submission's files may differ from those of the stored job."""
+
+    is_list: bool
+    takes_any_seed: bool
+    has_drawn_seeds: bool
+    is_finished_earlier: bool = False  # An earlier compiler made its programs, and they will not run again.
+    last_layer: int = -1  # At which it has read, if it is one run.
 
 
 def as_job_with_its_key(
-    process: CoordinatorProcess, spec: Spec, upload: Path, has_drawn_seeds: bool, has_senders_seeds: bool
+    process: CoordinatorProcess,
+    specs: Sequence[Spec],
+    upload: Path,
+    has_drawn_seeds: bool,
+    has_senders_seeds: bool,
 ) -> Spec:
-    """The spec with the inputs of the job that has its key, if they mean the same. Otherwise as it is.
+    """The first spec with the inputs of the job that has its key, if they mean the same. Otherwise as it is.
 
-    `upload` is the folder with the spec's own files. It blocks, and raises Refused and NotLeader.
+    The specs are one submission, compiled in several ways. Each circuit of a list may match by any of them.
+    `upload` is the folder with their files. It blocks, and raises Refused and NotLeader.
     A sender draws its seeds from the folder's keys, which may be new. So the job's own seeds count.
     """
+    spec = specs[0]
     with process.leading() as term:
         if not (name := term.ledger.find(spec.owner, spec.key)):
             return spec
-        job, copies = term.ledger.job(name), term.ledger.saved[name].copies
+        ledger = term.ledger.excerpt([name])
+        is_finished = ledger.job(name).phase == "done" and not draft_job(term.ledger, name, 0.0).lacks_state
+    job, copies, last_layer = ledger.job(name), ledger.saved[name].copies, ledger.saved[name].read_through
+    is_finished_earlier = is_finished and ledger.runs[name].is_outdated
     old, new = job.spec.inputs, spec.inputs
     unnamed = [each for each in job.spec.former_defaults if each != "seed"]
     left_to_default = (
@@ -74,6 +97,7 @@ def as_job_with_its_key(
     # even if its shards are equal, since only the program says in which bases they are.
     is_kept = "start" in spec.kept_from | job.spec.kept_from
     stop_of_old, stop_of_new = (2 if is_kept else 2 + len(each.start) for each in (old, new))
+    is_list = spec.outline is not None and not spec.outline.is_one_circuit
     may_be_same &= old.start == new.start or not is_kept
     if not (may_be_same and copies.keys() >= set(job.input_names)):
         return spec
@@ -81,12 +105,14 @@ def as_job_with_its_key(
     def compare(paths: dict[str, Path], _: Path) -> Verdict:
         old_files, new_files = (
             [paths[each] for each in job.input_names[:stop_of_old]],
-            [upload / each for each in new.contents()[:stop_of_new]],
+            [
+                [upload / file for file in each.inputs.contents()[:stop_of_new]]
+                for each in (specs if is_list else [spec])
+            ],
         )
         takes_any_seed = has_senders_seeds or (has_drawn_seeds and "seed" in job.spec.former_defaults)
-        verdict = in_child(
-            compare_inputs, old_files, new_files, old.is_in_batches, takes_any_seed, has_drawn_seeds
-        )
+        leeway = Leeway(old.is_in_batches, takes_any_seed, has_drawn_seeds, is_finished_earlier, last_layer)
+        verdict = in_child(compare_inputs, old_files, new_files, leeway)
         if verdict.is_same_job and job.phase in (
             "failed",
             "staging",
@@ -98,8 +124,12 @@ def as_job_with_its_key(
 
     upload, kept = upload.absolute(), job.spec.kept_contents()
     uploaded = [each for each in job.input_names if content_of(each) not in kept]
+    results = Results(process, partial(sources_of, process))
     try:
-        verdict = Results(process, partial(sources_of, process)).work_on(uploaded, compare)
+        verdict = results.work_on(uploaded, compare)
+        may_lack_staircases = ledger.runs[name].needs_new_program and not verdict.has_same_staircases
+        if may_lack_staircases and _has_truncated(Assembly(ledger, name), results):
+            return spec  # It may have drawn a branch that was cut off.
     except FetchError as error:
         raise NotLeader(
             f"run {name} has the same key, and its circuit cannot be compared now: {error}"
@@ -115,6 +145,19 @@ def as_job_with_its_key(
     return adopted if verdict.is_same_job else spec
 
 
+def _has_truncated(assembly: Assembly, results: Results) -> bool:
+    names = assembly.read_whole + assembly.programs
+    weight: float = results.work_on(names, lambda paths, _: in_child(discarded_weight, assembly, paths))
+    return weight > NEGLIGIBLE_WEIGHT
+
+
+def discarded_weight(assembly: Assembly, paths: dict[str, Path]) -> float:
+    """The most of any dynamic circuit of the job. A child works it out."""
+    result = assembly.result(partial(open_checked, paths), compacted)
+    dynamic = [each for each in result.members if each.trajectory_count]
+    return float(max(each.truncation_error for each in dynamic or [result]))
+
+
 def is_key_of_other_files(process: CoordinatorProcess, spec: Spec) -> bool:
     """Has a job with other inputs taken the spec's key? Raises NotLeader."""
     with process.leading() as term:
@@ -123,38 +166,48 @@ def is_key_of_other_files(process: CoordinatorProcess, spec: Spec) -> bool:
         return term.ledger.job(name).spec.inputs.contents() != spec.inputs.contents()
 
 
-def compare_inputs(
-    old: Sequence[Path], new: Sequence[Path], is_list: bool, takes_any_seed: bool, has_drawn_seeds: bool
-) -> Verdict:
-    """What the child does. Each sequence has the files of `Inputs.contents`."""
-    from bondchain.circuit.equivalence import Likeness, likeness_of  # The leader itself needs no compiler.
+def compare_inputs(old: Sequence[Path], news: Sequence[Sequence[Path]], leeway: Leeway) -> Verdict:
+    """What the child does. `old` and each of `news` have the files of `Inputs.contents`."""
+    verdict = Verdict(True, True)
+    for one, *others in zip_longest(*(_circuits(each, leeway.is_list) for each in (old, *news))):
+        if one is None or None in others:
+            return Verdict(False)
+        verdict = min(verdict, max(_compare_circuits(one, other, leeway) for other in others))
+        if not verdict.is_same_job:
+            return verdict
+    if old[2:] and not _is_same_start(_sketch_of_start(old), _sketch_of_start(news[0])):
+        return Verdict(False)
+    return verdict
+
+
+def _compare_circuits(one: ListedCircuit, other: ListedCircuit, leeway: Leeway) -> Verdict:
+    # The leader itself needs no compiler.
+    from bondchain.circuit.equivalence import Likeness, Shared, likeness_of, what_actions_share
     from bondchain.circuit.shape import with_program
 
-    reads_same_states = True
-    for one, other in zip_longest(_circuits(old, is_list), _circuits(new, is_list)):
-        if one is None or other is None or one.ladder != other.ladder:
-            return Verdict(False)
-        is_seed_free = takes_any_seed or other.request.seed is None
-        own = replace(one.request, seed=other.request.seed if is_seed_free else one.request.seed)
-        if replace(own, start_digest=UNSET) != replace(other.request, start_digest=UNSET):
-            return Verdict(False)
-        has_other_digest = one.request.start_digest not in (UNSET, other.request.start_digest)
-        if has_other_digest and not has_drawn_seeds and _draws_outcomes(one):
-            return Verdict(False)  # The digest enters the draws, and whoever names a seed relies on those.
-        if (one.data, one.shape) != (other.data, other.shape):
-            try:
-                programs = [Program(io.BytesIO(with_program(each).data)) for each in (one, other)]
-            except BadInput:
-                return Verdict(False)
-            only_mixtures = own.shots > 1 and not own.entropies
-            likeness = likeness_of(programs[0], programs[1], only_mixtures=only_mixtures)
-            if likeness is Likeness.DIFFERENT:
-                return Verdict(False)
-            if own.wants_series or own.stop_below_fidelity is not None:
-                reads_same_states &= likeness is Likeness.SAME_READINGS
-    if old[2:] and not _is_same_start(_sketch_of_start(old), _sketch_of_start(new)):
+    is_seed_free = leeway.takes_any_seed or other.request.seed is None
+    own = replace(one.request, seed=other.request.seed if is_seed_free else one.request.seed)
+    if one.ladder != other.ladder or replace(own, start_digest=other.request.start_digest) != other.request:
         return Verdict(False)
-    return Verdict(True, reads_same_states)
+    has_other_digest = one.request.start_digest not in (UNSET, other.request.start_digest)
+    if has_other_digest and not leeway.has_drawn_seeds and _draws_outcomes(one):
+        return Verdict(False)  # The digest enters the draws, and whoever names a seed relies on those.
+    if (one.data, one.shape) == (other.data, other.shape):
+        return Verdict(True, True)
+    try:
+        old, new = (Program(io.BytesIO(with_program(each).data)) for each in (one, other))
+    except BadInput:
+        return Verdict(False)
+    only_mixtures = own.shots > 1 and not own.entropies
+    reads_on_the_way = own.wants_series or own.stop_below_fidelity is not None
+    if likeness := likeness_of(old, new, only_mixtures=only_mixtures):
+        return Verdict(True, likeness is Likeness.SAME_READINGS or not reads_on_the_way)
+    if not (leeway.is_finished_earlier and (shared := what_actions_share(old, new, only_mixtures))):
+        return Verdict(False)
+    # A run that stopped at none of its barriers would not have stopped at some of them either.
+    has_read_only_the_end = not own.wants_series and leeway.last_layer >= old.depth
+    needed = Shared.NEW_BARRIERS if has_read_only_the_end else Shared.ALL_BARRIERS
+    return Verdict(True, shared >= needed or not reads_on_the_way, has_same_staircases=False)
 
 
 def _circuits(files: Sequence[Path], is_list: bool) -> Iterator[ListedCircuit]:

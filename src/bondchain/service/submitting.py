@@ -274,7 +274,7 @@ class Submissions:
         with self._slots.take(caller.user), upload.checked():
             return self._prepare(caller, upload, folder)
 
-    def _prepare(self, caller: Caller, upload: Upload, folder: str, weaves: bool = True) -> Spec:
+    def _prepare(self, caller: Caller, upload: Upload, folder: str) -> Spec:
         if unknown := upload.parts.keys() - FORM.keys():
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
@@ -296,20 +296,21 @@ class Submissions:
         with self._process.leading() as term:
             name = term.ledger.find(caller.user, submission.key)
             stored = term.ledger.job(name).spec if name else None
-        preparation = Preparation(*services, caller, upload, folder, submission, identity, limits, stored)
-        spec = preparation.spec(weaves)
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )
-        spec = as_job_with_its_key(
-            self._process, spec, upload.folder, bool(has_drawn_seeds), bool(submission.has_drawn_seeds)
-        )
-        is_lone_circuit = not (
-            submission.freshly_compiled or {"members", "state", "bra", "series"} & upload.parts.keys()
-        )
-        if weaves and is_lone_circuit and is_key_of_other_files(self._process, spec):
-            return self._prepare(caller, upload, folder, weaves=False)  # That job's program may not be woven.
-        return spec
+        seeds = bool(has_drawn_seeds), bool(submission.has_drawn_seeds)
+
+        def compiled(own: Upload, weaves: bool) -> Spec:
+            preparation = Preparation(*services, caller, own, folder, submission, identity, limits, stored)
+            return preparation.spec(weaves)
+
+        spare = upload.copy() if stored and not submission.freshly_compiled else None
+        spec = as_job_with_its_key(self._process, [woven := compiled(upload, True)], upload.folder, *seeds)
+        if not (spare and is_key_of_other_files(self._process, spec)):
+            return spec
+        with spare.checked():  # That job's programs, or some of them, may not be woven.
+            return as_job_with_its_key(self._process, [compiled(spare, False), woven], upload.folder, *seeds)
 
     def _check_quota(self, user: str, key: str) -> None:
         with self._process.leading() as term:

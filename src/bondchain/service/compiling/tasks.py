@@ -40,6 +40,7 @@ class CompileList(Struct, frozen=True, tag=True):
     names_a_shot: bool
     start: StateSurvey | None = None
     bra: StateSurvey | None = None
+    weaves: bool = True
 
     def run(self, paths: Sequence[Path], limits: CompileLimits) -> ListOutline:
         sources, members, programs = paths
@@ -54,6 +55,7 @@ class CompileList(Struct, frozen=True, tag=True):
             self.names_a_shot,
             self.start,
             self.bra,
+            self.weaves,
         )
 
 
