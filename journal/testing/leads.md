@@ -61,3 +61,27 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 - With a long notice and a crawling link, runs may stand still for half of it. Leaders whose reads hang may still resign in turn for a candidate that is unfit to lead. From reading.
 - Joining a series can make a tolerance missed while the status says met. From reading.
 - A laid-out stage after an empty one with `start_bits` is refused, though 7a6028b3 ran it rightly. A primitive does not check a laid-out state against a circuit without a layout.
+
+## From the tests of flow control, the store and the guards
+
+From reading the code:
+
+- Memory that is promised to a held or paused sender may block another run's gate. In a move over three nodes, a full middle one may give up while it only awaits a grant.
+- A small `FindRoom` runs on the disk's threads. If those all hang, the run may count as busy for ever.
+- A copy of the store from before its first job may not arm the guard of drains. A mount point that has served under the newer store does not count as blank.
+- After `machine gone`, a deleted job's unsaved result on one disk may stay for ever.
+- A backup from before 0.2 may be replaced if its newest id was given again and then deleted.
+- A run that needs all machines' memory runs out for certain once it keeps off its accuser, so the second machine's word proves little.
+- Under a new leader, two guests of one group may count as two witnesses.
+- `run --dir` tries one route for a whole list of an earlier release, so one that mixes grids and known bits may be refused.
+
+Seen once:
+
+- With five coordinators and one paused, founding the store anew took over 45 s on crowded cores.
+- On a link of 600 kB/s, a run was `running` for 50 to 70 s without a gate. That was before standstills got reasons.
+- While a run that could not load was quarantined on all nodes, others' small jobs stayed queued.
+- In an audit, a drain cost a rollback for a very slow link, and 60 s of notice were too short for two machines as the leader died.
+- Under tight memory, a notice's checkpoint failed with "had not been retained".
+- A list goes back to machines that cannot confine its parser after each quarantine.
+- After `guests` is revoked, `slurm add --certificate new.guests` succeeds, but its guests get no work. Guests of a revoked group are listed as `serving`.
+- Marked steps of two sweeps along the chain were refused at their documented count of layers. Unmarked steps under a ramp gave an unexpected number of points.

@@ -104,8 +104,8 @@ BUGS = {
     "a list ends before its last large member has begun": (
         "no member is lost",
         CircuitList.next,
-        "others[:LARGE_MEMBERS_AT_ONCE])), not others)",
-        "others[: not finished])), True)",
+        "others[:LARGE_MEMBERS_AT_ONCE]",
+        "others[: others == parts]; others = []",
     ),
     "a gate applied twice, with clocks and histories that count it once": (
         "exactly once",

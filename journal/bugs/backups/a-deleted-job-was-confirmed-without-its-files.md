@@ -10,7 +10,7 @@ all off are taken on trust. If the job is done in a backup, and its holders answ
 
 The other option was to put the job back into `staging`. But a new leader knows of no file for a moment, so a repeat through a failover would have reopened a finished job.
 
-**Tests.** `test_a_job_deleted_since_the_backup_is_computed_if_it_is_submitted_again` in `tests/cli/test_store.py`, and `test_a_repeated_submission_replaces_a_missing_circuit` in the simulator.
+**Tests.** `test_a_job_deleted_since_the_backup_is_computed_if_it_is_submitted_again` in `tests/cli/test_store.py`. The simulator's `test_a_repeated_submission_replaces_a_missing_circuit` passes without the fix too.
 
 **Cost.** A repeat that comes before the disks are listed is compiled again, and waits for the list or for new copies. Until such a job is submitted or deleted again, it still holds up a drain:
 its missing files look like those of a disk that is not mounted.
