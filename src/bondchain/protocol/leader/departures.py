@@ -23,6 +23,9 @@ the notice, and has shown that it cannot arrive. The first seconds show nothing,
 
 Sites wait for a reserved link too, even in the middle of a hand-over (run/haste.py, node/link.py). At first
 they also wait a moment for the staying machines to show that they have the saved shards.
+
+The narrow place may be one that all who leave share, such as the receiver's link. So while one machine's last
+copies are *pressed* for time, the links of the others are reserved as well.
 """
 
 import math
@@ -73,6 +76,9 @@ class Departure:
         ample_s = AMPLE_SHARE * self._roster.notice_left_s(nodes) - AMPLE_MARGIN_S
         is_measured = self._best_bytes_per_s > 0 and self.evacuation.is_current
         return is_measured and self._due_bytes - self._arrived_bytes < self._rate.per_s * ample_s
+
+    def is_pressed(self, nodes: list[str]) -> bool:
+        return self.is_link_reserved and not (self._is_rank_hopeless or self.has_time_to_spare(nodes))
 
     def room_for_sites_bytes(self, nodes: list[str]) -> float:
         """How much each run may hand over just now."""
@@ -189,6 +195,7 @@ class Departures:
             machines[name].room_for_sites_bytes = departure.room_for_sites_bytes(leaving[name])
             if computing:  # Otherwise the runs' last checkpoints are saved soonest by all disks.
                 roster.backoff.add(name, Why.LEAVING, SILENT_AFTER_S)
+        self._reserve_all_links_if_pressed(leaving)
         machines.are_last_copies_moving = any(each.address for each in self._last_copies_under_way())
 
     def transfers(self) -> tuple[list[tuple[str, Transfer]], list[tuple[str, Transfer]]]:
@@ -217,6 +224,17 @@ class Departures:
                 if file not in wanted and any(roster.machines.has(leaver, file) for leaver in surveyed):
                     since_s = self._unwanted_since_s[name, file] = earlier.get((name, file), now_s)
                     machine.called_off += (file,) if now_s - since_s >= CALL_OFF_AFTER_S else ()
+
+    def _reserve_all_links_if_pressed(self, leaving: Mapping[str, list[str]]) -> None:
+        pressed = next(
+            (each for name, each in self.by_machine.items() if each.is_pressed(leaving[name])), None
+        )
+        if pressed is None:
+            return
+        for name in self.by_machine:
+            machine, room_bytes = self._roster.machines[name], pressed.room_for_sites_bytes(leaving[name])
+            machine.is_link_reserved, machine.has_time_to_spare = True, False
+            machine.room_for_sites_bytes = min(machine.room_for_sites_bytes, room_bytes)
 
     def _begin(self, name: str) -> Departure:
         evacuation = Evacuation(name, self._roster, self._ledger, self._receivers, self._rescues)
