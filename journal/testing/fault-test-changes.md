@@ -1190,7 +1190,16 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The scripts of three open bugs about sectors and small products | Replaced by `test_many_small_pieces.py` | They are fixed | Their cases pass on real nodes. The new tests use pretend grants, so none holds a real node to `--memory`, or samples to a time |
 | `promises/ending.py`, the observer, and `Researcher` | The waiver for a deleted job's unsaved result is gone | [Progress notes](../saving/progress-notes.md) | As strict as before the waiver: all of `promises/` is the same as in b5007318. The simulator's note never goes stale, so it misses [this loss](../bugs/backups/a-stale-note-spoke-for-an-old-store.md) |
 | `let_leave`, `NarrowLink`, and `checkpoint_on_two_workers` | A node is told that it is turned away, a link can belong to one sender, and a set-up became a function | [Spending a notice](../saving/spending-a-notice.md) | As strict: no limit, seed or assertion changed. `let_leave` takes the revocation from the ledger, so it does not test how a node finds out: `test_peers.py` does |
-| `test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status` | It is no longer expected to fail, kills only once the run is in the database, and also tries a sound and a revoked token | [That file lags the log by 0.1 s](../bugs/operating/a-lone-coordinator-gives-no-status.md) | Not yet read by another |
-| `_fill_as_another_program` in `test_full_disks.py` | The disk is full before the first commit, where it filled 0.1 s later | No commit should slip in before | Not yet read by another |
-| The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name |
-| `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | No lie, limit or assertion changed. It has yet to be read by somebody else |
+| `test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status` | It is no longer expected to fail, kills only once the run is in the database, and also tries a sound and a revoked token | [That file lags the log by 0.1 s](../bugs/operating/a-lone-coordinator-gives-no-status.md) | Read by a model that did not write the change. Stricter on tokens. The wait leaves out a kill just after a commit, which the README lists as open |
+| `_fill_as_another_program` in `test_full_disks.py` | The disk is full before the first commit, where it filled 0.1 s later | No commit should slip in before | Stricter, as read by a model that did not write the change. But the deleted script of that bug also fetched a result from real coordinators, which no test does now |
+| The audit's `OF_NO_RUN` | It also has `progress-*` | [A data folder now has that note](../bugs/backups/a-deletion-did-not-wait-for-newer-machines.md) | As strict: no run's file has such a name. Read by a model that did not write the change |
+| `test_nor_if_all_notes_are_put_back_with_the_store` and `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | Each has three cases, and the second shortens the wait of a day to 10 s. Only its case with no sign is expected to fail | [Notes no longer suffice](../bugs/backups/a-copy-passed-for-the-newest-store.md) | Stricter: the old cases must now pass. Read by a model that did not write the change |
+| `mount_point_passes_for_a_new_disk.py`, and the test of a note that cannot be written | The script became `test_nor_if_that_machines_note`, and such a note now names no folder | [It proves nothing](../bugs/operating/a-mount-point-passed-for-a-new-disk.md) | As strict together, but no longer on real processes. Read by a model that did not write the change |
+| `test_a_job_of_release_0_1_whose_readings_are_still_here_was_not_deleted` | Its cluster is in one folder | [Fixed machines now always keep that backup](../bugs/backups/a-copy-replaced-an-old-releases-backup.md) | As strict: no assertion changed, and a new test has fixed machines. Read by a model that did not write the change |
+| `LyingGuest` | It calls itself `guests`, not `job.guests` | [Its certificate is no longer good for that name](../bugs/security/guests-could-pass-for-each-other.md), so none of its lies would be heard | As strict, as read by a model that did not write the change. No lie, limit or assertion changed, and `test_extremes.py` and `test_extreme_shares.py` still wait until the guest has been given a run |
+| `test_quarantine.py`: bad input, and a large state | Each needs a failure on a second machine | [One machine could fail a run](../bugs/security/one-machine-could-fail-a-run.md) | As strict, as read by a model that did not write the change: each still names the very attempt that fails the run |
+| `test_peers.py`, `test_keys.py`, `test_stream.py` and `test_revocation.py` | A guest's name has its seal, and the old form must be refused | [Guests could pass for each other](../bugs/security/guests-could-pass-for-each-other.md) | As strict, by the same reader. `test_commands.py` and `test_tokens.py` only follow new signatures |
+| Six scripts of open bugs about guards | Replaced by tests | They are fixed, but for the cases that are strict expected failures | By the same reader: each has a test of its case. The one for revoked guests sends reports of its own, where the script used Slurm, so it does not show that a guest at work loses its work. That was checked by hand under Slurm |
+| The script of the open bug about a second death | Replaced by "while another joins" in `test_member.py` | [It is fixed](../bugs/store/a-second-death-stopped-the-store.md) | Read by a model that did not write the change. It tries more moments, but has no coordinators, and so no limit of 30 s. It missed [a loss](../bugs/store/a-founder-confirmed-writes-alone.md) |
+| `test_a_large_site_gets_time_before_its_link_is_called_silent` | It grants room first | [Sites wait for room](../bugs/shortages/arriving-sites-overfilled-a-node.md) | Stricter: the same limits after the grant, and no excuse before it. Read by a model that did not write the change |
+| `test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken`, and the simulator's `NarrowLink` and `Process` | The case of two workers must pass. Packets can share a narrow link, be dropped, and wait for room | [Two workers can be apart](../bugs/links/two-workers-never-counted-as-apart.md), and [links can be held](../bugs/notice/a-begun-hand-over-crowded-out-last-copies.md) | Stricter: no limit, seed or assertion changed. The simulator answers a wish at once and reserves nothing, so it shows no task that waits for promised memory. Read by a model that did not write the change |

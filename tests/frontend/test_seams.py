@@ -98,6 +98,37 @@ def test_an_empty_stage_passes_the_layout_on():
         run(stage_of(0, False), after=idle)
 
 
+def test_stages_that_have_done_nothing_may_be_followed_by_any_layout():
+    first = run(QuantumCircuit(3), 4, start_bits="100", keep_state=True)
+    unbroken = run(mirrored(), 4, start_bits="100")
+    for earlier in first, run(QuantumCircuit(3), after=first):
+        assert run(mirrored(), after=earlier).values == pytest.approx(unbroken.values)
+    idle = run(QuantumCircuit(3), after=run(stage_of(0, False), after=first))
+    with pytest.raises(BadInput, match="left its qubit 0 on qubit 0"):
+        run(mirrored(), after=idle)
+
+
+def test_a_stage_that_only_measures_or_swaps_is_not_an_empty_one():
+    flip, measure, swap = (QuantumCircuit(3) for _ in range(3))
+    flip.x(0), measure.measure_all(), swap.swap(0, 1)
+    first = run(transpile(flip, initial_layout=[2, 1, 0]), 4, keep_state=True)
+    assert run(transpile(measure, initial_layout=[2, 1, 0]), after=first, shots=5).outcomes == {"001": 5}
+    for plain in measure, swap:
+        with pytest.raises(BadInput, match="left its qubit 0 on qubit 2"):
+            run(plain, after=first, shots=5)
+
+
+def test_a_removed_swap_can_bring_the_qubits_home():
+    (swap := QuantumCircuit(3)).swap(0, 2)
+    home = transpile(swap, initial_layout=[2, 1, 0], optimization_level=2)
+    second = run(home, after=run(mirrored(), 4, keep_state=True))
+    third = run(stage_of(0, False), after=second)
+    assert third.values == pytest.approx([np.cos(0.3), np.cos(0.3) ** 2, np.cos(0.3)])
+    for earlier in second, third:
+        with pytest.raises(BadInput, match="left its qubit 0 on qubit 0"):
+            run(mirrored(), after=earlier)
+
+
 def test_a_transpiled_stage_that_noted_no_layout_may_be_followed(tmp_path):
     first = run(mirrored(), 4, "Z2", save_state=tmp_path / "state")
     assert run(mirrored(), after=replace(first, final_layout=())).values == pytest.approx([np.cos(0.6)])
@@ -115,3 +146,25 @@ def test_a_unitary_run_from_a_reordered_state_has_entropies_and_shots():
     for result in run(step.assign_parameters([0.4]), after=first, **asked), *swept.members:
         assert result.entropies == pytest.approx([1, 2, 3, 2, 1])
         assert result.overlap == pytest.approx(np.cos(0.2))
+
+
+def test_reading_a_laid_out_state_tells_where_its_qubits_are():
+    state = run(mirrored(), 4, keep_state=True).state
+    with pytest.warns(UserWarning, match="on qubits 2, 1, 0"):
+        (told,) = state.read().warnings
+    assert "on qubits 2, 1, 0" in told
+    assert not run(stage_of(0, False), 4, keep_state=True).state.read().warnings
+
+
+@pytest.mark.parametrize("later_order", [[], [1, 3, 0, 2]])
+@pytest.mark.parametrize("bra_order", [[], [2, 0, 3, 1], [3, 2, 0, 1]])
+def test_a_series_goes_on_with_its_bra_whatever_the_order_of_its_starts(bra_order, later_order):
+    step = QuantumCircuit(4)
+    step.ry(0.7, range(4)), step.cx(range(3), range(1, 4)), step.barrier()
+    state = run(step, 8, keep_state=True).state
+    bra, start = state.in_order(bra_order), state.in_order([2, 0, 3, 1])
+    asked = {"at_barriers": True, "entropies": True, "shots": 10, "keep_state": True}
+    first = run(step, 8, start_state=start, bra=bra, **asked)
+    both = run(step, after=first, start_state=first.state.in_order(later_order), bra=bra)
+    whole = run(step.compose(step), 8, start_state=state, bra=state, **asked)
+    assert both.series.overlap == pytest.approx(whole.series.overlap)

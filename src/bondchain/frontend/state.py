@@ -6,6 +6,7 @@ for, so a job can start from one that would not fit on this host.
 
 import os
 import tempfile
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cached_property
@@ -25,6 +26,7 @@ from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.reference import editing, export, importing
 from bondchain.reference import state as saved
 from bondchain.results.following import End
+from bondchain.results.layouts import laid_out_warnings
 from bondchain.results.result import Result
 
 RUN_PREFIX = "run:"  # With a run's id, it names the state that the run has kept on its cluster.
@@ -130,7 +132,7 @@ class State:
 
         needs_given_order = options.get("entropies") or options.get("keep_order")
         start = self.in_order() if self.order and (needs_given_order or "spectra" in options) else self
-        cap = max(start.bond_dimensions, default=1)
+        cap = max([2, *start.bond_dimensions])  # Error bars need a smaller cap beside it.
         exact: dict[str, Any] = {
             "max_bond": cap,
             "cutoff": editing.EXACT.cutoff,
@@ -138,7 +140,11 @@ class State:
             "progress": False,
         }
         circuit = QuantumCircuit(self.qubit_count, name="no gates")
-        return run(circuit, observables=observables, start_state=start, **exact | options)
+        result = run(circuit, observables=observables, start_state=start, **exact | options)
+        for warning in laid_out_warnings(self.label.final_layout):
+            result.warnings.append(warning)
+            warnings.warn(warning, stacklevel=2)
+        return result
 
     def __repr__(self) -> str:
         if self.name:
@@ -162,7 +168,7 @@ class State:
         order[place:place] = range(at, at + count)
         layout = self.label.final_layout
         layout = layout and tuple(qubit + int(count) * (qubit >= int(at)) for qubit in layout)
-        of_no_run = self.label._replace(made_by="", end=None, final_layout=layout)
+        of_no_run = self.label._replace(made_by="", end=None, past="", final_layout=layout)
         return _in_memory(editing.with_zero_sites(self._own_sites(), count, place), order, of_no_run)
 
     def in_order(self, order: Sequence[int] = ()) -> "State":

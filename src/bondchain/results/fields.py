@@ -214,6 +214,7 @@ class Origin(Struct, frozen=True):
     bra: str = ""
     point: int | None = None  # Its number in a sweep,
     parameters: tuple[float, ...] = ()  # and its values, if the client that sent them has filled this in.
+    after: str = ""  # The file or the name of the run that it follows, if it was given so.
 
 
 class Frame(Struct, frozen=True):
@@ -417,6 +418,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     registers: tuple[Register, ...] = ()  # Those that hold such bits.
     earlier_seeds: tuple[int, ...] = ()  # These two are of the runs that it follows: see past.py.
     earlier_set_bits: tuple[int, ...] = ()
+    follows_gates: bool | None = None  # Whether any of those runs had gates. None: it follows no run.
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
     state_digest: str  # Empty while the run goes on.
     arithmetic: str  # See arithmetic.py.

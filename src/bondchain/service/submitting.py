@@ -39,6 +39,7 @@ from bondchain.service.compiling.slots import CompileSlots
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.kept_states import KeptStates
+from bondchain.service.mending import Mending
 from bondchain.service.phases import Phases
 from bondchain.service.preparing import Preparation
 from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
@@ -147,7 +148,7 @@ class Submissions:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
         self._repeats, self.identities = Repeats(process), Identities(process)
-        self._kept_states = KeptStates(process)
+        self._kept_states, self._mending = KeptStates(process), Mending(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -176,6 +177,7 @@ class Submissions:
         except CompilerLost as error:
             raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
+            self._process.note_unwritten_submission()
             if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None
             if may_be_queued.is_set():
@@ -223,7 +225,8 @@ class Submissions:
             await check_token_again(request)
             sent = caller.user, upload.digest()
             async with self._repeats.after_earlier_try(sent):
-                if job := self._repeats.confirmed_job(sent):
+                job = self._repeats.confirmed_job(sent)
+                if job and not await on_thread(self._mending.is_needed, job):
                     await on_thread(self._note_repeat, job, ticket)
                     return job
                 spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
@@ -233,8 +236,10 @@ class Submissions:
                     raise Refused("its sender has been told that nothing was queued")
                 may_be_queued.set()
                 command = Submit(spec, folder, None if caller.operator else self._most_kept)
+                missing = await on_thread(self._mending.missing_inputs, spec)
                 job = await on_thread(self._process.ask, command, ticket)
                 await self._wait_until_confirmed(job, spec)
+                await on_thread(self._mending.finish, job, missing, ticket, CONFIRM_WITHIN_S)
             return job
         finally:
             self._under_way[caller.user] -= 1
@@ -274,7 +279,7 @@ class Submissions:
         with self._slots.take(caller.user), upload.checked():
             return self._prepare(caller, upload, folder)
 
-    def _prepare(self, caller: Caller, upload: Upload, folder: str, weaves: bool = True) -> Spec:
+    def _prepare(self, caller: Caller, upload: Upload, folder: str) -> Spec:
         if unknown := upload.parts.keys() - FORM.keys():
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
@@ -296,20 +301,21 @@ class Submissions:
         with self._process.leading() as term:
             name = term.ledger.find(caller.user, submission.key)
             stored = term.ledger.job(name).spec if name else None
-        preparation = Preparation(*services, caller, upload, folder, submission, identity, limits, stored)
-        spec = preparation.spec(weaves)
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )
-        spec = as_job_with_its_key(
-            self._process, spec, upload.folder, bool(has_drawn_seeds), bool(submission.has_drawn_seeds)
-        )
-        is_lone_circuit = not (
-            submission.freshly_compiled or {"members", "state", "bra", "series"} & upload.parts.keys()
-        )
-        if weaves and is_lone_circuit and is_key_of_other_files(self._process, spec):
-            return self._prepare(caller, upload, folder, weaves=False)  # That job's program may not be woven.
-        return spec
+        seeds = bool(has_drawn_seeds), bool(submission.has_drawn_seeds)
+
+        def compiled(own: Upload, weaves: bool) -> Spec:
+            preparation = Preparation(*services, caller, own, folder, submission, identity, limits, stored)
+            return preparation.spec(weaves)
+
+        spare = upload.copy() if stored and not submission.freshly_compiled else None
+        spec = as_job_with_its_key(self._process, [woven := compiled(upload, True)], upload.folder, *seeds)
+        if not (spare and is_key_of_other_files(self._process, spec)):
+            return spec
+        with spare.checked():  # That job's programs, or some of them, may not be woven.
+            return as_job_with_its_key(self._process, [compiled(spare, False), woven], upload.folder, *seeds)
 
     def _check_quota(self, user: str, key: str) -> None:
         with self._process.leading() as term:
