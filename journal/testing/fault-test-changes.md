@@ -965,7 +965,10 @@ All that has the present leader's tag must go unasked. And the wait for repairs 
 | `test_a_node_that_has_had_no_orders_serves_only_coordinators` | Renamed. A colleague now needs a permit | P90 | Stricter |
 | The expected failures about `preserve_order` and the transpiler's exact evolutions | They ask for the circuit as Qiskit hands it over | The option is lost before bondchain sees it | Weaker, as decided: they are no longer known issues |
 | The two expected failures about states on used qubits | The file must be refused. An object may compile otherwise on another processor | Qiskit chooses on the caller's machine | As strict for files |
-| `test_compiling_host.py`: a repeated key | An angle that differs in its last bit finds the same job. One that differs by 10⁻⁷ is refused | An upgrade may round otherwise | Weaker, as decided. `test_same_job.py` has the edits that must be refused |
+| `test_compiling_host.py`: a repeated key | An angle that differs in its last bit finds the same job. One that differs by 10⁻⁷ is refused | An upgrade may round otherwise | Weaker, as decided. `test_edited_jobs.py` has the edits that must be refused |
+| `test_same_job.py` | New tests of `compare_inputs` took the place of its five tests of real folders | None was given | Weaker, as read by a model that did not write the change: none of the five had a replacement there. They are back, unchanged, in `test_edited_jobs.py` |
+| The scripts about an old dynamic run, an old list's key and its estimates, and a job that may stop between branches | Replaced by `test_repeated_commands.py` and `test_old_estimates.py` | They are fixed | As strict, by the same reader. The tests of keys also try an edited circuit. The estimates are now read from a stopped cluster |
+| `test_the_state_of_a_transpiled_run_is_not_moved_again` | Another layout must give the right counts, where it was refused | The state is now moved | As strict, by the same reader |
 | `test_fingerprint.py`, `test_code_digest.py` | Only code that a run reaches counts | P93 | Weaker, as decided. A new test holds the hash to the calls that are really made |
 | `test_layout.py`: the limits on lines and files | Removed | Files are split by job | Weaker, as decided |
 | The coup of `test_garbage.py`, the lying guest, the attacker and the traps on checkpoints | They use full ids, tagged folders and the field `places` | Names have changed | As strict. No glob, pattern or wrapped function was found that now matches nothing. The guest's untagged names still get past the leader's check of names |

@@ -8,6 +8,6 @@
 
 **Fix.** So are the losses that each site carries.
 
-**Test.** "has lost weight" in `tests/service/test_same_job.py`.
+**Test.** "has lost weight" in `tests/service/test_edited_jobs.py`.
 
 **Cost.** None that we know of.

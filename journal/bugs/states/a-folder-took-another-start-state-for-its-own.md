@@ -8,6 +8,6 @@
 
 **Fix.** They are always compared, in the user's basis. If a named seed draws outcomes, the digests must be equal too.
 
-**Test.** "in other bases" and "other draws" in `tests/service/test_same_job.py`.
+**Test.** "in other bases" and "other draws" in `tests/service/test_edited_jobs.py`.
 
 **Cost.** None that we know of.

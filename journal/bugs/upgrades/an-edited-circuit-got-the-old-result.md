@@ -21,6 +21,6 @@ The whole wiring is compared, so a new field counts by itself, and so are the bi
 We did not limit the comparison to programs of another compiler. A job does not record which compiler made it: `compiled_with` is empty for plain OpenQASM, and no fingerprint covers the readers.
 What can still pass under one compiler is a circuit with the same gates on the same bonds, to 1e-9, whose result is the same.
 
-**Test.** `tests/service/test_same_job.py`.
+**Test.** `tests/service/test_edited_jobs.py`.
 
 **Cost.** Repeating the command of a finished `--every-layers` run of 0.1 is now refused, as 0.1 read it in mid-step, and that cannot be told from an edit. `bondchain result r1 --dir DIR` still gives it.
