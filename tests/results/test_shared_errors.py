@@ -491,3 +491,11 @@ def test_so_does_one_qubit_that_takes_their_parity_with_no_swap(trust):
     circuit.cx(range(6 * count - 1), range(1, 6 * count))
     result = run(circuit, 4, f"Z{6 * count - 1}", tolerance=0.05, trust=trust)
     assert_not_confident(result, exact, least_error=0.05)
+
+
+@pytest.mark.xfail(reason="it is off by over 300 estimates", raises=AssertionError, strict=True)
+def test_an_estimate_counts_a_shared_loss_that_the_smaller_cap_masks():
+    circuit = masked_turns()
+    circuit.ry(1, 2), circuit.cx(1, 2)
+    result = run(circuit, [2, 4], "Z2")
+    assert abs(result.values[0] - mean(Statevector(circuit), "Z", [2])) < 5 * result.estimated_errors[0]
