@@ -59,9 +59,9 @@ def test_room_for_sites_stays_reserved_until_they_have_come(process):
     assert process._budget.release.call_args_list == [call(30), call(70)]
 
 
-@pytest.mark.parametrize("limit", ["_address_limit", "total_bytes"])
-def test_a_limit_that_is_lowered_is_not_held_against_the_jobs_that_came_before(process, monkeypatch, limit):
-    def kind_of_refusal(run):
+@pytest.fixture
+def kind_of_refusal(process):
+    def kind_for(run):
         with pytest.raises(OutOfMemory) as refusal:
             NodeProcess._perform(process, ComputeTask(run=run))
         return classify(refusal.value).kind
@@ -70,11 +70,27 @@ def test_a_limit_that_is_lowered_is_not_held_against_the_jobs_that_came_before(p
         raise OutOfMemory(2**29, 2**20, 2**30, False)
 
     process._first_limits, process._perform_noted = memory.FirstLimits(), refuse
+    return kind_for
+
+
+@pytest.mark.parametrize("limit", ["_address_limit", "total_bytes"])
+def test_a_limit_that_is_lowered_is_not_held_against_the_jobs_that_came_before(
+    kind_of_refusal, monkeypatch, limit
+):
     assert kind_of_refusal("r1") == "too large"
     with monkeypatch.context() as lowered:
         lowered.setattr(memory, limit, lambda: 2**30)
         assert list(map(kind_of_refusal, ["r1", "r1_64", "r2"])) == ["squeezed", "squeezed", "too large"]
     assert kind_of_refusal("r1") == "too large"
+
+
+@pytest.mark.xfail(reason="the lowered limit counts as the node's size", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("limit", ["_address_limit", "total_bytes"])
+def test_nor_against_a_job_that_comes_while_it_is_lowered(kind_of_refusal, monkeypatch, limit):
+    """Nothing tells this from a node that has shrunk for good, whose verdict the test above requires."""
+    kind_of_refusal("r1")  # The node has seen its usual limit.
+    monkeypatch.setattr(memory, limit, lambda: 2**30)
+    assert kind_of_refusal("r2") == "squeezed"
 
 
 @pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)

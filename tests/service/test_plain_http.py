@@ -3,16 +3,19 @@
 import shutil
 import subprocess
 import threading
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.config import keys
 from bondchain.config.keys import load_operator_token
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host as local
+from bondchain.system.ports import PortClaims
 from tests.service.clusters import Cluster, bell, one_host, submission
 from tests.service.strangers import Stranger
 
@@ -105,6 +108,21 @@ def test_nor_read_the_token_if_a_tunnel_leads_there_from_a_port_of_the_new_numbe
             client = Client([tunnel.url], token)
             assert client.wait(client.submit(bell(tmp_path), submission())).gate_count
     assert stranger.heard and token.encode() not in stranger.heard
+
+
+@pytest.mark.xfail(reason="the cluster does not know of its move", raises=AssertionError, strict=True)
+def test_nor_if_the_port_was_changed_by_hand(tmp_path):
+    with one_host(tmp_path) as cluster:
+        token = cluster.user().token
+    with Stranger(port_of(cluster)) as stranger:
+        with PortClaims() as ports:
+            coordinator = replace(cluster.config.coordinators[0], api_port=ports.take())
+        replace(cluster.config, coordinators=(coordinator,)).save(local.config_path(tmp_path))
+        with one_host(tmp_path) as moved, Stranger(leads_to=port_of(cluster)) as tunnel:
+            stranger.leads_to = port_of(moved)
+            with suppress(BadInput):
+                Client([tunnel.url], token).runs()
+    assert token.encode() not in stranger.heard
 
 
 def test_new_keys_do_not_make_a_cluster_forget_its_move(tmp_path):

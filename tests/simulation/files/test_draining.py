@@ -10,7 +10,7 @@ import pytest
 from bondchain.protocol import restoration
 from bondchain.protocol.cluster.evacuation import Evacuation
 from bondchain.protocol.files import DRAINED, is_sound
-from bondchain.protocol.leader.commands import Declare, Put
+from bondchain.protocol.leader.commands import Declare, Delete, Put
 from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.ledger import Saved, note_key
 from bondchain.protocol.tasks import RecordDrain
@@ -548,3 +548,15 @@ def test_a_drained_machine_that_was_called_gone_does_not_serve_for_a_moment_when
         command(cluster, Declare("m2", "serving"))
         cluster.world.run_for(20)
         assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
+
+
+@pytest.mark.xfail(reason="its files look like those of an unmounted disk", raises=Breach, strict=True)
+def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain():
+    with story(machine_count=3) as told:
+        cluster, holder = told.cluster, told.confirmed[0][0]
+        assert command(cluster, Delete("r1")) == "r1"
+        cluster.until(lambda: not any(holders_of(cluster, file) for _, file in told.confirmed))
+        record = msgspec.json.encode(Restoration(1.8e9, 0.0, first_job=2))
+        told.restart_with(told.newer | {note_key(restoration.NOTE): record})
+        if not (row := drain(cluster, holder)).drained:
+            raise Breach("a drain waits only for files that exist", row.why_not_drained)

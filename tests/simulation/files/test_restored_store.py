@@ -33,6 +33,7 @@ from tests.simulation.harness import processes
 from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork, untimed
+from tests.simulation.harness.world import Breach
 from tests.simulation.test_saving import switch_off, switch_on
 
 JOBS = {
@@ -687,3 +688,30 @@ def test_a_node_that_has_slept_through_a_restore_obeys_the_new_leader(restore_co
         restart(term=500)
         for count in range(restore_count):
             restart(term=100 - 100 * count, restored_at=1.8e9 + count)
+
+
+STANDS_BACK = pytest.mark.xfail(reason="the node has obeyed a higher term", raises=Breach, strict=True)
+
+
+@pytest.mark.parametrize("node", ["stopped", pytest.param("left running", marks=STANDS_BACK)])
+def test_somebody_leads_once_a_restore_is_undone_by_swapping_the_files_back(node):
+    with scene(machine_count=3) as cluster:
+
+        def restart(machines, keys, term):
+            switch_off(cluster, machines)
+            put_in_place(cluster, keys)
+            cluster.store.term = term
+            switch_on(cluster, machines)
+            cluster.world.run_for(60)
+
+        own = cluster.until(cluster.leader).machine.name
+        cluster.world.run_for(10)
+        keys, term, machines = dict(cluster.store.keys), cluster.store.term, list(cluster.machines)
+        record = json.encode(Restoration(1.8e9, 0.0, first_job=1))
+        restart(machines, keys | {note_key(restoration.NOTE): record}, term=0)
+        assert cluster.leader()
+        if node == "left running":
+            machines.remove(max(set(machines) - {own}))
+        restart(machines, keys, term)
+        if not cluster.leader():
+            raise Breach("somebody leads", own)
