@@ -84,3 +84,12 @@ def test_what_the_rewriting_of_pauli_strings_has_changed_counts():
     result = run(circuit, [32, 64], "X0 Z1 Y2", cutoff=0)
     assert 2e-11 < result.symmetry.rewritten <= result.compiler_error < 1e-9
     assert abs(result.values[0] - mean(Statevector(circuit), "XZY", [0, 1, 2])) < result.errors[0]
+
+
+@pytest.mark.xfail(reason="a synthesis within 1e-10 passes for exact", raises=AssertionError, strict=True)
+def test_an_amplitude_that_a_synthesis_has_dropped_counts():
+    circuit = QuantumCircuit(3)
+    circuit.cz([0, 1], [1, 2])  # After a gate, the state is prepared by Qiskit's synthesis.
+    circuit.prepare_state([1, 9e-11, 0, 0, 0, 0, 0, 0])
+    result = run(circuit, 64, "X0", error_bars=True, cutoff=0)
+    assert abs(result.values[0] - 2 * 9e-11) < result.errors[0]

@@ -499,3 +499,15 @@ def test_an_estimate_counts_a_shared_loss_that_the_smaller_cap_masks():
     circuit.ry(1, 2), circuit.cx(1, 2)
     result = run(circuit, [2, 4], "Z2")
     assert abs(result.values[0] - mean(Statevector(circuit), "Z", [2])) < 5 * result.estimated_errors[0]
+
+
+@pytest.mark.xfail(reason="it is off by 14 estimates", raises=AssertionError, strict=True)
+def test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state():
+    circuit = QuantumCircuit(12)
+    circuit.h(0), circuit.cx(range(11), range(1, 12))
+    for layer in range(40):
+        for left in range(4 + layer % 2, 11, 2):
+            pair = [left, left + 1]
+            circuit.rx(0.024, pair), circuit.rz(0.016, pair), circuit.rzz(0.032, *pair)
+    result = run(circuit, 32, "Z0", cutoff=1e-6, error_bars=True)
+    assert abs(result.values[0]) < 5 * result.estimated_errors[0]
