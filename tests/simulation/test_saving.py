@@ -14,6 +14,7 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import Breach
 from tests.simulation.promises.observer import Observer
 
 
@@ -391,3 +392,25 @@ def test_a_run_that_loses_its_node_as_it_is_suspended_shows_what_is_left():
         cluster.until(lambda: "suspended on request" in cluster.status().reason)
         assert not cluster.saved.manifests
         assert cluster.status().gates_done == 0
+
+
+@pytest.mark.xfail(reason="a reading is not saved in parts", raises=Breach, strict=True)
+def test_a_crash_late_in_a_long_reading_costs_no_more_than_the_bound(monkeypatch):
+    monkeypatch.setattr("tests.simulation.harness.processes.READING_S", 1.0)
+    tuning = Tuning(balance=False, max_unsaved_s=5.0)
+
+    def reading_s(crash_after_s=None):
+        with scene() as cluster:
+            cluster.submit_workload(Workload(18, brickwork(18, 4), Request(shots=4096, seed=1)), tuning)
+            cluster.until(lambda: cluster.run and cluster.run.plan and cluster.status().phase == "reading")
+            began_s = cluster.world.now_s
+            if crash_after_s:
+                cluster.world.run_for(crash_after_s)
+                assert cluster.status().phase == "reading"
+                switch_off(cluster, list(cluster.machines)), switch_on(cluster, list(cluster.machines))
+            cluster.until(lambda: cluster.run.phase == "done", within_s=900)
+            return cluster.world.now_s - began_s
+
+    early_s, late_s = reading_s(1.0), reading_s(0.9 * reading_s())  # Both pay for the restart.
+    if late_s - early_s > 3 * tuning.max_unsaved_s:
+        raise Breach("unsaved work is bounded", f"the crash cost {late_s - early_s:.0f} s")
