@@ -1,5 +1,6 @@
 """Only a disk itself says that it may be wiped, and only once no store, this one or a newer, can need it."""
 
+import io
 from contextlib import nullcontext
 from copy import deepcopy
 from types import SimpleNamespace
@@ -14,6 +15,7 @@ from bondchain.protocol.leader.commands import Declare, Delete, Put
 from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.ledger import Saved, note_key
 from bondchain.protocol.tasks import RecordDrain
+from bondchain.runtime.disk import Disk
 from bondchain.runtime.folder_note import FolderNote
 from bondchain.schemas.shards import content_of
 from bondchain.schemas.status import Restoration
@@ -560,3 +562,28 @@ def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain():
         told.restart_with(told.newer | {note_key(restoration.NOTE): record})
         if not (row := drain(cluster, holder)).drained:
             raise Breach("a drain waits only for files that exist", row.why_not_drained)
+
+
+LIES = pytest.param(True, marks=pytest.mark.xfail(reason="its list is believed", raises=Breach, strict=True))
+
+
+@pytest.mark.parametrize("lies", [False, LIES])
+def test_a_lost_copy_is_replaced_whatever_its_machine_lists(lies, monkeypatch):
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        machine, file = cluster.files("/input/")[0]
+        scan, open_file = Disk.scan, Disk.open
+
+        def claims(disk):
+            return {file} if lies and disk._system._volume is machine.volume else set()
+
+        def unchecked(disk, name, watch=None):
+            return io.BytesIO() if name in claims(disk) else open_file(disk, name, watch)
+
+        monkeypatch.setattr(Disk, "scan", lambda disk, known: scan(disk, known) | claims(disk))
+        monkeypatch.setattr(Disk, "open", unchecked)
+        count = len(holders_of(cluster, file))
+        machine.volume.take_away(file)
+        cluster.world.run_for(300)
+        if len(holders := holders_of(cluster, file)) < count:
+            raise Breach("a lost copy is replaced", f"{len(holders)} of {count} copies")
