@@ -491,3 +491,23 @@ def test_so_does_one_qubit_that_takes_their_parity_with_no_swap(trust):
     circuit.cx(range(6 * count - 1), range(1, 6 * count))
     result = run(circuit, 4, f"Z{6 * count - 1}", tolerance=0.05, trust=trust)
     assert_not_confident(result, exact, least_error=0.05)
+
+
+@pytest.mark.xfail(reason="it is off by over 300 estimates", raises=AssertionError, strict=True)
+def test_an_estimate_counts_a_shared_loss_that_the_smaller_cap_masks():
+    circuit = masked_turns()
+    circuit.ry(1, 2), circuit.cx(1, 2)
+    result = run(circuit, [2, 4], "Z2")
+    assert abs(result.values[0] - mean(Statevector(circuit), "Z", [2])) < 5 * result.estimated_errors[0]
+
+
+@pytest.mark.xfail(reason="it is off by 14 estimates", raises=AssertionError, strict=True)
+def test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state():
+    circuit = QuantumCircuit(12)
+    circuit.h(0), circuit.cx(range(11), range(1, 12))
+    for layer in range(40):
+        for left in range(4 + layer % 2, 11, 2):
+            pair = [left, left + 1]
+            circuit.rx(0.024, pair), circuit.rz(0.016, pair), circuit.rzz(0.032, *pair)
+    result = run(circuit, 32, "Z0", cutoff=1e-6, error_bars=True)
+    assert abs(result.values[0]) < 5 * result.estimated_errors[0]

@@ -1,5 +1,6 @@
 """Only a disk itself says that it may be wiped, and only once no store, this one or a newer, can need it."""
 
+import io
 from contextlib import nullcontext
 from copy import deepcopy
 from types import SimpleNamespace
@@ -10,10 +11,11 @@ import pytest
 from bondchain.protocol import restoration
 from bondchain.protocol.cluster.evacuation import Evacuation
 from bondchain.protocol.files import DRAINED, is_sound
-from bondchain.protocol.leader.commands import Declare, Put
+from bondchain.protocol.leader.commands import Declare, Delete, Put
 from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.ledger import Saved, note_key
 from bondchain.protocol.tasks import RecordDrain
+from bondchain.runtime.disk import Disk
 from bondchain.runtime.folder_note import FolderNote
 from bondchain.schemas.shards import content_of
 from bondchain.schemas.status import Restoration
@@ -548,3 +550,40 @@ def test_a_drained_machine_that_was_called_gone_does_not_serve_for_a_moment_when
         command(cluster, Declare("m2", "serving"))
         cluster.world.run_for(20)
         assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
+
+
+@pytest.mark.xfail(reason="its files look like those of an unmounted disk", raises=Breach, strict=True)
+def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain():
+    with story(machine_count=3) as told:
+        cluster, holder = told.cluster, told.confirmed[0][0]
+        assert command(cluster, Delete("r1")) == "r1"
+        cluster.until(lambda: not any(holders_of(cluster, file) for _, file in told.confirmed))
+        record = msgspec.json.encode(Restoration(1.8e9, 0.0, first_job=2))
+        told.restart_with(told.newer | {note_key(restoration.NOTE): record})
+        if not (row := drain(cluster, holder)).drained:
+            raise Breach("a drain waits only for files that exist", row.why_not_drained)
+
+
+LIES = pytest.param(True, marks=pytest.mark.xfail(reason="its list is believed", raises=Breach, strict=True))
+
+
+@pytest.mark.parametrize("lies", [False, LIES])
+def test_a_lost_copy_is_replaced_whatever_its_machine_lists(lies, monkeypatch):
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        machine, file = cluster.files("/input/")[0]
+        scan, open_file = Disk.scan, Disk.open
+
+        def claims(disk):
+            return {file} if lies and disk._system._volume is machine.volume else set()
+
+        def unchecked(disk, name, watch=None):
+            return io.BytesIO() if name in claims(disk) else open_file(disk, name, watch)
+
+        monkeypatch.setattr(Disk, "scan", lambda disk, known: scan(disk, known) | claims(disk))
+        monkeypatch.setattr(Disk, "open", unchecked)
+        count = len(holders_of(cluster, file))
+        machine.volume.take_away(file)
+        cluster.world.run_for(300)
+        if len(holders := holders_of(cluster, file)) < count:
+            raise Breach("a lost copy is replaced", f"{len(holders)} of {count} copies")
