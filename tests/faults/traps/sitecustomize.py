@@ -293,11 +293,11 @@ def hold(advance_horizon, progress, *args, **kwargs):
 
 
 @wrap("bondchain.protocol.run.health", "HealthCheck.check")
-def excuse_the_hold(check, health, plan, reports, progress, excused):
+def excuse_the_hold(check, health, plan, reports, progress, excused, load_wait):
     held = setting("hold")
     loaded = len(reports) == len(plan.participants) and all(report.loaded for report in reports.values())
     waits_for_the_test = bool(held and loaded and progress.slowest >= held["layer"])
-    return check(health, plan, reports, progress, excused or waits_for_the_test)
+    return check(health, plan, reports, progress, excused or waits_for_the_test, load_wait)
 
 
 @wrap("bondchain.protocol.placement.balancer", "Balancer.useful_threads")
