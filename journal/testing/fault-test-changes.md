@@ -1203,3 +1203,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The script of the open bug about a second death | Replaced by "while another joins" in `test_member.py` | [It is fixed](../bugs/store/a-second-death-stopped-the-store.md) | Read by a model that did not write the change. It tries more moments, but has no coordinators, and so no limit of 30 s. It missed [a loss](../bugs/store/a-founder-confirmed-writes-alone.md) |
 | `test_a_large_site_gets_time_before_its_link_is_called_silent` | It grants room first | [Sites wait for room](../bugs/shortages/arriving-sites-overfilled-a-node.md) | Stricter: the same limits after the grant, and no excuse before it. Read by a model that did not write the change |
 | `test_large_sites_are_not_moved_across_links_that_are_known_to_be_broken`, and the simulator's `NarrowLink` and `Process` | The case of two workers must pass. Packets can share a narrow link, be dropped, and wait for room | [Two workers can be apart](../bugs/links/two-workers-never-counted-as-apart.md), and [links can be held](../bugs/notice/a-begun-hand-over-crowded-out-last-copies.md) | Stricter: no limit, seed or assertion changed. The simulator answers a wish at once and reserves nothing, so it shows no task that waits for promised memory. Read by a model that did not write the change |
+| The expected failures for a heavy circuit with bars and for a heavy point, `ListWorkload`, and the observer | Both became tests that must pass, and a list's members keep their ladders | [Rungs](../bugs/members/a-heavy-circuit-with-error-bars-failed-its-list.md) and [points](../bugs/members/a-heavy-point-failed-its-sweep.md) become runs | Stricter: results are now compared, and all 19 cases fail on 1bb6fe4f. The simulator's points have a made-up compiler. Read by a model that did not write the change |
+| `many_brief_shortages_set_a_run_aside.py` | It became a case of `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time` | [It is fixed](../bugs/shortages/brief-shortages-set-a-healthy-run-aside.md) | Stricter: it also has 40 shortages, and the three new cases fail on 1bb6fe4f. Read by a model that did not write the change |
