@@ -83,3 +83,11 @@ def test_shots_read_whole_products_on_qubits_that_have_no_gate():
     ones = " ".join(f"n{qubit}" for qubit in range(21))
     result = bondchain.run(circuit, 4, [f"{ones} S+50 S-50", f"{ones} n50"], shots=8, progress=False)
     np.testing.assert_allclose(result.values, [1, 0], atol=1e-12)
+
+
+def test_a_whole_product_may_keep_only_two_qubits_that_have_gates():
+    circuit = QuantumCircuit(20)
+    circuit.h(0), circuit.reset(0), circuit.h([0, 1]), circuit.t(0), circuit.cx(0, 1)
+    idle = " ".join(f"S+{qubit} S-{qubit}" for qubit in range(2, 20))
+    result = bondchain.run(circuit, 4, [f"n0 n1 {idle}", f"S+0 n1 {idle}"], shots=8, progress=False)
+    np.testing.assert_allclose(result.values, [0.25, 0.25 * np.exp(0.25j * np.pi)], atol=1e-12)

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.wiring import bit_strings, sample_bits
+from bondchain.readout.ladders import readable_terms
 from bondchain.readout.point import Point
 from bondchain.readout.request import PauliString, Quantities
 
@@ -32,7 +33,11 @@ def without_idle_sites(quantities: Quantities, places: Sequence[int]) -> Quantit
 
     sums = quantities.observables.items()
     return replace(
-        quantities, observables={name: [narrowed(*term) for term in terms] for name, terms in sums}
+        quantities,
+        observables={
+            name: [each for term in terms for each in readable_terms(*narrowed(*term))]
+            for name, terms in sums
+        },
     )
 
 

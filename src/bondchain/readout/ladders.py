@@ -49,7 +49,7 @@ MATRICES: dict[str, list[list[complex]]] = {
     "-": [[0, 0], [1, 0]],
     "j": [[0, -1j], [0, 0]],
 }
-_AS_FACTORS = {"h": ("S+", "S-"), "+": ("S+",), "-": ("S-",)}
+_AS_FACTORS = {"h": ("S+", "S-"), "+": ("S+",), "-": ("S-",), "j": ("S+",)}
 _ADJOINT_FLIPS = {"+": "-", "-": "+", "j": "-"}  # That of j is i times this.
 MOST_LOCAL_FACTORS = 2  # A product with no more may lie on one pair of sites, where only Paulis are read.
 
@@ -86,6 +86,15 @@ def whole_terms(factors: Iterable[tuple[int, str]]) -> list[tuple[complex, Strin
     qubit, first_flip = string[at := flips[0]]
     sign, real = (1, string) if first_flip == "+" else (-1, _flipped_back(string))
     return [(weight, real), (sign * 1j * weight, (*real[:at], (qubit, "j"), *real[at + 1 :]))]
+
+
+def readable_terms(weight: float, string: String) -> list[tuple[float, String]]:
+    """A whole product that has lost letters may have become short enough to be local."""
+    if len(string) > MOST_LOCAL_FACTORS or not is_whole(string):
+        return [(weight, string)]
+    phase = -1j if any(letter == "j" for _, letter in string) else 1
+    factors = [(qubit, name) for qubit, letter in string for name in _AS_FACTORS.get(letter, (letter,))]
+    return [(weight * (phase * factor).real, each) for factor, each in pauli_terms(factors)]
 
 
 def is_whole(string: String) -> bool:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.program import Header
-from bondchain.mps.wiring import WAS_TRANSPILED, Register
+from bondchain.mps.wiring import WAS_TRANSPILED, Register, has_moved
 from bondchain.readout.request import MAX_POINTS, Request
 from bondchain.results.assembly import truncation_warning
 from bondchain.results.following import NEW_SERIES, End, ends_in_measurements
@@ -130,8 +130,13 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             earlier_seeds=self.seeds,
             earlier_set_bits=self.set_bits,
             ends_in_kick=result.ends_in_kick if result.depth else self.ends_in_kick,
-            final_layout=result.final_layout or self.final_layout,
+            final_layout=result.final_layout or self._layout_after_plain(result),
         )
+
+    def _layout_after_plain(self, result: Result) -> tuple[int, ...]:
+        """A stage that was not transpiled may have used the spare qubits, each in its own place."""
+        covers_all = self.final_layout and result.gate_count and not has_moved(self.final_layout)
+        return tuple(range(result.qubit_count)) if covers_all else self.final_layout
 
 
 def is_from_before_ends(result: Result) -> bool:
