@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 code as it was then; where a later decision has overtaken it, its first line says so. *The study before the design* and *the
 prototype* were experiments outside this repository, and their code was not kept. `lab`, `hotspot` and the like are
 circuits of `benchmarks/workloads.py`, and *the full size* is 1,500 qubits at bond 1,024 on 96 machines.
-The project was written by language models. Where an entry speaks of a second reader, an auditor or someone who wrote none of a change, that was a model too, which had no part in the change.
+The project was written by language models. Where an entry speaks of a second reader, an outside review, an auditor, a newcomer or someone who wrote none of a change, that was a model too, which had no part in the change.
 
 ## The main decisions
 
@@ -19,7 +19,7 @@ Release 0.3 added these:
 | A narrow chain could not fill a cluster | A gate is [cut into parts](gate/loans.md), which [idle machines compute](network/lending.md) where [the balancer](balancing/lenders.md) expects a gain |
 | A gate of minutes looked like a hang, and delayed checkpoints | It is [judged by its count of work](saving/long-gates.md), and large sites [stay close together](saving/large-horizon.md) |
 | Grids and other graphs ran one swap at a time | [Whole layers are routed at once](compiler/weaving.md) |
-| Error bars were hundreds of times too wide | [A tight estimate](readout/error-estimates.md) stands beside each. [Compensated truncation](gate/compensated-truncation.md) and [mixed precision](gate/mixed-precision.md) stay off by default |
+| Error bars were hundreds of times too wide | [A tight estimate](readout/error-estimates.md) stands beside each. [Compensated truncation](gate/compensated-truncation.md) stays off by default, and [mixed precision](gate/mixed-precision.md) was removed |
 | States could not be brought in, compared or continued | [Any gauge is imported](readout/held-states.md), [a second state is read against](readout/overlaps.md), and [a job copies a kept state](saving/kept-states.md) |
 | Nobody could tell what a job would take | [A plan extrapolates from small caps](balancing/planning.md) |
 | Guessing whether a store was a backup kept losing data | [Names are never given twice](saving/harmless-backups.md), so nothing guesses. [What is given up is kept](saving/taking-back.md), and [only a disk says that it may be wiped](saving/drained-disks.md) |

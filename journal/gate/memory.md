@@ -56,7 +56,7 @@ reuses its own pages, and why its sites are no longer from `malloc`, which gave 
 Any number of components now run as tasks, the largest first. Before, more than 64 ran one after another.
 
 **Small gates.** Both kernels ran in one process, in turn. The median ratio of new to old was 1.04 at bonds 2 and 4, which is 0.2 µs, and 1.02 at 8.
-With U(1) it was 0.99 to 1.03 from 16 to 1,024, and dense 0.98 to 1.02 from 64 to 600. Dense 1,024 gave 0.83 to 1.14 in five tries, which is this machine's noise.
+With U(1) it was 0.99 to 1.03 from 16 to 1,024, and dense 0.98 to 1.02 from 64 to 600. Dense 1,024 gave 0.83 to 1.14 in five tries, which is that host's noise.
 The 0.2 µs are spread thinly. Skipping the bound on the new sites in the loop over small gates may win some back, which we did not measure. Keeping the probe of `reweighting.c` on the stack won too little to tell.
 
 ## Readings

@@ -41,7 +41,7 @@ site can make a request in the viewer's name.
 - One row for each bond made stripes that hid everything else, because even and odd bonds often differ twofold.
   The map now has at most 150 rows, each the largest of its bonds.
 - Cuts that jump across the chain drew a thicket of vertical lines. Moves are now faint, and stays are bold.
-- The browser test could not find a restart in the history, and neither could a person: layouts and checkpoints
+- The browser test could not find a restart in the history: layouts and checkpoints
   had pushed it out of the newest eight rows within 1.5 s. Routine events in a row now fold into one line.
 
 axe-core found no violation on the three pages, in a mix of light and dark, wide and narrow. It is not part of the tests.

@@ -10,7 +10,7 @@ It showed five bugs, first suspected from the code. The loads below had either n
 | *Vectors*: [exact.py](../../tests/open_bugs/core/kit/exact.py), seeds 902 to 904 | etcd or SQLite, 8 nodes | 45 | 423 jobs in chains, on up to 96 qubits. 11,200 numbers are within 1e-8 of its own state vectors, or of a climb's tolerance of 1e-7 |
 
 Counts are the audit's, unless another record is named. "Held" means only that these cases had no breach. [The known issues](../../README.md#known-issues) stand.
-B1 to B14 are the brief's sentences: its six promises, three named failures, and five on scale and design.
+B1 to B14 are the project's first requirements: six behind the README's promises, three named failures (a hot spot, a torn restart, and a gate in flight at a cut), and five on scale and design.
 
 ## Checked
 
@@ -129,7 +129,7 @@ Later, 60 s of notice were too short for two of three machines, as the leader di
 [stray]: ../bugs/backups/a-deleted-sweep-stayed-on-the-disks.md
 [copies]: ../bugs/states/a-list-left-its-state-on-every-machine.md
 [status]: ../bugs/hangs-and-status/an-adopted-result-had-a-false-status.md
-[idle]: ../../tests/open_bugs/faults/idle_leader_keeps_its_failing_disk.py
-[rests]: ../../tests/open_bugs/faults/run_that_waits_for_last_copies_is_called_running.py
-[loads]: ../../tests/open_bugs/faults/run_that_cannot_load_is_called_running.py
-[blames]: ../../tests/open_bugs/faults/sound_node_is_blamed_while_last_copies_move.py
+[idle]: ../bugs/disks/an-idle-leader-kept-its-failing-disk.md
+[rests]: ../bugs/hangs-and-status/a-standstill-with-an-excuse-was-called-running.md
+[loads]: ../bugs/hangs-and-status/a-large-load-on-a-full-disk-was-called-running.md
+[blames]: ../bugs/notice/a-sound-node-was-blamed-while-last-copies-moved.md

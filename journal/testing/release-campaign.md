@@ -58,12 +58,12 @@ All 131 scripts ran once, on commits from 7a6028b3 to 4605e94c, beside the campa
 
 | Bug | What its script said | Why |
 |---|---|---|
-| S4, a commit that is too large | A colleague's small run was not done within 20 s, twice. No leader resigned | On crowded cores a tick took 4 to 8 s while the ladder's 64 rungs began, and the small run took 22 s from its confirmation. On two cores of its own, the unchanged script passes at 4605e94c |
-| S5, a large result | Its run did not end within 200 s | Likewise: on two cores of its own it passes, and the fetch took the leader from 100 to 104 MiB |
-| S7, recipes that nobody counts | The program still ran after 240 s, in its third attempt. The colleague had no restart | On two cores of its own it is done in one attempt. What ended the two attempts was not recorded |
-| H3, H6, L1, L4, L12 | The bug is there, or no verdict | [They no longer fit](old-reproductions.md). Adapted copies of the first four pass. That of L12 was not run again |
+| A commit that is too large | A colleague's small run was not done within 20 s, twice. No leader resigned | On crowded cores a tick took 4 to 8 s while the ladder's 64 rungs began, and the small run took 22 s from its confirmation. On two cores of its own, the unchanged script passes at 4605e94c |
+| A large result | Its run did not end within 200 s | Likewise: on two cores of its own it passes, and the fetch took the leader from 100 to 104 MiB |
+| Recipes that nobody counts | The program still ran after 240 s, in its third attempt. The colleague had no restart | On two cores of its own it is done in one attempt. What ended the two attempts was not recorded |
+| Five others | The bug is there, or no verdict | [They no longer fit](old-reproductions.md). Adapted copies of the first four pass. That of the upgrade was not run again |
 
-The script of M3 passed both times by its weaker test: no node ran out of memory in 150 s, and the reading had not ended by then.
+The script of short Pauli strings that pile up behind a cut passed both times by its weaker test: no node ran out of memory in 150 s, and the reading had not ended by then.
 
 ## The known issues
 

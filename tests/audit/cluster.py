@@ -129,7 +129,7 @@ class Cluster:
         return entry + f"nodes = {nodes}\nthreads = {threads}\n"
 
     def add_machine(self, name: str, threads: int, is_guest: bool = False) -> None:
-        """As under "Grow" in docs/operating.md: only the new machine's file has its entry."""
+        """As under "Grow" in docs/operating/machines.md: only the new machine's file has its entry."""
         own = self.folder / f"{name}.toml"
         own.write_text(self.config.read_text() + self._build(name, 1, threads) + "guest = true\n" * is_guest)
         subprocess.run([*BONDCHAIN, "keys", f"--config={own}"], check=True, capture_output=True)

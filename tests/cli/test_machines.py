@@ -1,4 +1,4 @@
-"""The procedures of docs/operating.md, on real processes with etcd. Each machine has a loopback address."""
+"""The procedures of docs/operating/, on real processes with etcd. Each machine has a loopback address."""
 
 import json
 import os

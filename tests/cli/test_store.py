@@ -1,4 +1,4 @@
-"""`bondchain store`, on whole clusters, as docs/operating.md tells of it."""
+"""`bondchain store`, on whole clusters, as docs/operating/store.md tells of it."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""An operator's honest mistakes with the steps of docs/operating.md. Once undone, each has cost nothing."""
+"""An operator's honest mistakes with the steps of docs/operating/. Once undone, each has cost nothing."""
 
 import shutil
 from collections.abc import Callable, Iterator

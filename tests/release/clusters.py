@@ -1,4 +1,4 @@
-"""Two clusters that the commands of any release start, stop and upgrade, as docs/operating.md says."""
+"""Two clusters that the commands of any release start, stop and upgrade, as docs/operating/ says."""
 
 import fcntl
 import os

@@ -1,7 +1,7 @@
 # A deletion waited for the wrong machines
 
 **Found** by a model, in an independent test of [an earlier fix](a-plain-copy-deleted-a-newer-result.md). Once two machines had left by notice, or had new disks, deleting an earlier leader's ladder freed nothing.
-The tester also suspected the opposite, which the simulator then showed: under an old copy, `machine serve`, `drain` or `gone` for absent disks ended the wait, and the newer result's circuit was erased.
+That model also suspected the opposite, which the simulator then showed: under an old copy, `machine serve`, `drain` or `gone` for absent disks ended the wait, and the newer result's circuit was erased.
 
 **Cause.** Every store waited for all machines that it had ever had, less those of which the operator had said anything.
 

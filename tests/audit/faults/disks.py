@@ -110,7 +110,7 @@ def destroy_both(
 
 
 def write_off_missing_files(nemesis: Nemesis, runs: list[str]) -> None:
-    """As docs/operating.md says: `machine gone` of the holders that a status names, until none does."""
+    """As the guide says: `machine gone` of the holders that a status names, until none does."""
     operator = nemesis.load.operator()
 
     def holders() -> set[str]:

@@ -10,7 +10,7 @@ from tests.audit.cluster import GRACE_S, wait_for
 from tests.audit.faults import DISK, GENTLE, fault
 from tests.audit.faults.nemesis import Nemesis
 
-TOO_SHORT = "could hand over"  # In a machine's log. docs/operating.md then says to keep its disk.
+TOO_SHORT = "could hand over"  # In a machine's log. The guide then says to keep its disk.
 
 
 def _note_what_they_held(
