@@ -209,6 +209,12 @@ def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path)
         )
 
 
+@pytest.mark.xfail(reason="today's compiler takes another route", raises=AssertionError, strict=True)
+def test_a_finished_folder_with_distant_gates_is_found_by_its_command(tmp_path):
+    folder = OldFolder("5b088a6", "routed", tmp_path)
+    assert folder.run()["observables"] == folder.read("routed.json")["observables"]
+
+
 @pytest.mark.parametrize(("release", "name"), REFUSED)
 def test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_what_it_has(
     release, name, tmp_path

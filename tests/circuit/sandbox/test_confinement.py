@@ -114,6 +114,19 @@ def test_a_child_that_was_taken_over_reaches_nothing(kernel, upload, deed, from_
     assert "PermissionError" in done.stderr or "cross-device link" in done.stderr
 
 
+@needs_landlock
+@pytest.mark.xfail(reason="Landlock alone shuts off only files and TCP", raises=AssertionError, strict=True)
+def test_nor_can_it_open_a_socket_on_a_host_that_has_no_filter(upload):
+    script = (
+        "import pathlib, socket\nfrom bondchain.circuit.sandbox import confinement\n"
+        "confinement.filter_for_this_process = lambda has_broker: b''\n"
+        "confinement.confine_to(pathlib.Path.cwd())\n"
+        "try:\n    socket.socket(type=socket.SOCK_DGRAM).close()\n"
+        "except PermissionError:\n    print('refused')"
+    )
+    assert subprocess.check_output([sys.executable, "-Pc", script], cwd=upload, text=True) == "refused\n"
+
+
 def test_of_a_folder_on_pythons_path_it_reads_only_the_packages(kernel, upload):
     (package := upload.parent / "package").mkdir()
     (package / "__init__.py").touch()

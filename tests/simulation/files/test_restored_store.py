@@ -33,7 +33,7 @@ from tests.simulation.harness import processes
 from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork, untimed
-from tests.simulation.harness.world import Breach
+from tests.simulation.harness.world import Breach, require
 from tests.simulation.test_saving import switch_off, switch_on
 
 JOBS = {
@@ -400,6 +400,26 @@ def test_a_torn_checkpoint_looks_the_same_and_so_goes_only_a_day_after_its_job(m
         assert torn <= folders(cluster, "r2/") and not cluster.status().warnings
         cluster.world.run_for(30)
         assert folders(cluster, "r2/") == set(map(folder_of, ledger_of(cluster).saved["r2"].copies))
+
+
+@pytest.mark.xfail(reason="it may be another store's result", raises=Breach, strict=True)
+def test_so_does_a_reading_that_was_never_saved(monkeypatch):
+    monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 200.0)
+    with story() as told, without_adoption():
+        cluster = told.cluster
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo")._submit())
+        cluster.until(lambda: cluster.files("r2/points/"))
+        cluster.crash(cluster.leader(), 1000.0)
+        cluster.world.run_for(1)
+        unsaved = {name for _, name in cluster.files("r2/points/")}
+        assert not ledger_of(cluster).saved["r2"].point_files
+        told.restart_with(cluster.store.keys)
+        until_done(cluster, "r2")
+        unsaved -= set(ledger_of(cluster).saved["r2"].copies)
+        assert unsaved
+        cluster.world.run_for(300)
+        left = unsaved & {name for _, name in cluster.files("r2/points/")}
+        require(not left, "what is dead leaves the disks", str(left))
 
 
 @pytest.mark.parametrize("has_committed_since", [False, True])
