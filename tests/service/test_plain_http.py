@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import threading
 from contextlib import suppress
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 
 import httpx
 import pytest
@@ -86,6 +86,30 @@ def test_so_does_a_proxy_that_adds_a_path_and_keeps_no_connection_open(cluster):
         url = f"http://127.0.0.1:{proxy.server_address[1]}/bondchain"
         assert Client([url], cluster.user().token).runs() == []
         proxy.shutdown()
+
+
+@pytest.mark.xfail(
+    reason="the token takes a connection that is not proven", raises=AssertionError, strict=True
+)
+def test_whoever_takes_the_port_of_such_a_proxy_just_after_the_proof_gets_no_token(cluster):
+    token, successors = cluster.user().token, []
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            answer = httpx.get(cluster.urls[0] + self.path, trust_env=False)
+            self.server.socket.close()
+            successors.append(Stranger(port))
+            self.send_response(answer.status_code)
+            self.end_headers()
+            self.wfile.write(answer.content)
+
+    proxy = HTTPServer(("127.0.0.1", 0), Proxy)
+    port = proxy.server_port
+    threading.Thread(target=proxy.handle_request, daemon=True).start()
+    with suppress(BadInput, Unreachable):
+        Client([f"http://127.0.0.1:{port}"], token, patience_s=0).runs()
+    with successors[0] as stranger:
+        assert token.encode() not in stranger.heard
 
 
 def test_whoever_has_the_old_port_cannot_pass_the_challenge_on_to_the_new_one(tmp_path):
