@@ -2,14 +2,13 @@
 
 A cluster of release 0.2 is backed up and upgraded, a token is revoked, and the operator switches back as the
 guide says. Release 0.2 reads no file of revocations, so the token works again. The control revokes it before
-the backup. That release is taken from this repository's history.
+the backup. That release is built from this repository's history.
 
 Found by a model, in an independent test of the operator's tools.
 """
 
 import shutil
 import sys
-import sysconfig
 
 from tests.open_bugs.clusters import OneHost, as_user
 from tests.open_bugs.scenes import CONTROL, FOLDER, ROOT, call, must, verdict
@@ -17,17 +16,13 @@ from tests.open_bugs.scenes import CONTROL, FOLDER, ROOT, call, must, verdict
 SOURCE, BACKUP, OLD = FOLDER / "0.2", FOLDER / "backup", FOLDER / "bondchain"
 
 
-def unpack_old_release():
-    """No circuit is run, so today's native modules will do, but for that of the network."""
-    must("-C", ROOT, "archive", "--output", FOLDER / "0.2.tar", "24e3b521", "src", program="git")
+def build_old_release():
+    must("-C", ROOT, "archive", "--output", FOLDER / "0.2.tar", "24e3b521", program="git")
     shutil.unpack_archive(FOLDER / "0.2.tar", SOURCE)
-    for module in ROOT.glob("src/**/*.so"):
-        if (folder := SOURCE / module.parent.relative_to(ROOT)).is_dir():
-            shutil.copy(module, folder)
-    records = SOURCE / "src/bondchain/runtime/net/_records.c"
-    built = records.with_suffix(sysconfig.get_config_var("EXT_SUFFIX"))
-    must("-shared", "-fPIC", "-I", sysconfig.get_path("include"), records, "-o", built, program="cc")
-    OLD.write_text(f'#!/bin/sh\nPYTHONPATH={SOURCE}/src exec {sys.executable} -m bondchain.cli "$@"\n')
+    setup = SOURCE / "setup.py"
+    setup.write_text(setup.read_text().replace("-O3", "-O0"))  # No circuit is run, and this builds sooner.
+    must("-m", "pip", "install", "--no-deps", "--target", FOLDER / "built", SOURCE, program=sys.executable)
+    OLD.write_text(f'#!/bin/sh\nPYTHONPATH={FOLDER}/built exec {sys.executable} -m bondchain.cli "$@"\n')
     OLD.chmod(0o755)
 
 
@@ -39,7 +34,7 @@ class OldRelease(OneHost):
         return super().must(*arguments, program=OLD)
 
 
-unpack_old_release()
+build_old_release()
 with OldRelease(FOLDER, "--nodes", 1) as old:
     token = old.must("token", "create", "ada")
     if CONTROL:
