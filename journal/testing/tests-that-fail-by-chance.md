@@ -39,6 +39,9 @@ And the test's grace period is now one that it cannot outlast. Freezing a node f
 
 [A tick could hide a site from it](../bugs/tests/a-tick-hid-a-site-from-a-trap.md).
 
+That failure had kept a whole batch of work from landing. The batch came back as 928ae443, and its changes to the source were read for features and for gains in speed. It has neither, so nothing was reverted.
+They are fixes, comments and the split of `service/submitting.py`, whose moved lines were not read again. The batch's [one search for speed](../gate/vain-tries.md) changed no code, and `benchmarks/cluster/target.py` only measures.
+
 ## A claim that was within a megabyte of its limit
 
 `tests/mps/test_memory.py` allowed a claim of 1.3 times what was touched, and 6 MiB. One gate on two threads claims 40 MiB and usually touches 26.8, which passed by 0.8 MiB. On a crowded host it touched 24.9, and failed.
