@@ -13,4 +13,4 @@ The newer store may have changed the arithmetic in between, so the result calls 
 
 **Cost.** The run's lineage then differs from the newer store's, so it computes again what that one has saved since the upgrade.
 
-**Still open,** at a cost in time: lists, whose old batches do not say which shots were set apart; jobs from before 0.2, whose folder may be a namesake's; and runs of which the backup has no checkpoint, whose owner is never asked.
+**Still open,** at a cost in time: lists, whose old batches do not say which shots were set apart; jobs from 0.2 or before, whose folder [may be a namesake's](a-run-adopted-a-namesakes-result.md); and runs of which the backup has no checkpoint, whose owner is never asked.

@@ -1,6 +1,7 @@
 """Whichever copy of the store serves, a run gets back the furthest work that lies on the disks."""
 
 from contextlib import contextmanager
+from unittest.mock import patch
 
 import pytest
 
@@ -8,6 +9,7 @@ from bondchain.protocol.cluster.leftovers import lineage_of
 from bondchain.protocol.leader import tidying
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.ledger import files_of
+from bondchain.protocol.names import job_of
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
@@ -49,28 +51,32 @@ class Swaps:
     def ledger(self):
         return self.cluster.observer.ledger
 
+    @property
+    def id(self):
+        return job_of(min(self.ledger.runs))
+
     def submit(self, job, keep_state=False):
         tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
         self.owner = Researcher(self.cluster, JOBS[job](), tuning=tuning, keep_state=keep_state)
         self.cluster.world.spawn(self.owner._submit())
-        self.cluster.until(lambda: self.cluster.run and self.cluster.run.phase == "active")
+        self.cluster.until(lambda: any(run.phase == "active" for run in self.ledger.runs.values()))
 
     def save_more(self, count):
         def saved_count():
             return sum(run.checkpoint_count for run in self.ledger.runs.values())
 
         goal = saved_count() + count
-        command(self.cluster, Retune("r1", held=False))
+        command(self.cluster, Retune(self.id, held=False))
         self.cluster.until(lambda: saved_count() >= goal)
 
     def suspend(self):
-        command(self.cluster, Retune("r1", held=True))
+        command(self.cluster, Retune(self.id, held=True))
         self.cluster.until(lambda: not any(run.plan for run in self.ledger.runs.values()))
         self.settle()
 
     def finish(self):
-        command(self.cluster, Retune("r1", held=False))
-        self.cluster.until(lambda: self.ledger.job("r1").phase == "done", 600)
+        command(self.cluster, Retune(self.id, held=False))
+        self.cluster.until(lambda: self.ledger.job(self.id).phase == "done", 600)
         self.settle()
 
     def settle(self):
@@ -112,8 +118,8 @@ class Swaps:
 
 
 @contextmanager
-def swaps(job="a plain run", keep_state=False):
-    with scene(machine_count=3, **({"gate_s": 0.1} if job == "a list" else {})) as cluster:
+def swaps(job="a plain run", keep_state=False, **options):
+    with scene(machine_count=3, **options, **({"gate_s": 0.1} if job == "a list" else {})) as cluster:
         (told := Swaps(cluster)).submit(job, keep_state)
         yield told
 
@@ -218,13 +224,13 @@ def test_work_of_another_arithmetic_is_neither_adopted_nor_a_reason_to_erase():
         assert [each.gate_index for each in told.cluster.run.earlier] == [before[0].gate_index]
 
 
-@pytest.mark.parametrize("job", ["a plain run", "a series"])
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change(job, has_finished, monkeypatch):
-    monkeypatch.setattr(
-        "bondchain.protocol.run.chain.lineage_of", lambda run: lineage_of(run) * bool(run.earlier)
-    )
-    with swaps(job, keep_state=True) as told:
+@contextmanager
+def restored_and_upgraded(job, has_finished, has_full_ids):
+    """An earlier release has saved `work` since the backup, and the owner lets the arithmetic change."""
+    with (
+        patch("bondchain.protocol.run.chain.lineage_of", lambda run: lineage_of(run) * bool(run.earlier)),
+        swaps(job, keep_state=True, has_full_ids=has_full_ids) as told,
+    ):
         told.save_more(1)
         told.suspend()
         backup = told.back_up()
@@ -236,11 +242,27 @@ def test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change(job,
         told.put_back(backup)
         upgrade(told.cluster, "new")
         attempts = told.attempts()
-        command(told.cluster, Retune("r1", new_arithmetic=True))
+        command(told.cluster, Retune(told.id, new_arithmetic=True))
+        yield told, work, attempts
+
+
+@pytest.mark.parametrize("job", ["a plain run", "a series"])
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change(job, has_finished):
+    with restored_and_upgraded(job, has_finished, has_full_ids=True) as (told, work, attempts):
         told.cluster.until(lambda: told.has(work))
-        assert told.attempts() == attempts and told.cluster.run.earlier[-1].fingerprint == "unrecorded"
+        assert told.attempts() == attempts
+        assert told.ledger.runs[told.id].earlier[-1].fingerprint == "unrecorded"
         if not has_finished:
             told.finish()
+
+
+@pytest.mark.parametrize("job", ["a plain run", "a series"])
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_but_not_under_an_id_without_a_tag_which_another_job_may_have_had(job, has_finished):
+    with restored_and_upgraded(job, has_finished, has_full_ids=False) as (told, _, _):
+        told.cluster.world.run_for(20)
+        assert "unrecorded" not in [each.fingerprint for each in told.cluster.run.earlier]
 
 
 @pytest.mark.xfail(reason="an open bug", raises=AssertionError)

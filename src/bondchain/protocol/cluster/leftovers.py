@@ -23,7 +23,7 @@ def lineage_of(run: Run) -> str:
         within(run.policy.scope_of_work, run.arithmetic or ""),
         [(each.fingerprint, each.gate_index, list(map(tuple, each.batches))) for each in run.earlier],
         (inputs.member, inputs.shot),  # Each store numbers the runs of shots in its own order.
-        # A release before 0.2 may give one id to two jobs, if its store is put back.
+        # A release up to 0.2 may give one id to two jobs, if its store is put back.
         (
             run.spec.owner,
             run.spec.key,

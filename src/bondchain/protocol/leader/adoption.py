@@ -10,6 +10,7 @@ A batch is read in that way only if it may leave out shots (adopted_shots.py).
 
 The names that earlier releases gave have no lineage, so nothing says which arithmetic computed that work. A
 run adopts it once its owner has let it change its arithmetic, and then calls that of the work "unrecorded".
+Only the tag in its id shows that such work is its own, so a run without a tag adopts none.
 """
 
 import math
@@ -43,6 +44,7 @@ from bondchain.protocol.ledger import (
     SavedPoint,
     files_of,
 )
+from bondchain.protocol.names import tag_of
 from bondchain.protocol.restoration import SignsOfNewerStore
 from bondchain.protocol.run.checkpoints import restart_point
 from bondchain.protocol.tasks import OpenProgram, Task
@@ -140,7 +142,7 @@ class _Adoption:
         """Those that may follow on from all that the run had saved when it left its earlier arithmetic."""
         run, own = draft.run, restart_point(draft.saved)
         has_just_moved = run.earlier and run.earlier[-1].gate_index == own.gate_index
-        has_own_id = not run.spec.former_defaults  # A release before 0.2 may have given one id to two jobs.
+        has_own_id = tag_of(run.id)  # Releases up to 0.2 gave no tags, and may have given one id to two jobs.
         if not (has_just_moved and has_own_id and draft.saved.read_through <= own.layer):
             return set()
         old = {name for name in files if not lineage_in(name)}
