@@ -60,7 +60,6 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 - Warm gates round light rows once a bond has lost 4e-6, which may blur a rare branch. They can also charge an exact cut an amplitude of 2e-8.
 - With a long notice and a crawling link, runs may stand still for half of it. Leaders whose reads hang may still resign in turn for a candidate that is unfit to lead. From reading.
 - Joining a series can make a tolerance missed while the status says met. From reading.
-- A laid-out stage after an empty one with `start_bits` is refused, though 7a6028b3 ran it rightly. A primitive does not check a laid-out state against a circuit without a layout.
 
 ## From the tests of flow control, the store and the guards
 

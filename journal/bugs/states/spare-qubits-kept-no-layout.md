@@ -6,7 +6,7 @@
 
 **Cause.** The layout of three qubits was passed on, and only those three were compared.
 
-**Fix.** A plain stage with gates gives all qubits their places. A narrower transpiled stage still forgets those of the others.
+**Fix.** A plain stage with gates gives all qubits their places. A narrower transpiled stage [keeps those of the others](../series/a-narrower-stage-forgot-the-other-qubits.md).
 
 **Test.** `test_a_plain_stage_gives_the_spare_qubits_their_places`.
 

@@ -42,6 +42,8 @@ class Wiring(Struct, frozen=True):
     ends_between_points: bool | UnsetType = UNSET  # Its layers are no multiple of `every_layers`.
     named_registers: tuple[Register, ...] | UnsetType = UNSET
     initial_layout: tuple[int, ...] | UnsetType = UNSET  # Where a transpiler expects each original qubit.
+    # Where each spare qubit that its routing moves begins and ends. An earlier stage may have used those.
+    moved_spares: tuple[tuple[int, int], ...] | UnsetType = UNSET
     # As it was written, only phases precede its first barrier. So that ends no step: see results/joining.py.
     opens_with_barrier: bool | UnsetType = UNSET
     is_only_a_kick: bool | UnsetType = UNSET  # It has gates, but no layer that `every_layers` counts.
@@ -90,7 +92,7 @@ class Wiring(Struct, frozen=True):
 
     def fits(self, qubit_count: int) -> bool:
         named_bits = *(self.overwritten_bits or ()), *(self.set_bits or ())
-        registers = self.named_registers or ()
+        registers, spares = self.named_registers or (), self.moved_spares or ()
         edges = [0, *(edge for _, *own in registers for edge in own), self._own_count]
         return (
             all(UNMEASURED <= qubit < qubit_count for qubit in self.measured_qubits)
@@ -102,6 +104,8 @@ class Wiring(Struct, frozen=True):
             and all(0 <= bit < self._own_count for bit in named_bits)
             and max(len(self.final_layout), len(self.initial_layout or ())) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
+            and len(spares) <= qubit_count
+            and all(0 <= qubit < qubit_count for move in spares for qubit in move)
         )
 
 

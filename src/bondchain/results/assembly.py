@@ -72,6 +72,7 @@ def assemble(
         ends_in_kick=bool(header.wiring.is_only_a_kick and header.depth and not request.at_barriers),
         start_layer=start_layer_of(header),
         final_layout=header.wiring.final_layout,
+        moved_spares=header.wiring.moved_spares or (),
         plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,

@@ -413,7 +413,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     ends_between_points: bool = False  # The circuit's layers are no multiple of `every_layers`.
     ends_in_kick: bool = False  # Only a stage without layers lies between the last two points of its series.
     start_layer: int = 0  # Its own points up to this layer precede its first step. -1: that step is idle.
-    final_layout: tuple[int, ...] = ()  # As in `Wiring`.
+    final_layout: tuple[int, ...] = ()  # As in `Wiring`, followed by the other qubits of earlier stages.
+    moved_spares: tuple[tuple[int, int], ...] = ()  # As in `Wiring`.
     set_bits: tuple[int, ...] = ()  # Without shots: the classical bits that the circuit has left at 1.
     registers: tuple[Register, ...] = ()  # Those that hold such bits.
     earlier_seeds: tuple[int, ...] = ()  # These two are of the runs that it follows: see past.py.

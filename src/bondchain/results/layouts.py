@@ -21,6 +21,16 @@ def check_layout_suits(left_on: Sequence[int], expected_on: Sequence[int], fix: 
             )
 
 
+def with_other_qubits(
+    own: tuple[int, ...], before: Sequence[int], moved_spares: Sequence[tuple[int, int]]
+) -> tuple[int, ...]:
+    """A stage's final layout, followed by the further qubits of the layout before it, which were spare."""
+    ends = dict(moved_spares)
+    whole = *own, *(ends.get(place, place) for place in before[len(own) :])
+    # Places can collide only in a program of an earlier release, which was not checked and noted no moves.
+    return whole if len(set(whole)) == len(whole) else own
+
+
 def laid_out_warnings(left_on: Sequence[int] | None) -> list[str]:
     """For a state with this layout that is taken as it is."""
     if not (left_on and has_moved(left_on)):

@@ -18,7 +18,7 @@ from bondchain.mps.wiring import WAS_TRANSPILED, Register, has_moved
 from bondchain.readout.request import MAX_POINTS, Request
 from bondchain.results.assembly import truncation_warning
 from bondchain.results.following import NEW_SERIES, End, ends_in_measurements
-from bondchain.results.layouts import check_layout_suits
+from bondchain.results.layouts import check_layout_suits, with_other_qubits
 from bondchain.results.result import Result
 
 OF_EARLIER = "In an earlier run: "
@@ -108,11 +108,15 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                 "or use start_state.",
             )
 
+    @property
+    def _has_placed_qubits(self) -> bool:
+        # A transpiled run of an earlier release has only that warning, and no layout.
+        is_unknown = any(each.startswith(WAS_TRANSPILED) for each in self.warnings)
+        return bool(self.final_layout) or (self.has_gates and not is_unknown)
+
     def _check_layout(self, header: Header) -> None:
-        if not (self.final_layout or self.has_gates):
+        if not self._has_placed_qubits:
             return
-        if not self.final_layout and any(each.startswith(WAS_TRANSPILED) for each in self.warnings):
-            return  # The result of an earlier release has only that warning, and no layout.
         fix = (
             "transpile no stage, or give each the last one's final layout as its initial_layout. To go on "
             "with the qubits where they are, use start_state."
@@ -130,11 +134,15 @@ class Past(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             earlier_seeds=self.seeds,
             earlier_set_bits=self.set_bits,
             ends_in_kick=result.ends_in_kick if result.depth else self.ends_in_kick,
-            final_layout=result.final_layout or self._layout_after_plain(result),
+            final_layout=self._layout_after(result),
         )
 
-    def _layout_after_plain(self, result: Result) -> tuple[int, ...]:
-        """A stage that was not transpiled may have used the spare qubits, each in its own place."""
+    def _layout_after(self, result: Result) -> tuple[int, ...]:
+        """Where each qubit is that this stage or an earlier one has had."""
+        if result.final_layout:
+            before = (self.final_layout or range(result.qubit_count)) if self._has_placed_qubits else ()
+            return with_other_qubits(result.final_layout, before, result.moved_spares)
+        # A stage that was not transpiled may have used the spare qubits, each in its own place.
         covers_all = self.final_layout and result.gate_count and not has_moved(self.final_layout)
         return tuple(range(result.qubit_count)) if covers_all else self.final_layout
 

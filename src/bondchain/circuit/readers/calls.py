@@ -5,6 +5,7 @@ from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
@@ -334,7 +335,7 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
     wiring = options.with_opening_noted(wiring, bool(calls.opens_with_barrier))
     if places:
-        wiring = replace(wiring, initial_layout=places)
+        wiring = replace(wiring, initial_layout=places, moved_spares=_moved_spares(circuit, places) or UNSET)
     if circuit.cregs and (local := circuit.cregs[-1]).name == kinds.LOCAL_BITS:
         shown = Wiring.of({}, circuit.num_clbits - local.size, register_sizes[:-1])
         wiring = replace(wiring, register_sizes=shown.register_sizes)
@@ -352,6 +353,11 @@ def initial_layout(circuit: QuantumCircuit) -> tuple[int, ...]:
         return ()
     fix = "transpile the circuit again."
     return tuple(guarded(lambda: circuit.layout.initial_index_layout(filter_ancillas=True), fix))
+
+
+def _moved_spares(circuit: QuantumCircuit, places: Sequence[int]) -> tuple[tuple[int, int], ...]:
+    ends, used = guarded(circuit.layout.routing_permutation, "transpile the circuit again."), set(places)
+    return tuple((place, end) for place, end in enumerate(ends) if place != end and place not in used)
 
 
 def with_phase_noted(wiring: Wiring, circuit: QuantumCircuit, options: CompileOptions) -> Wiring:
