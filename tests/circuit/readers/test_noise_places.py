@@ -180,6 +180,25 @@ def test_the_inverse_of_a_library_gate_is_one_gate(gate):
     assert_is_ideal(after_sx(gate.inverse()))
 
 
+ADDERS = [gates.ModularAdderGate(2), gates.HalfAdderGate(1), gates.FullAdderGate(1)]
+ROTATIONS = [kind([0.1, 0.2]) for kind in (gates.UCRXGate, gates.UCRYGate, gates.UCRZGate)]
+
+
+@pytest.mark.parametrize("gate", ADDERS + ROTATIONS, ids=lambda gate: gate.name)
+def test_so_is_an_adder_or_a_multiplexed_rotation_that_is_inverted_twice(gate):
+    assert_is_ideal(after_sx(gate.inverse().inverse()))
+
+
+@pytest.mark.parametrize("gate", ADDERS + ROTATIONS, ids=lambda gate: gate.name)
+def test_a_block_that_has_the_name_and_the_parts_of_one_keeps_their_noise(gate):
+    def noisy(name):
+        body = gate.definition.decompose() if gate.params else gate.definition
+        (own := body.to_gate()).name = name
+        return state(after_sx(own), flips(ON_ONE, ON_TWO))
+
+    np.testing.assert_allclose(noisy(gate.name), noisy("mine"), atol=1e-12)
+
+
 @pytest.mark.parametrize("name", ["qft", "Multiplier"])
 def test_a_file_that_cannot_tell_a_block_from_such_an_inverse_is_refused_if_it_matters(name, tmp_path):
     body = QuantumCircuit(2, name=name)

@@ -30,6 +30,7 @@ _MAKERS: dict[str, Callable[[int, list[Any]], Any]] = {
     "HalfAdder": lambda count, _: gates.HalfAdderGate(count // 2),
     "FullAdder": lambda count, _: gates.FullAdderGate(count // 2 - 1),
 }
+_NOT_WRITTEN_BY_HAND = {"ucrx", "ucry", "ucrz", "ModularAdder", "HalfAdder", "FullAdder"}
 _WITH_LOST_ARGUMENTS = {
     *("Bit-flip Oracle", "Phase Oracle", "ExactReciprocal", "IntComp", "Multiplier", "QuadraticForm", "USup"),
     *("LinFunction", "LinPauliRot", "PiecewiseChebyshev", "PiecewisePolyPauli", "PolyPauli", "PwLinPauliRot"),
@@ -37,15 +38,18 @@ _WITH_LOST_ARGUMENTS = {
 
 
 def is_from_library(operation: Any) -> bool | None:
-    """Has `inverse()` made it of a gate of the library, in one call? None if nothing can tell.
+    """Has `inverse()` made it of a gate of the library? None if nothing can tell.
 
-    A second call leaves no sign, so a plain name is the user's.
+    A second call leaves no sign, so a plain name is the user's, but for gates that users do not write so.
     """
     if type(operation) is not qk.Gate or (body := operation.definition) is None:
         return False
     name = operation.name.removesuffix("_dg")
     if name == operation.name:
-        return False
+        is_unlike_a_block = bool(operation.params) or len(body.qregs) > 1  # `to_gate()` gives one register.
+        return (
+            name in _NOT_WRITTEN_BY_HAND and is_unlike_a_block and _has_librarys_definition(operation, name)
+        )
     if name in _MAKERS or name in _STANDARD:
         if not _has_librarys_definition(operation, name):
             return False
@@ -65,6 +69,7 @@ def _has_librarys_definition(operation: Any, name: str) -> bool:
     def has_same_definition() -> bool:
         count, given = operation.num_qubits, list(operation.params)
         own = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
+        own = own.inverse() if name == operation.name else own
         return list(_unfolded(own, range(own.num_qubits))) == list(_unfolded(operation, range(count)))
 
     try:
