@@ -295,6 +295,21 @@ def test_transpiling_takes_no_qubit_of_a_start_for_a_clean_ancilla(is_a_state, l
     assert backend.run(lower()).result().get_counts() == {"1": 5}
 
 
+@pytest.mark.parametrize("level", range(4))
+@pytest.mark.parametrize("method", ["translator", "default"])
+def test_another_translation_must_be_told_of_the_start(method, level):
+    circuit, model = QuantumCircuit(7), NoiseModel(["cx", "rz", "sx"])
+    circuit.mcx([0, 1, 2, 3], 4)
+    circuit.measure_all()
+    lower = partial(transpile, circuit, translation_method=method, optimization_level=level)
+    backend = Backend(32, noise_model=model, shots=2, start_bits="1111011")
+    with pytest.raises(QiskitError, match="qubits_initially_zero=False"):
+        lower(backend)
+    assert backend.run(lower(backend, qubits_initially_zero=False)).result().get_counts() == {"1111111": 2}
+    backend.set_options(start_bits="0000000")
+    assert backend.run(lower(backend)).result().get_counts() == {"0000000": 2}
+
+
 @pytest.mark.parametrize("zeros", ["00", [0, 0]])
 def test_a_start_of_zeros_is_transpiled_at_every_level(zeros):
     circuit, backend = QuantumCircuit(2), Backend(2, start_bits=zeros)

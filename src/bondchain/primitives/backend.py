@@ -118,6 +118,10 @@ class Backend(BackendV2):  # type: ignore[misc]
             PLUGIN_NAME if self._launcher(self.options).template.request.start_bits.strip("0") else "default"
         )
 
+    def get_scheduling_stage_plugin(self) -> str:
+        """With a start, this refuses a `translation_method` that takes the qubits to begin in |0>."""
+        return self.get_translation_stage_plugin()
+
     @property
     def num_qubits(self) -> int:
         """The target has no size, but some callers need a number. No circuit file may declare more."""

@@ -1,7 +1,7 @@
 """Promised: a circuit that is transpiled for a backend with a start takes no idle qubit for an ancilla in 0.
 
-The scene: the backend has a start and a basis. An `mcx` is transpiled with `translation_method`, for the
-backend's `target`, or to `basis_gates`, and no longer flips its target. The control calls
+The scene: the backend has a start and a basis. An `mcx` is transpiled with both of the backend's stages
+replaced, for its `target`, or to `basis_gates`, and no longer flips its target. The control calls
 `transpile(circuit, backend)`. An `Estimator` or a `Sampler` with that start is as wrong.
 
 The cause: only the backend's own translation stage tells Qiskit of the start, and no such call uses that.
@@ -23,8 +23,8 @@ def scene():
     circuit = QuantumCircuit(7)
     circuit.mcx([0, 1, 2, 3], 4)
     circuit.measure_all()
-    ways = [{"backend": backend, "translation_method": "translator"}, {"target": backend.target}]
-    ways.append({"basis_gates": ["cx", "rz", "sx"]})
+    ways = [{"backend": backend, "translation_method": "translator", "scheduling_method": "default"}]
+    ways += [{"target": backend.target}, {"basis_gates": ["cx", "rz", "sx"]}]
     lowered = [transpile(circuit, backend) if CONTROL else transpile(circuit, **way) for way in ways]
     counts = backend.run(lowered, shots=4).result().get_counts()
     return "" if counts == [{"1111111": 4}] * 3 else f"the counts are {counts}, and not all of 1111111"
