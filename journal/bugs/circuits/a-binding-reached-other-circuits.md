@@ -8,4 +8,4 @@
 
 **Test.** `tests/circuit/readers/gates/test_shared.py`.
 
-**Cost.** One more look at each block's instructions. One case leaves no trace: the latest of several bound copies has its own numbers in both places, and the first copy's in its definition. Qiskit's own gates are defined again and compared. But nothing tells such a block of the user's from one that was built so, and it is in the known issues.
+**Cost.** One more look at each block's instructions. One case leaves no trace: the latest of several bound copies has its own numbers in both places, and the first copy's in its definition. Qiskit's own gates are defined again and compared. But nothing tells such a block of the user's from one that was built so, and [that stays open](a-second-binding-keeps-the-first-in-a-block.md).

@@ -8,4 +8,6 @@
 
 **What was tried.** We looked for a trace in the circuit that reaches us. After six kinds of second `transpile`, its layout was that of the second alone, or none. Its registers and metadata were those of a circuit that was written by hand. The lowered `mcx` has no layout and no metadata. Each is thus a sound circuit with another meaning, and to refuse it would refuse sound input. Only a call that names our backend runs any code of ours, and that code does not see an `Estimator`'s start.
 
+A second look made both points exact. A circuit of measurements that was laid out and then transpiled again has no layout and no metadata, and equals one that was written by hand. And with a backend that named a stage of ours, neither `transpile(target=backend.target)` nor `transpile(basis_gates=...)` called that stage. So no fix is possible for those. A call with the backend and a `translation_method` does reach a stage of ours, and [is now refused](another-translation-ignored-a-backends-start.md), unless it replaces that stage too.
+
 **Test.** `second_transpiling_loses_the_layout.py` and `other_ways_to_transpile_ignore_the_start.py` in `tests/open_bugs/connectors/`.

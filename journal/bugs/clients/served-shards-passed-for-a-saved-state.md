@@ -1,6 +1,6 @@
 # The shards that the API serves passed for a saved state
 
-**This is fixed.**
+**This is fixed,** but for an old served shard that is given a saved one's name. No fix is possible for that, as the last paragraph shows.
 
 **How it showed.** A kept state was fetched over HTTP, shard by shard, and sent back as the start of another run. That run was off by 0.81 for an Ising quench and by 0.32 for a ring, with no warning.
 
