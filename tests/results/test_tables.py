@@ -70,3 +70,35 @@ def test_the_means_of_two_caps_each_have_their_own_column():
     assert alone[0] != alone[1] and all("±" in cell for cell in alone)
     assert table.heading == ["observable", " cap 1", " cap 4"] and table.rows == [["Z1", *alone]]
     assert all(cell in describe(both) for cell in alone)
+
+
+@pytest.mark.parametrize("value", [-3e-24, 2.2345e-13, 3.14159265358979e-7, 0.0123456789012345, 1e-300])
+@pytest.mark.parametrize("share", [1e-12, 1e-6, 0.09, 3.0])
+@pytest.mark.parametrize("kind", ["error_bars", "standard_errors"])
+def test_a_printed_value_is_within_its_bar(value, share, kind):
+    bar = share * abs(value)
+    result = replace(RESULT, observables={"<m>": value}, **{kind: {"<m>": bar}})
+    (row,) = value_table(result, ["<m>"]).rows
+    assert abs(float(row[1].split()[0]) - value) <= bar
+
+
+@pytest.mark.parametrize(
+    ("value", "errors", "shown"),
+    [
+        (-3e-24, {}, "-3.00000000e-24"),
+        (0.0, {}, " 0.000000000000"),
+        (2.2345e-13, {"<m>": 2e-14}, " 2.23e-13 ± 2.0e-14"),
+        (1e-17, {"<m>": 1e-12}, " 0.000000000000 ± 1.0e-12"),
+        (1e-17, {"<m>": 1e-2}, " 0.000 ± 1.0e-02"),
+    ],
+)
+def test_a_small_value_has_an_exponent_unless_its_error_hides_it(value, errors, shown):
+    result = replace(RESULT, observables={"<m>": value}, standard_errors=errors)
+    assert value_table(result, ["<m>"]).rows == [["<m>", shown]]
+
+
+def test_a_small_correlation_is_shown():
+    circuit = QuantumCircuit(2)
+    circuit.ry(2e-8, 0)
+    circuit.h(1)
+    assert "2.00e-08" in describe(bondchain.run(circuit, 2, "Z0", correlations="XX", progress=False))

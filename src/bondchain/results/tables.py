@@ -19,6 +19,9 @@ from bondchain.results.ladder import Climb, describe_outlook
 WIDEST_PADDING = 40  # A longer cell, such as a whole Hamiltonian, does not widen its column.
 DECIMALS = 12
 DECIMALS_NOT_CONVERGED = 3
+DECIMALS_IN_A_MATRIX = 6
+FINEST = 10.0**-DECIMALS  # Also the least bar of a value whose weight is 1.
+SMALL = 1e-8  # A smaller value gets an exponent, unless its bar is too wide for that to say anything.
 SERIES_COLUMNS = 5
 SERIES_COLUMNS_WITH_BARS = 3
 ESTIMATE = "error estimate"  # The heading of such a column.
@@ -168,7 +171,7 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
         if name not in result.error_bars:
             return [name, *(cell(rung, name) for rung in rungs)]
         bar, estimate = result.error_bars[name], result.error_estimates.get(name)
-        values = [_number(rung.observables[name], _decimals(bar, estimate)) for rung in rungs]
+        values = [_down_to_error(rung.observables[name], bar, estimate) for rung in rungs]
         values += [_estimate_text(estimate)] if result.error_estimates else []
         if bar is None:
             return [name, *values, f"not converged from layer {result.not_converged_from[name]:,}"]
@@ -257,7 +260,7 @@ def sample_tables(result: ResultFields) -> list[TextTable]:
 def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -> list[TextTable]:
     """The values, and then any error estimates and bars. They can be huge, so they are cut first."""
     values = result.plain_correlations[key].values
-    cells = [list(map("{: z.6f}".format, row)) for row in values[:most_rows]]
+    cells = [list(map(_correlation_text, row)) for row in values[:most_rows]]
     bars = result.plain_correlation_error_bars.get(key, [])[:most_rows]
     not_converged = [(i, j) for i, row in enumerate(bars) for j, bar in enumerate(row) if bar is None]
     for i, j in not_converged:
@@ -390,7 +393,7 @@ def _describe_rung(rung: Rung) -> str:
     if rung.worst is None:
         return f"cap {rung.max_bond}: done"
     name, value, bar = rung.worst
-    least_sure = f"{name} = {value:.{_decimals(bar, rung.largest_estimate)}f}" + (
+    least_sure = f"{name} = {_down_to_error(value, bar, rung.largest_estimate).lstrip()}" + (
         "" if bar is None else f" {_bar_text(bar)}"
     )
     largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
@@ -401,6 +404,27 @@ def _describe_rung(rung: Rung) -> str:
 
 def _number(value: float, decimals: int = DECIMALS) -> str:
     """With a space in place of a plus sign, so that columns line up."""
+    return f"{value: .{max(2, decimals - 4)}e}" if 0 < abs(value) < SMALL else f"{value: z.{decimals}f}"
+
+
+def _correlation_text(value: float) -> str:
+    is_hidden = abs(value) > FINEST and not round(value, DECIMALS_IN_A_MATRIX)
+    return f"{value: .2e}" if is_hidden else f"{value: z.{DECIMALS_IN_A_MATRIX}f}"
+
+
+def _down_to_error(value: float, bar: Bar, estimate: float | None) -> str:
+    """The usual decimals, unless the value is small or they would miss it by more than its error."""
+    decimals = _decimals(bar, estimate)
+    # A standard error of equal shots is only rounding, and says nothing of the value's digits.
+    errors = [error for error in (bar, estimate) if error and error > 0.1 * FINEST * abs(value)]
+    if not errors:
+        return _number(value, decimals)
+    if (error := min(errors)) < FINEST and value:
+        last_place = math.floor(math.log10(error)) - 1
+        if abs(value) < SMALL:
+            return f"{value: .{max(1, math.floor(math.log10(abs(value))) - last_place)}e}"
+        if abs(round(value, decimals) - value) > error:
+            decimals = -last_place
     return f"{value: z.{decimals}f}"
 
 
@@ -414,7 +438,7 @@ def _decimals(bar: Bar, estimate: float | None) -> int:
 
 
 def _with_bar(value: float, bar: Bar, estimate: float | None = None) -> str:
-    return f"{_number(value, _decimals(bar, estimate))} {_bar_text(bar)}"
+    return f"{_down_to_error(value, bar, estimate)} {_bar_text(bar)}"
 
 
 def _overlap_text(overlap: Amplitude) -> str:
