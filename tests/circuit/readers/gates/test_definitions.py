@@ -8,9 +8,18 @@ import scipy.linalg
 from qiskit import QuantumCircuit
 from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, Instruction, InverseModifier, Parameter
 from qiskit.circuit import library as gates
-from qiskit.quantum_info import Pauli, SparsePauliOp, random_clifford, random_statevector, random_unitary
+from qiskit.quantum_info import (
+    Operator,
+    Pauli,
+    SparsePauliOp,
+    random_clifford,
+    random_statevector,
+    random_unitary,
+)
+from qiskit_aer.noise import NoiseModel, pauli_error
 from threadpoolctl import threadpool_limits
 
+import bondchain
 from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import assert_same_state, compiled, refusal, state_of
@@ -281,3 +290,42 @@ def test_a_definition_that_is_wider_than_its_gate_is_refused(count, form):
     else:
         circuit.compose(inner, wrap=form == "nested", inplace=True)
     assert "more qubits" in refusal(circuit)
+
+
+def narrow_gate(width, count):
+    gate, body = Gate("narrow", count, []), QuantumCircuit(width, global_phase=0.3)
+    for qubit in range(width):
+        body.rx(0.4 + qubit, qubit)
+    for qubit in range(1, width):
+        body.cx(qubit - 1, qubit)
+    gate.definition = body
+    return gate, np.kron(np.eye(2 ** (count - width)), Operator(body).data)
+
+
+@pytest.mark.parametrize(("width", "count"), [(0, 1), (1, 2), (1, 3), (2, 3), (3, 5)])
+@pytest.mark.parametrize("form", ["plain", "inverse", "power", "control", "nested", "twice"])
+def test_a_definition_that_is_narrower_than_its_gate_leaves_the_last_qubits_alone(width, count, form):
+    gate, matrix = narrow_gate(width, count)
+    if form == "inverse":
+        gate, matrix = gate.inverse(annotated=True), matrix.conj().T
+    elif form == "power":
+        gate, matrix = gate.power(2, annotated=True), matrix @ matrix
+    elif form == "control":
+        gate = gate.control(1, annotated=True)
+        matrix = np.kron(np.eye(2**count), np.diag([1, 0])) + np.kron(matrix, np.diag([0, 1]))
+    elif form == "nested":
+        (outer := QuantumCircuit(count)).append(gate, range(count))
+        gate, matrix = outer.to_gate().inverse(annotated=True), matrix.conj().T
+    circuit, state = after_generic_start(gate)
+    if form == "twice":
+        circuit.append(gate, circuit.qubits)
+        matrix = matrix @ matrix
+    assert_makes(circuit, matrix @ state)
+
+
+def test_the_parts_of_a_narrow_definition_get_noise():
+    circuit, model = QuantumCircuit(3), NoiseModel()
+    circuit.append(narrow_gate(1, 3)[0], range(3))
+    model.add_all_qubit_quantum_error(pauli_error([("X", 1)]), "rx")
+    result = bondchain.run(circuit, 2, noise_model=model, progress=False)
+    assert result.values == pytest.approx([-np.cos(0.4), 1, 1])

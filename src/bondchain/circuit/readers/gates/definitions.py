@@ -64,7 +64,18 @@ def definition_of(operation: Any, keeps_parts: bool = False) -> QuantumCircuit:
             f"the definition of `{operation.name}` has more qubits or bits than it has itself.",
             "correct the definition. If the gate is from Qiskit's library, install a newer Qiskit.",
         )
-    return body
+    return _as_wide_as(operation, body)
+
+
+def _as_wide_as(operation: Any, body: QuantumCircuit) -> QuantumCircuit:
+    """A definition that is narrower than its gate leaves the last qubits alone."""
+    if body.num_qubits >= operation.num_qubits:
+        return body
+    wide = body.copy_empty_like()
+    wide.add_bits([qk.Qubit() for _ in range(operation.num_qubits - body.num_qubits)])
+    for item in body.data:
+        wide._append(item)
+    return wide
 
 
 def parts_of(circuit: QuantumCircuit, wires: Sequence[int]) -> Iterator[tuple[Any, list[int]]]:
@@ -192,7 +203,8 @@ def _fits_users_matrix(definition: QuantumCircuit, operation: Any) -> bool:
     if not kinds.has_users_matrix(operation) or operation.num_qubits > modifiers.MOST_DENSE_QUBITS:
         return True
     probe = synthesis.generic_state(2**operation.num_qubits)
-    error = np.linalg.norm(_probe_after(definition) - kinds.own_matrix(operation) @ probe)
+    found = _probe_after(_as_wide_as(operation, definition))
+    error = np.linalg.norm(found - kinds.own_matrix(operation) @ probe)
     return bool(error < kinds.ROUNDED_DIGITS)
 
 
