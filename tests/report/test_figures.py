@@ -5,7 +5,7 @@ import pytest
 from qiskit import QuantumCircuit
 
 import bondchain
-from bondchain.report.figures import plates
+from bondchain.report.figures import group_observables, plates
 from tests.circuits import brickwork
 
 
@@ -55,3 +55,10 @@ def test_a_mean_of_shots_is_drawn_with_its_standard_error():
     band = plate.figure.axes[0].collections[0].get_paths()[0].vertices[:, 1]
     assert band.min() == (result.series.values - result.series.errors).min() < result.series.values.min()
     assert "standard errors" in plate.caption
+
+
+def test_products_that_the_run_kept_whole_are_not_written_out():
+    products = [" ".join(f"n{first + at}" for at in range(16)) for first in range(4)]
+    result = bondchain.run(brickwork(20, 1), 4, products, progress=False)
+    (family,) = group_observables(result).families.values()
+    assert list(family.values()) == products

@@ -18,7 +18,7 @@ from matplotlib.ticker import LogLocator, MaxNLocator
 from numpy.typing import ArrayLike
 
 from bondchain.mps.tensor import Array
-from bondchain.readout.request import observable_name, parse_observable
+from bondchain.readout.request import parse_operators
 from bondchain.results.result import Frame, Result, Series
 from bondchain.results.tables import first_layer_not_converged
 
@@ -68,9 +68,9 @@ class Grouped(NamedTuple):
 
 def group_observables(result: Result) -> Grouped:
     by_shape: dict[str, dict[int, str]] = defaultdict(dict)
-    for text in result.settings.request.observables or result.observables:
-        name = observable_name(text)
-        (weight, string), *other_terms = parse_observable(text.rpartition("=")[2], result.qubit_count)
+    # All together, as the run did. One by one, long products would each be written out as Pauli strings.
+    texts = result.settings.request.observables or tuple(result.observables)
+    for name, ((weight, string), *other_terms) in parse_operators(texts, result.qubit_count).items():
         is_one_pauli_string = string and weight == 1 and not other_terms
         if is_one_pauli_string and name in result.observables:
             first = string[0][0]
