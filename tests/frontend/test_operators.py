@@ -1,8 +1,10 @@
 import pytest
-from qiskit.quantum_info import SparseObservable, SparsePauliOp, random_unitary
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import SparseObservable, SparsePauliOp, Statevector, random_unitary
 
 from bondchain.errors import BadInput
 from bondchain.frontend.operators import observable_texts
+from bondchain.primitives import Estimator
 
 
 def test_projectors_are_counted_before_they_are_written_out():
@@ -29,3 +31,20 @@ def test_an_imaginary_part_is_rounding_only_beside_the_operators_own_weights(uni
 def test_the_rounding_of_a_large_constant_makes_no_weight_complex():
     turn = SparsePauliOp.from_operator(random_unitary(4, seed=1))
     assert "j" not in observable_texts(turn.adjoint() @ SparsePauliOp(["II", "IZ"], [100, 1e-4]) @ turn, 2)[0]
+
+
+@pytest.mark.parametrize(("width", "count"), [(12, 40), (14, 8)], ids=["many terms", "long texts"])
+def test_projectors_stay_whole_if_together_they_would_not_fit(width, count):
+    projectors = [SparseObservable("1" * width)] * count
+    product = " ".join(f"n{qubit}" for qubit in range(width))
+    others = ["Z0", SparseObservable.from_list([("I" * (width - 1) + "+", 2)])]
+    texts = observable_texts([*projectors, *others], width)
+    assert texts == (*[product] * count, *observable_texts(others, width))
+
+
+def test_the_estimator_gives_the_chances_of_many_bit_strings():
+    circuit = QuantumCircuit(12)
+    circuit.ry(0.8, range(12))
+    projectors = [SparseObservable(f"{number:012b}") for number in range(40)]
+    (result,) = Estimator(8).run([(circuit, projectors)]).result()
+    assert result.data.evs == pytest.approx(Statevector(circuit).probabilities()[:40], abs=1e-12)

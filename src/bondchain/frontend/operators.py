@@ -6,7 +6,7 @@ from itertools import product
 from typing import Any
 
 from bondchain.errors import BadInput
-from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS
+from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS, MAX_TEXT
 from bondchain.readout.run_together import check_each_is_one
 
 _FIX = 'give a string such as "X10 Y11", a Pauli, a SparsePauliOp or a SparseObservable.'
@@ -23,14 +23,27 @@ def observable_texts(observables: Any, qubit_count: int | None) -> tuple[str, ..
     if observables is None:
         return ()
     if isinstance(observables, Mapping):
-        return tuple(f"{name} = {_text(each, qubit_count)}" for name, each in observables.items())
+        return _texts([(f"{name} = ", each) for name, each in observables.items()], qubit_count)
     # Qiskit's operators can be iterated over too. They are known by a method, so as not to import Qiskit.
     is_one = isinstance(observables, str) or hasattr(observables, "apply_layout")
     listed = [observables] if is_one or not isinstance(observables, Iterable) else observables
-    return tuple(_text(each, qubit_count) for each in listed)
+    return _texts([("", each) for each in listed], qubit_count)
 
 
-def _text(operator: Any, qubit_count: int | None) -> str:
+def _texts(labelled: list[tuple[str, Any]], qubit_count: int | None) -> tuple[str, ...]:
+    """Projectors on 0 and 1 are written out if all the texts then fit in a request. Those name its job."""
+    texts, length, term_count = list[str](), 0, 0
+    for label, operator in labelled:
+        text = _text(operator, qubit_count, keeps_projectors=False)
+        texts.append(label + text)
+        length += len(texts[-1]) + 1
+        term_count += 1 if isinstance(operator, str) else text.count(" + ") + 1
+        if length > MAX_TEXT or term_count > MAX_TERMS:
+            return tuple(label + _text(each, qubit_count, keeps_projectors=True) for label, each in labelled)
+    return tuple(texts)
+
+
+def _text(operator: Any, qubit_count: int | None, keeps_projectors: bool) -> str:
     if isinstance(operator, str):
         check_each_is_one([operator])
         return operator
@@ -46,7 +59,7 @@ def _text(operator: Any, qubit_count: int | None) -> str:
         )
     try:
         observable = SparseObservable(operator)
-        terms = _terms_of(observable)
+        terms = _terms_of(observable, keeps_projectors)
     except TypeError:
         raise BadInput("an observable has weights that are not numbers.", "bind its parameters.") from None
     # Products of operators leave rounding errors in proportion to their large weights, also in small ones.
@@ -55,10 +68,11 @@ def _text(operator: Any, qubit_count: int | None) -> str:
     return " + ".join(_term(letters, qubits, weight, scale) for letters, qubits, weight in terms) or "0 I"
 
 
-def _terms_of(observable: Any) -> list[tuple[str, list[int], complex]]:
+def _terms_of(observable: Any, keeps_projectors: bool) -> list[tuple[str, list[int], complex]]:
     """Pauli strings, unless those are too many. Then the projectors on 0 and 1 stay as they are."""
     terms = observable.to_sparse_list()
-    if _written_out_count(terms, kept="XYZ") <= max(MAX_TERMS, len(terms)):
+    keeps_any = keeps_projectors and any(set(letters) & _AS_LADDERS.keys() for letters, _, _ in terms)
+    if not keeps_any and _written_out_count(terms, kept="XYZ") <= max(MAX_TERMS, len(terms)):
         return list(observable.as_paulis().simplify(0).to_sparse_list())
     if _written_out_count(terms, kept="XYZ01") > MAX_TERMS:
         raise BadInput(

@@ -116,12 +116,14 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         points = points_of(pub)
         doubtful, shots = self._may_be_dynamic(points), 0
         operators = hermitian_operators(pub.observables)
-        texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)
         # Circuits and operators are broadcast against each other. Each run reads only the operators it meets.
         pairs = list(np.broadcast(_numbered(pub.parameter_values), _numbered(operators)))
-        wanted: list[dict[str, None]] = [{} for _ in points]  # Sets that keep their order.
+        met: list[dict[int, Any]] = [{} for _ in points]
         for run, operator in pairs:
-            wanted[run][texts[operator]] = None
+            met[run][int(operator)] = operators.flat[operator]
+        requests = {tuple(own): own for own in met}  # Most runs meet the same operators.
+        texts = {key: observable_texts(own, pub.circuit.num_qubits) for key, own in requests.items()}
+        wanted = [texts[tuple(own)] for own in met]
 
         def finish(results: list[Result]) -> PubResult:
             def shaped(by_run: Sequence[Mapping[str, float | None]]) -> Array:
@@ -147,11 +149,11 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             precision = max(pub.precision or PRECISION_OF_MEANS, 1e-9)  # So many shots are refused anyway.
             shots = max(2, math.ceil(precision**-2))
             for point, own, seed in zip(points, wanted, seeds, strict=True):
-                yield launcher.job(point, observables=tuple(own), shots=shots, seed=seed)
+                yield launcher.job(point, observables=own, shots=shots, seed=seed)
 
         seeds = [int(rng.integers(2**63)) for _ in points if doubtful]  # Now, as `rng` may be the caller's.
         unitary_jobs = (
-            launcher.job(point, pub.precision, self._trust, observables=tuple(own))
+            launcher.job(point, pub.precision, self._trust, observables=own)
             for point, own in zip(points, wanted, strict=True)
         )
         return PubWork(as_the_compiler_finds() if doubtful else list(unitary_jobs), finish)
