@@ -1,8 +1,11 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from qiskit import QuantumCircuit
+from qiskit.quantum_info import DensityMatrix, Kraus, Pauli, SparsePauliOp
 
 import bondchain
+from bondchain.readout.request import parse_observable
 from bondchain.results.mixture import average
 
 
@@ -20,3 +23,76 @@ def test_a_mean_over_the_shots_of_two_releases_has_the_error_of_either_order_and
     for mixed in average([old, new]), average([new, old]):
         assert mixed.standard_errors == pytest.approx(expected.standard_errors)
         assert set(mixed.arithmetic.split("+")) == {"old", new.arithmetic}
+
+
+def rarely_flipped(circuit: QuantumCircuit, qubits: range, error: str = "X") -> QuantumCircuit:
+    """No shot of these tests has a flip."""
+    for qubit in qubits:
+        circuit.append(Kraus([np.sqrt(1 - 1e-9) * np.eye(2), 1e-9**0.5 * Pauli(error).to_matrix()]), [qubit])
+    return circuit
+
+
+def allowed_jump(circuit: QuantumCircuit, observable: object) -> float:
+    """How far the one shot that the standard error allows for is from the others."""
+    result = bondchain.run(circuit, 4, observable, shots=8, seed=1, progress=False)
+    return float(result.errors[0] * np.sqrt(8 * 7))
+
+
+def projector_on(circuit: QuantumCircuit) -> SparsePauliOp:
+    return SparsePauliOp.from_operator(DensityMatrix(circuit).to_operator())
+
+
+@pytest.mark.parametrize("state", ["ones", "mixed bases", "cat", "cluster"])
+def test_one_rare_error_may_take_a_projector_from_1_to_0(state):
+    circuit = QuantumCircuit(7)
+    circuit.x(range(7))
+    if state != "ones":
+        circuit.h({"mixed bases": range(0, 7, 2), "cat": 0, "cluster": range(7)}[state])
+    if state in ("cat", "cluster"):
+        (circuit.cx if state == "cat" else circuit.cz)(range(6), range(1, 7))
+    projector = projector_on(circuit)
+    assert allowed_jump(rarely_flipped(circuit, range(7), "Y"), projector) == pytest.approx(1)
+
+
+@pytest.mark.parametrize("name", ["n", "S+"])
+def test_so_may_it_change_a_product_among_other_terms(name):
+    product = " ".join(f"{name}{qubit}" for qubit in range(10))
+    others = " + ".join(f"0.001 {letter}{qubit}" for qubit in range(20) for letter in "XZ")
+    assert 0.99 < allowed_jump(rarely_flipped(QuantumCircuit(20), range(20)), f"{product} + {others}") < 1.5
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [
+        [f"{letter}{left} {letter}{left + 1}" for left in range(11) for letter in "XYZ"],
+        [f"Z{qubit}" for qubit in range(12)],
+        [f"c+{one} c{other}" for one in range(12) for other in range(12)],
+    ],
+    ids=["energy", "magnetisation", "hops"],
+)
+def test_the_strings_of_an_ordinary_sum_still_add_in_squares(terms):
+    text = " + ".join(terms)
+    in_squares = 2 * np.linalg.norm([weight for weight, string in parse_observable(text, 12) if string])
+    assert allowed_jump(rarely_flipped(QuantumCircuit(12), range(12)), text) == pytest.approx(in_squares)
+
+
+def test_shots_that_were_saved_with_a_smaller_unseen_part_keep_their_scatter():
+    circuit = QuantumCircuit(6, 1)
+    circuit.x(range(1, 6))
+    circuit.h(0)
+    circuit.measure(0, 0)
+    circuit.ry(0.1, 0)
+    new = bondchain.run(circuit, 2, "p = n0 n1 n2 n3 n4 n5", shots=8, seed=1, progress=False)
+    seen = new.standard_errors["p"] ** 2 - 1 / (8 * 7)
+    old_error = (seen + 4 * 63 / 64**2 / (8 * 7)) ** 0.5
+    old = replace(new, counts_joint_flips=False, standard_errors={"p": old_error})
+    assert seen > 0.01
+    for mixed in average([old, new]), average([new, old]), average([old, old]):
+        assert mixed.standard_errors == pytest.approx(average([new, new]).standard_errors)
+
+
+@pytest.mark.xfail(reason="it allows for a tenth of the jump", raises=AssertionError, strict=True)
+def test_gates_may_spread_one_rare_error_to_every_term_of_a_sum():
+    circuit = rarely_flipped(QuantumCircuit(100), range(1))
+    circuit.cx(range(99), range(1, 100))
+    assert allowed_jump(circuit, " + ".join(f"Z{qubit}" for qubit in range(100))) > 100

@@ -15,6 +15,7 @@
     members.py     a list of circuits, or the shots of a dynamic one, as one job
     shot_trial.py  what such shots will cost, from a trial of the first
     mixture.py     means and standard errors over those shots
+    flips.py       what those errors allow for an event that no shot has had
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing those caps to meet a tolerance
     estimates.py   error estimates from two bond caps: the rule

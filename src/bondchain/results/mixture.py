@@ -10,10 +10,9 @@ Rounding makes a sum depend on the order of its terms. So shots are always joine
 
 Shots that all agree do not show an error of 0: an outcome with a chance of 1 in N is often missing from N
 shots. So the squared deviations of each value have an *unseen* part, as if one more shot had flipped its
-terms. A Pauli string's standard error is then at least 2 / N.
+terms (flips.py). A Pauli string's standard error is then at least 2 / N.
 """
 
-import math
 from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -25,9 +24,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.readout.point import Correlations
-from bondchain.readout.request import parse_observables
 from bondchain.results.arithmetic import joined
 from bondchain.results.assembly import GATE_COUNTS, totals_of, truncation_warning
+from bondchain.results.flips import squared_jumps
 from bondchain.results.result import Floats, Result, Series
 
 Part = TypeVar("Part", Result, Series)
@@ -68,10 +67,15 @@ class _Branch(NamedTuple):
         parts: list[Any] = [result, *filter(None, [result.plain_series])]
         means = _flat([getattr(part, name) for part in parts for name in _ERROR_FIELDS[type(part)]])
         errors = _flat([getattr(part, name) for part in parts for name in _ERROR_FIELDS[type(part)].values()])
+        count = result.trajectory_count
+        if count > 1 and result.dynamic_from is not None and not result.counts_joint_flips:
+            # Release 0.2 had a smaller unseen part. To take off today's would take the shots' own scatter.
+            lacking = _unseen_squares(result) - _unseen_squares(result, counts_joint_flips=False)
+            errors = np.where(lacking, np.sqrt(errors * errors + lacking / (count * (count - 1))), errors)
         return cls(
-            result.trajectory_count,
+            count,
             means,
-            errors if result.trajectory_count > 1 else np.zeros(len(means)),
+            errors if count > 1 else np.zeros(len(means)),
             _flat([getattr(part, name) for part in parts for name in _TRUNCATION_FIELDS[type(part)]]),
             _flat([part.plain_bond_dimensions for part in parts]),
             result.dynamic_from is not None,
@@ -102,12 +106,10 @@ class _Branch(NamedTuple):
         return np.maximum(squares - unseen * self.has_unseen_part, 0)
 
 
-def _unseen_squares(result: Result) -> Floats:
+def _unseen_squares(result: Result, counts_joint_flips: bool = True) -> Floats:
     """In the order of `_Branch.means`. They are 0 for what no draw can change."""
-    sums = parse_observables(result.settings.request.observables, result.qubit_count)
-    of_observables = [
-        math.fsum(4 * weight**2 for weight, string in sums[name] if string) for name in result.observables
-    ]
+    jumps = squared_jumps(result.settings.request.observables, result.qubit_count, counts_joint_flips)
+    of_observables = [jumps[name] for name in result.observables]
     of_tables = [
         4.0 * np.not_equal.outer(table.qubits, table.column_qubits).ravel()
         for table in result.plain_correlations.values()
@@ -213,6 +215,7 @@ def _with_means(
     return replace(
         whole,
         trajectory_count=root.shot_count,
+        counts_joint_flips=root.has_unseen_part,
         plain_series=_filled(whole.plain_series, *numbers) if whole.plain_series else None,
         outcomes=dict(sorted(outcomes.items())),
         warnings=[*filter(None, [truncation_warning(whole)]), *other_warnings],
