@@ -1,16 +1,24 @@
 """The floor: what bars, estimates and tolerances count of the approximations other than truncation."""
 
+import io
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, transpile
-from qiskit.circuit.library import PauliEvolutionGate
-from qiskit.quantum_info import Pauli, Statevector
+from qiskit.circuit import AnnotatedOperation, Gate, Parameter, PowerModifier
+from qiskit.circuit.library import PauliEvolutionGate, RYGate
+from qiskit.quantum_info import Pauli, Statevector, random_statevector, random_unitary
 
+from bondchain.circuit.compiler import program_of
+from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers.sweep import read_sweep
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
+from bondchain.mps.allowances import compiler_error
 from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
 from bondchain.readout.point import SITE_TOTALS, Probes, pack
 from bondchain.readout.request import Request
 from bondchain.results.error_bars import with_error_bars
@@ -86,10 +94,50 @@ def test_what_the_rewriting_of_pauli_strings_has_changed_counts():
     assert abs(result.values[0] - mean(Statevector(circuit), "XZY", [0, 1, 2])) < result.errors[0]
 
 
-@pytest.mark.xfail(reason="a synthesis within 1e-10 passes for exact", raises=AssertionError, strict=True)
 def test_an_amplitude_that_a_synthesis_has_dropped_counts():
     circuit = QuantumCircuit(3)
     circuit.cz([0, 1], [1, 2])  # After a gate, the state is prepared by Qiskit's synthesis.
     circuit.prepare_state([1, 9e-11, 0, 0, 0, 0, 0, 0])
     result = run(circuit, 64, "X0", error_bars=True, cutoff=0)
     assert abs(result.values[0] - 2 * 9e-11) < result.errors[0]
+
+
+class SlightTurn(Gate):
+    """Its definition leaves out a turn of qubit 0, and is near enough to its matrix to be kept."""
+
+    def __init__(self) -> None:
+        super().__init__("slight", 3, [])
+        self.definition = QuantumCircuit(3)
+        self.definition.cz(1, 2)
+
+    def __array__(self, dtype=None, copy=None):
+        return np.kron(np.diag([1, 1, 1, -1]), RYGate(1e-8).to_matrix()).astype(complex)
+
+
+@pytest.mark.parametrize("how", ["calls", "loop", "block", "power", "sweep"])
+def test_a_definition_that_is_off_its_matrix_counts_each_time_that_it_acts(how):
+    count, gate, circuit, body = 1000, SlightTurn(), QuantumCircuit(3), QuantumCircuit(3)
+    body.append(gate, range(3), copy=False)
+    if how == "loop":
+        circuit.for_loop(range(count), None, body, range(3), [])
+    elif how == "power":
+        circuit.append(AnnotatedOperation(body.to_gate(), PowerModifier(count)), range(3))
+    else:
+        part = body.to_gate() if how == "block" else gate
+        for _ in range(count):
+            circuit.append(part, range(3), copy=False)
+    if how == "sweep":
+        circuit.rz(Parameter("a"), 2)
+        shape, angles = read_sweep(circuit, np.array([[0.1], [0.2]]), CompileOptions())
+        assert count * 1e-8 / 2 < compiler_error(Program(io.BytesIO(shape.program_at(angles[1]))).header)
+    else:
+        result = run(circuit, 8, "X0", error_bars=True, cutoff=0)
+        assert 5e-6 < abs(result.values[0] - count * 1e-8) < result.errors[0] < 1e-3
+
+
+def test_a_synthesis_that_is_right_but_for_rounding_costs_nothing():
+    circuit = QuantumCircuit(4)
+    circuit.cz([0, 1, 2], [1, 2, 3])
+    circuit.prepare_state(random_statevector(16, seed=1).data)
+    circuit.unitary(random_unitary(16, seed=1), range(4))
+    assert Program(io.BytesIO(program_of(circuit, CompileOptions()))).header.synthesis_error == 0

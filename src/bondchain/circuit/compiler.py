@@ -100,8 +100,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     if data is not None and is_program(data):
         header = copy_program(data, file, starts_as_product=options.start is None)
         return Written(_with_barriers_as_asked(header, options), depends_on_host=False)
-    qubit_count, batches, wiring, standard_names, events, is_portable, repeats, is_joined = _read_circuit(
-        source, data, options
+    qubit_count, batches, wiring, standard_names, events, is_portable, repeats, is_joined, synthesis_error = (
+        _read_circuit(source, data, options)
     )
     if qubit_count == 0:
         fix = "declare a register, and check that the file is complete."
@@ -119,7 +119,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     wiring = replace(wiring, is_only_a_kick=True) if marks.is_only_a_kick else wiring
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": marks.every_layers, "every_barriers": marks.every_barriers}
-    facts["keeps_barriers"] = options.keep_barriers
+    facts |= {"keeps_barriers": options.keep_barriers, "synthesis_error": synthesis_error}
     for name, state in ("start", options.start), ("bra", options.bra):
         facts[f"{name}_lacks_phase"] = bool(state and state.lacks_phase)
     facts["start_may_be_laid_out"] = bool(options.start and options.start.may_be_laid_out)

@@ -86,6 +86,7 @@ class Parsed(NamedTuple):
     # The outermost, in rows. Only a unitary circuit that is not fused has any.
     repeats: tuple[Repeat, ...] = ()
     is_joined: bool = False  # It has one batch, from a `Joiner`, whose matrices the compiler may overwrite.
+    synthesis_error: float = 0.0  # As in `Header`.
 
 
 class RoutedGates(Struct, frozen=True):
@@ -165,6 +166,7 @@ class Gate(Struct, frozen=True, eq=False):
     unfold: Unfold
     size: int = 1  # How many standard gates it stands for.
     opens_with_barrier: bool = False  # As in `Wiring`.
+    deviation: float = 0.0  # From the gate's own numbers: see readers/gates/deviations.py.
 
 
 NO_MATRICES = np.empty((0, 4, 4), complex)

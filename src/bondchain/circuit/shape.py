@@ -17,6 +17,7 @@ from bondchain.circuit.compiler import program_of, refusals_named
 from bondchain.circuit.operations import NONE, Operations, Parsed, Repeat, are_unitary, place, shrink, weave
 from bondchain.circuit.options import CompileOptions
 from bondchain.errors import BadInput
+from bondchain.mps.basis import Distance
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 from bondchain.results.members import ListedCircuit
@@ -54,6 +55,7 @@ class Shape(Struct, frozen=True, dict=True, omit_defaults=True):
     constants: bytes  # float64
     angle_count: int  # Of a point.
     loops: tuple[Repeat, ...] = ()  # In calls. It has them only if they may mark the points of a series.
+    synthesis_error: Distance = 0.0  # As in `Header`.
 
     def encoded(self) -> bytes:
         return MAGIC + msgpack.encode(self)
@@ -79,7 +81,8 @@ class Shape(Struct, frozen=True, dict=True, omit_defaults=True):
         woven, ends = weave(placed, self._call_count)
         batch, row_ends = shrink(woven, self.qubit_count, self.options.keeps_steps), np.append(0, ends)
         repeats = tuple(loop.moved(row_ends) for loop in self.loops if self.options.keeps_steps)
-        return Parsed(self.qubit_count, [batch], wiring, set(self.standard_names), repeats=repeats)
+        facts = self.qubit_count, [batch], wiring, set(self.standard_names)
+        return Parsed(*facts, repeats=repeats, synthesis_error=self.synthesis_error)
 
     @cached_property
     def _call_count(self) -> int:

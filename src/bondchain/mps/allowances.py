@@ -29,5 +29,5 @@ def compiler_error(header: Header) -> float:
     if (by_strings := header.symmetry.rewritten) is UNSET:
         by_strings = DROPPED_IN_ALL * header.symmetry.has_strings
     rewritten = by_strings + DEVIATION_IN_ALL * header.has_fans
-    own = OWN_ROUNDING * header.gate_count + cleared + by_routing + rewritten
+    own = OWN_ROUNDING * header.gate_count + cleared + by_routing + rewritten + header.synthesis_error
     return min(header.start_compiler_error + own, MOST_DISTANCE)

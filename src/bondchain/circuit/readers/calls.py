@@ -18,7 +18,7 @@ from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Repeat
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.readers.gates import kinds
+from bondchain.circuit.readers.gates import deviations, kinds
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
@@ -233,6 +233,7 @@ class CallCollector:
         all_angles += angles
         all_qubits += qubits
         self.size += gate.size
+        deviations.note(gate.deviation)
         self._call_count += 1
         self._calls_so_far += 1
         if self._call_count == BATCH:
@@ -262,7 +263,9 @@ class GateConverter:
         if key not in self._known:
             if len(self._known) >= BATCH:
                 self._known.clear()
-            self._known[key] = self._convert(operation), operation
+            with deviations.collected() as own:
+                gate = self._convert(operation)
+            self._known[key] = replace(gate, deviation=gate.deviation + own.total), operation
         return self._known[key][0]
 
     def identity(self, operation: Any) -> Hashable:
@@ -308,7 +311,8 @@ class GateConverter:
     def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
         qubit_count = circuit.num_qubits
         calls = CallCollector(self, qubit_count)
-        calls.add(circuit, range(qubit_count))
+        with deviations.collected() as of_calls:
+            calls.add(circuit, range(qubit_count))
         if calls.size > refusals.MAX_GATES:
             raise refusals.oversized_definition(name)
         # A circuit from a file may have thousands of copies of one definition, each a separate object.
@@ -319,7 +323,7 @@ class GateConverter:
             if outline is not None:
                 self._known[outline] = gate, None
         # Always a copy, so that its calls are grouped as they would be.
-        return replace(gate, opens_with_barrier=bool(calls.opens_with_barrier))
+        return replace(gate, opens_with_barrier=bool(calls.opens_with_barrier), deviation=of_calls.total)
 
 
 def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOptions) -> Wiring:

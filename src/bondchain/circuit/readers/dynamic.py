@@ -38,6 +38,7 @@ from bondchain.circuit.readers.branch_barriers import sort_out_barriers
 from bondchain.circuit.readers.calls import CallCollector, GateConverter, is_channel, wiring_of
 from bondchain.circuit.readers.classical import formula, negated
 from bondchain.circuit.readers.final_measurements import Measurement
+from bondchain.circuit.readers.gates import deviations
 from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.exported import is_too_wide_to_tell
 from bondchain.circuit.readers.gates.shared import blocks_of
@@ -378,6 +379,7 @@ class _EventCollector(CallCollector):
         if self._guard == 1 or gate is BARRIER:
             super()._call(gate, angles, qubits)
         elif gate is not library.GLOBAL_PHASE:  # The phase of one trajectory means nothing.
+            deviations.note(gate.deviation)
             placed = operations.place(gate, np.array([angles], float), np.array([qubits]))
             for first, second, number in placed.rows[0].tolist():
                 if wires := [qubit for qubit in (first, second) if qubit != NONE]:

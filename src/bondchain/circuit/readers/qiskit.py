@@ -16,7 +16,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import mending
 from bondchain.circuit.readers.calls import CallCollector, GateConverter, wiring_of
 from bondchain.circuit.readers.dynamic import read_dynamic
-from bondchain.circuit.readers.gates import choices, kinds
+from bondchain.circuit.readers.gates import choices, deviations, kinds
 from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.kinds import guarded
 from bondchain.circuit.readers.gates.shared import with_own_parameters
@@ -83,8 +83,9 @@ def load_qpy_list(data: bytes) -> list[QuantumCircuit]:
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    with choices.while_reading(circuit):
-        return read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
+    with choices.while_reading(circuit), deviations.collected() as found:
+        parsed = read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
+    return parsed._replace(synthesis_error=found.total)  # A circuit that was read twice counts twice.
 
 
 def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -> Parsed:

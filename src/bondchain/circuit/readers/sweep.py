@@ -147,7 +147,7 @@ def read_sweep(
         take_marks(join(first.batches), first.repeats)[1].loop_ends
     )
     loops = tuple(calls.loops) if are_steps_marked else ()
-    found = Shape(options, *facts, groups, constants, angles.shape[1], loops)
+    found = Shape(options, *facts, groups, constants, angles.shape[1], loops, first.synthesis_error)
     return (found, angles) if found.is_sound() else None
 
 

@@ -5,6 +5,7 @@
     preparations.py states and isometries on qubits that are still in |0>
     choices.py      refuses them elsewhere in a file, where they would leave a choice
     synthesis.py    a unitary or a state as gates on one and two qubits
+    deviations.py   how far the definitions that are kept are from their gates' numbers
     algebra.py      its decompositions, with the same bits on every processor. Their loops are in _algebra.c
     matrices.py     the matrices that Qiskit would compute, with the same bits on every processor
     modifiers.py    inverses, controls and powers

@@ -19,7 +19,7 @@ from qiskit.circuit import library as gates
 from qiskit.synthesis import synth_permutation_basic
 
 from bondchain.circuit import refusals
-from bondchain.circuit.readers.gates import algebra, choices, kinds, modifiers, synthesis
+from bondchain.circuit.readers.gates import algebra, choices, deviations, kinds, modifiers, synthesis
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.draws import copy_with_same_draw
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
@@ -192,8 +192,8 @@ def _fits_users_matrix(definition: QuantumCircuit, operation: Any) -> bool:
     if not kinds.has_users_matrix(operation) or operation.num_qubits > modifiers.MOST_DENSE_QUBITS:
         return True
     probe = synthesis.generic_state(2**operation.num_qubits)
-    error = np.linalg.norm(_probe_after(definition) - kinds.own_matrix(operation) @ probe)
-    return bool(error < kinds.ROUNDED_DIGITS)
+    wanted = kinds.own_matrix(operation) @ probe
+    return deviations.may_keep(_probe_after(definition), wanted, probe, kinds.ROUNDED_DIGITS)
 
 
 def _probe_after(circuit: QuantumCircuit) -> Array:
@@ -248,7 +248,7 @@ def _qiskits_if_right(operation: Any, columns: Array) -> list[Factor] | None:
     given, wanted = np.zeros((2, 2**operation.num_qubits), complex)
     given[: columns.shape[1]] = probe = synthesis.generic_state(columns.shape[1])
     wanted[: len(columns)] = columns @ probe
-    return _qiskits_if(operation, lambda act: synthesis.is_close(act(given), wanted))
+    return _qiskits_if(operation, lambda act: deviations.may_keep(act(given), wanted, probe))
 
 
 def _qiskits_if(operation: Any, is_right: Callable[[Callable[[Array], Array]], bool]) -> list[Factor] | None:
@@ -274,7 +274,9 @@ def _multiplexer(gate: Any) -> list[Factor]:
     choices.check_may_choose(f"a `{gate.name}` with up_to_diagonal=True")
     probe = synthesis.generic_state(2**count)
     wanted = abs(applied_to(SynthesisedGate(count, exact), probe))
-    if (factors := _qiskits_if(gate, lambda act: synthesis.is_close(abs(act(probe)), wanted))) is None:
+    if (
+        factors := _qiskits_if(gate, lambda act: deviations.may_keep(abs(act(probe)), wanted, probe))
+    ) is None:
         raise Refusal(f"Qiskit's synthesis of `{gate.name}` is wrong.", "give it up_to_diagonal=False.")
     return factors
 
@@ -407,7 +409,7 @@ def _is_synthesised_rightly(operation: Any) -> bool:
         return False
     probe = synthesis.generic_state(2**operation.num_qubits)
     wanted = applied_to(operation, probe)
-    return _qiskits_if(operation, lambda act: synthesis.is_close(act(probe), wanted)) is not None
+    return _qiskits_if(operation, lambda act: deviations.may_keep(act(probe), wanted, probe)) is not None
 
 
 def _check_is_no_blind_inverse(operation: Any, definition: QuantumCircuit) -> None:

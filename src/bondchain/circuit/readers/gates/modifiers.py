@@ -16,7 +16,7 @@ from qiskit.circuit import library as gates
 from bondchain.circuit import refusals
 from bondchain.circuit.library import turn
 from bondchain.circuit.operations import adjoint
-from bondchain.circuit.readers.gates import algebra, kinds, synthesis
+from bondchain.circuit.readers.gates import algebra, deviations, kinds, synthesis
 from bondchain.circuit.readers.gates.draws import while_inverting
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate
 from bondchain.circuit.refusals import NotUnitary, Refusal
@@ -123,7 +123,10 @@ def _modified(gate: Any, modifier: Any, opener: Opener) -> Any:
         case qk.PowerModifier(power):
             (number,) = kinds.angles("pow", [power])
             exponent = power if isinstance(power, int) else number  # A float may lose its parity.
-            return _power(gate, exponent, opener)
+            with deviations.collected() as of_one:
+                raised = _power(gate, exponent, opener)
+            deviations.note(of_one.total * max(1.0, abs(number)))
+            return raised
     raise Refusal(f"the modifier {modifier!r} is not known.", "use only inverses, controls and powers.")
 
 
