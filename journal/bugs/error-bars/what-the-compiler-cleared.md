@@ -10,8 +10,11 @@
 The compiler's error is what it cleared, and the allowances of those passes that may have rewritten the program (`mps/allowances.py`). It follows from the header, so stored runs get it too.
 
 **What failed.** The first fix forgot saved states: 9 of 600 drawn circuits were outside their bars, by up to 1,000, as a field had been cleared in an earlier stage. A state's label now hands the error on.
-States that were saved before lack it, and so does a run of a program that was compiled without its start state.
+That left out two cases, which were fixed later. A program that was compiled without its start state now takes the error over when it is copied in (`circuit/precompiled.py`).
+And a state that has had gates but notes no error is from an earlier release, and gets all allowances of a run, 5.1e-9 (`StateSurvey.of`).
+Such a state does not say how many runs have made it, so it counts as 20 unless it names its run and no parent. The only sure limit, a run for each gate, would give a state of 100,000 gates a least bar of 1e-3.
+A job that an earlier release compiled keeps its header, so its result still lacks its start state's part. The changelog says to run it again.
 
-**Test.** `tests/results/test_evidence.py` and `test_generated.py`.
+**Test.** `tests/results/test_evidence.py` and `test_generated.py`, and `tests/release/test_cleared_state.py`.
 
-**Cost.** A routed circuit's least bar is 2e-12 for each gate, up to 2e-9, whether or not anything was rewritten.
+**Cost.** A routed circuit's least bar is 2e-12 for each gate, up to 2e-9, whether or not anything was rewritten. After a state from an earlier release it is 1e-8, or 2e-7.

@@ -97,8 +97,9 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
             "matrix elements with a bra need the whole state, and not a light cone.", "drop --light-cone."
         )
     data = read_file(source) if isinstance(source, Path) else None
+    start_error = options.start.compiler_error if options.start else 0.0
     if data is not None and is_program(data):
-        header = copy_program(data, file, starts_as_product=options.start is None)
+        header = copy_program(data, file, options.start is None, start_error)
         return Written(_with_barriers_as_asked(header, options), depends_on_host=False)
     qubit_count, batches, wiring, standard_names, events, is_portable, repeats, is_joined, synthesis_error = (
         _read_circuit(source, data, options)
@@ -123,7 +124,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     for name, state in ("start", options.start), ("bra", options.bra):
         facts[f"{name}_lacks_phase"] = bool(state and state.lacks_phase)
     facts["start_may_be_laid_out"] = bool(options.start and options.start.may_be_laid_out)
-    facts["start_compiler_error"] = options.start.compiler_error if options.start else 0.0
+    facts["start_compiler_error"] = start_error
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
         raise Refusal(problem, "drop --light-cone.")

@@ -17,6 +17,8 @@ DROPPED_IN_ALL = 2e-9
 MOST_IGNORED = 1e-12
 IGNORED_IN_ALL = 1e-9  # All gates that change places share this,
 DEVIATION_IN_ALL = 1e-10  # and all that become fans this.
+MOST_IN_ONE_RUN = 2 * DROPPED_IN_ALL + IGNORED_IN_ALL + DEVIATION_IN_ALL
+UNKNOWN_RUN_COUNT = 20  # A state from before 0.3 does not say how many runs have made it.
 
 
 def compiler_error(header: Header) -> float:

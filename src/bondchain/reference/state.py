@@ -21,6 +21,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
+from bondchain.mps.allowances import MOST_IN_ONE_RUN, UNKNOWN_RUN_COUNT
 from bondchain.mps.basis import USERS_AXIS, Axis, Distance, StartOutline, axis_of, in_basis
 from bondchain.mps.fans import has_definite_counts
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
@@ -116,6 +117,7 @@ class SiteFacts(NamedTuple):
     digest: bytes
     may_be_spare: bool
     has_drawn: bool
+    has_had_gates: bool
 
     @classmethod
     def of(cls, site: Site) -> "SiteFacts":
@@ -123,7 +125,8 @@ class SiteFacts(NamedTuple):
         digest = (
             blake3(tensor.table + site.schmidt.tobytes()).update(tensor.data.view(np.uint8).data).digest()
         )
-        return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site), site.surprise > 0)
+        past = site.surprise > 0, site.earlier_gates > 0
+        return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site), *past)
 
 
 class StateSurvey(Struct, frozen=True):
@@ -153,7 +156,10 @@ class StateSurvey(Struct, frozen=True):
             outline = StartOutline(label.order, has_counts=has_definite_counts(patterns))
         outline = replace(outline, lacks_phase=label.lacks_phase or any(each.has_drawn for each in sites))
         may_be_laid_out = label.final_layout is None or has_moved(label.final_layout)
-        outline = replace(outline, compiler_error=label.compiler_error, may_be_laid_out=may_be_laid_out)
+        error = label.compiler_error
+        if not error and any(each.has_had_gates for each in sites):  # Its release has not noted that.
+            error = MOST_IN_ONE_RUN * (1 if label.made_by and not label.parent else UNKNOWN_RUN_COUNT)
+        outline = replace(outline, compiler_error=error, may_be_laid_out=may_be_laid_out)
         whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
         digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
         bonds = tuple(pattern.shape[0] for pattern in patterns[1:])
