@@ -23,7 +23,7 @@ From reading the code:
 
 - Once a suspended list has lost its controller, status works out its gates as if all members were alike.
 - A large result is built among the temporary files only if the leader's data folder is full, and not if that is read-only or hangs.
-- A run that is done again by taking files back, or by a cancelled extension, may keep an earlier truncation error in its status.
+- A run that is done again by taking files back may keep an earlier truncation error in its status. After four cancelled extensions of a ladder, on real processes, status agreed with the result.
 
 Not tried: loss of unsynced writes, slow links, jumping clocks, and shots that are set apart during a failover.
 
@@ -58,7 +58,6 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 - The simulator's `OtherStores.see_removal` may blame an order to erase that arrives after a swap of stores. Seen once, under a planted bug, and not traced to its end.
 - Warm gates round light rows once a bond has lost 4e-6, which may blur a rare branch. They can also charge an exact cut an amplitude of 2e-8.
 - With a long notice and a crawling link, runs may stand still for half of it. Leaders whose reads hang may still resign in turn for a candidate that is unfit to lead. From reading.
-- Joining a series can make a tolerance missed while the status says met. From reading.
 - A laid-out stage after an empty one with `start_bits` is refused, though 7a6028b3 ran it rightly. A primitive does not check a laid-out state against a circuit without a layout.
 
 ## From the tests of flow control, the store and the guards

@@ -104,9 +104,9 @@ def open_saved_file(folder: Path, name: str) -> IO[bytes]:
 def _with_todays_verdict(status: Status, folder: Path, ledger: Ledger, run: str) -> Status:
     # These load the TLS libraries, which no other command needs.
     from bondchain.service.assembling import Assembly
-    from bondchain.service.verdicts import has_foreign_verdict, verdict_of, with_verdict
+    from bondchain.service.verdicts import has_unsure_verdict, verdict_of, with_verdict
 
-    if not has_foreign_verdict(status):
+    if not has_unsure_verdict(status, bool(ledger.job(run).series_files)):
         return status
     verdict = None
     with suppress(BadInput, OSError):

@@ -149,11 +149,12 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
             await phases.outlast(run, UNFINISHED, wait_s)
             await check_token_again(request)
         if stale:  # It may have to wait for the store, and must hold up nobody else.
-            found, resting_run, final_point = await run_in_threadpool(queries.status, caller, run, stale)
+            reported = await run_in_threadpool(queries.status, caller, run, stale)
         else:
-            found, resting_run, final_point = await statuses.get((caller, run))
+            reported = await statuses.get((caller, run))
+        found, resting_run, final_point, joins_series = reported
         if found.climb and found.climb.tolerance_met:
-            found = await run_in_threadpool(queries.with_todays_verdict, found)
+            found = await run_in_threadpool(queries.with_todays_verdict, found, joins_series)
         frames = await last_frames.get(resting_run) if resting_run else []
         if final_point and not final_point.is_last_of(frames):
             return with_last_frame(found, await run_in_threadpool(queries.up_to, final_point, frames))

@@ -53,7 +53,7 @@ from bondchain.service.endings import FinalPoint, PointTotals, read_totals
 from bondchain.service.kept_states import kept_shards
 from bondchain.service.slow_reads import SlowReads
 from bondchain.service.snapshots import Snapshots
-from bondchain.service.verdicts import fetch_verdict, has_foreign_verdict, with_verdict
+from bondchain.service.verdicts import fetch_verdict, has_unsure_verdict, with_verdict
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -79,6 +79,7 @@ class Reported(NamedTuple):
     status: Status
     resting_run: EndedAttempt | None  # If no node tells of its main run. The last frame then has its numbers,
     final_point: FinalPoint | None  # or else this.
+    joins_series: bool  # Its result has an earlier run's series before its own.
 
     @classmethod
     def of(cls, status: Status, ledger: Ledger, controllers: Container[str] = ()) -> "Reported":
@@ -88,7 +89,7 @@ class Reported(NamedTuple):
         elif main.plan and main.checkpoint_count and main.id not in controllers:
             is_unknown = not (status.largest_bond or status.member_count)
             ended = EndedAttempt(main.id, main.attempt - 1) if is_unknown else None
-        return cls(status, ended, FinalPoint.of(ledger, status.id))
+        return cls(status, ended, FinalPoint.of(ledger, status.id), bool(ledger.job(status.id).series_files))
 
 
 class Queries:
@@ -129,8 +130,8 @@ class Queries:
     def _totals_of_point(self, name: str) -> PointTotals:
         return self._results.work_on([name], lambda paths, _: read_totals(paths[name]))
 
-    def with_todays_verdict(self, status: Status) -> Status:
-        if not has_foreign_verdict(status):
+    def with_todays_verdict(self, status: Status, joins_series: bool) -> Status:
+        if not has_unsure_verdict(status, joins_series):
             return status
         return with_verdict(status, self._verdicts.get((status.id, status.ladder, status.climb)))
 

@@ -1,7 +1,8 @@
-"""The verdict that status gives on a tolerance which another release has met.
+"""The verdict that status gives on a tolerance which the ledger calls met, but the result may not.
 
 The ledger has the verdict of its day, but a result always gets today's bars, and those may miss the tolerance
-(results/policies.py). So status takes such a verdict from the result, and gives none until it has that.
+(results/policies.py). So may a value that had lost its bar in an earlier series (results/joining.py).
+So status takes such a verdict from the result, and gives none until it has that.
 """
 
 from collections.abc import Mapping
@@ -19,11 +20,11 @@ from bondchain.schemas.status import Status
 from bondchain.service.assembling import Assembly, Open, Results, open_checked
 
 
-def has_foreign_verdict(status: Status) -> bool:
+def has_unsure_verdict(status: Status, joins_series: bool) -> bool:
     if not (status.climb and status.climb.tolerance_met):
         return False
     own = own_arithmetic(Scope.RESULTS)
-    return part_for(Scope.RESULTS, status.arithmetic or "") != part_for(Scope.RESULTS, own)
+    return joins_series or part_for(Scope.RESULTS, status.arithmetic or "") != part_for(Scope.RESULTS, own)
 
 
 def with_verdict(status: Status, verdict: Climb | None) -> Status:
