@@ -16,3 +16,6 @@ A circuit can still be tuned against all of this: `masked_turns` in `tests/resul
 **Test.** `test_small_losses_that_add_up_as_amplitudes_count_so` in `tests/results/test_estimates.py`.
 
 **Cost.** With [the terms for weak links](estimates-behind-a-weak-link.md), the median estimate is about 1.4 times as wide. In a routed ring with a raised cutoff it is 30 times, and in a routed anneal 15 times.
+
+**What is left to try.** From reading, no small fix is. The masked turns leave the same totals as a plain quench, so a rule on those totals that covers them makes the estimate the bar ([shared losses](../../readout/shared-losses.md)).
+A fix needs new evidence from the run: a third cap, a second cutoff for the stirred cat state, or the overlap of successive cuts on a bond. Each needs a new calibration, and none has been tried.
