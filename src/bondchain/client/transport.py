@@ -1,5 +1,6 @@
 """Going over to TLS, at the same port, when a server has asked for that with its proof (proof.py)."""
 
+import socket
 import ssl
 from contextlib import suppress
 
@@ -8,11 +9,19 @@ import httpx
 from bondchain.client.proof import WantsTls
 
 _LIMITS = httpx.Limits(max_connections=None, keepalive_expiry=2.0)
+# A firewall may close only the far end of a call's connection. Our probes take another, and would not tell.
+# So the kernel asks on this one. If it hears nothing at all, it gives up after a minute.
+_KEEP_ALIVE = [
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 11),
+]
 
 
 class Transport(httpx.HTTPTransport):
     def __init__(self, trust: ssl.SSLContext) -> None:
-        super().__init__(trust, limits=_LIMITS)
+        super().__init__(trust, limits=_LIMITS, socket_options=_KEEP_ALIVE)
         self._encrypted: dict[bytes, httpx.HTTPTransport] = {}  # By host and port.
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
@@ -25,8 +34,8 @@ class Transport(httpx.HTTPTransport):
             return super().handle_request(request)
         except WantsTls as wish:
             trust = ssl.create_default_context(cadata=wish.authority)
-        transport = self._encrypted.setdefault(place, httpx.HTTPTransport(trust, limits=_LIMITS))
-        return transport.handle_request(_over_tls(request))
+        transport = httpx.HTTPTransport(trust, limits=_LIMITS, socket_options=_KEEP_ALIVE)
+        return self._encrypted.setdefault(place, transport).handle_request(_over_tls(request))
 
     def close(self) -> None:
         super().close()
