@@ -9,6 +9,15 @@ Seen once:
 
 - A list on this host refuses files with includes, though each runs alone.
 - Qiskit's OpenQASM 3 exports of `asin` and `abs` are refused.
+- 31 series with unmarked steps on fixed pairs had other point counts than expected. In a sweep, the point 0 can double its count.
+
+Three mismatches were followed up with new small circuits, since the tester's own were not kept. None showed a wrong answer of ours:
+
+| Mismatch | What was found |
+|---|---|
+| `initialize(1)` inside an `if`, where Aer aborted | On entangled qubits, in four placements, the means of 2,000 shots were within 0.6 standard errors of a density matrix worked out by hand |
+| PennyLane's exports with `StatePrep` | PennyLane 0.45.1 numbers the file's qubits in the order in which the wires are first used. In that order, the overlap with its state was 1, with the phase |
+| Global phases after Qiskit's export | Neither export writes the phase. Our state had an overlap of 1, with the phase, with that of Qiskit's own reading of each file |
 
 Not tried: etcd, cut links, a reverse proxy, lists over raw HTTP, qiskit-machine-learning and qiskit-experiments.
 
