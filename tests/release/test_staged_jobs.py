@@ -1,8 +1,10 @@
 """The key of a job that 7a6028b3 has started from a kept state still finds it."""
 
+import os
 import tarfile
 
 from tests.command import BONDCHAIN
+from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
 from tests.release.make_old_clusters import DATA
 from tests.release.make_staged_jobs import JOBS
@@ -19,3 +21,19 @@ def test_each_command_finds_its_job_and_no_other_does(tmp_path):
         cluster.operate("result", cluster.operate("submit", *other.split()), "--wait")
         from_other = JOBS["r2"].replace("run:r1", "run:r3").split()
         assert "same key" in cluster.say("submit", *from_other, *cluster.as_operator, code=2)
+
+
+def test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works(tmp_path):
+    with tarfile.open(DATA / "7a6028b3-stages.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    submit = "submit", *JOBS["r1"].split()
+    with (cluster := OneHostCluster(BONDCHAIN, tmp_path)):
+        cluster.operate("store", "backup", "backup")
+        cluster.operate("delete", "r1")
+        eventually(lambda: not any(each.startswith("r1-") for _, own, _ in os.walk(tmp_path) for each in own))
+    cluster.operate("store", "restore", "backup")
+    with cluster:
+        assert "`bondchain delete r1-" in cluster.say(*submit, *cluster.as_operator, code=2)
+        cluster.operate("delete", "r1")
+        cluster.operate("result", cluster.operate(*submit), "--wait")

@@ -8,6 +8,6 @@
 
 **Fix.** Only a run whose id has a tag adopts work without a lineage. Looking for another job's circuit in the folder would have kept more, but is unsound: that file may be on absent disks, and two jobs with one circuit may differ in their cap.
 
-**Test.** `test_but_not_under_an_id_without_a_tag_which_another_job_may_have_had` in `tests/simulation/files/test_adoption.py` failed in all four cases before. The test of the adoption itself now has tagged ids, and demands the same.
+**Test.** `test_but_not_under_an_id_without_a_tag_which_another_job_may_have_had` in `tests/simulation/files/test_adoption.py` failed in all four cases before. The test of the adoption itself now has tagged ids, and demands the same. On the folders that release 0.2 had left in that story, Y now ends with its own values.
 
 **Cost.** After a restore, a job of 0.2 computes again what 0.2 had saved since the backup, unless the newer store is put back. Those files stay on the disks.

@@ -23,6 +23,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.mps.tensor import Array, BlockTensor, sector_slices
+from bondchain.protocol.cluster.losses import is_deleted_since_backup
 from bondchain.protocol.drafts import draft_job
 from bondchain.protocol.files import FetchError
 from bondchain.protocol.ledger import Spec
@@ -131,6 +132,7 @@ def as_job_with_its_key(
         if may_lack_staircases and _has_truncated(Assembly(ledger, name), results):
             return spec  # It may have drawn a branch that was cut off.
     except FetchError as error:
+        _check_is_not_deleted(process, name)
         raise NotLeader(
             f"run {name} has the same key, and its circuit cannot be compared now: {error}"
         ) from None
@@ -143,6 +145,18 @@ def as_job_with_its_key(
         )
     adopted = replace(spec, inputs=replace(old, truncation=truncation), outline=job.spec.outline)
     return adopted if verdict.is_same_job else spec
+
+
+def _check_is_not_deleted(process: CoordinatorProcess, name: str) -> None:
+    """Only the same bytes could mend such a job: see mending.py."""
+    with process.leading() as term:
+        if name in term.ledger.runs and is_deleted_since_backup(process.roster, term.ledger, name):
+            raise Refused(
+                f"run {name} has the same key, but no disk has its files, so it may have been deleted since "
+                "the backup. It had another circuit, or an earlier release compiled it.\n"
+                f"  To fix: give this run its own --key. Or, if that one was deleted, say `bondchain delete "
+                f"{name}` and submit this again."
+            )
 
 
 def _has_truncated(assembly: Assembly, results: Results) -> bool:
