@@ -4,7 +4,7 @@
 
 **Cause.** A restored store counts its terms from 1. A leader stands back when a node has obeyed a higher term, since that is how it learns of lost writes.
 
-**Fix.** In its orders, the leader of a restored store adds the date of the restore to its term, in units of 0.1 ms. No store counts that fast, so the node sees an ordinary new leader, and serves again.
+**Fix.** In its orders, the leader of a restored store adds the date of the restore to its term, in whole seconds times 10⁹. No store counts that far, so the node sees an ordinary new leader, and serves again.
 
 | Other option | Why not |
 |---|---|
@@ -14,5 +14,4 @@
 
 **Test.** `test_a_node_that_has_slept_through_a_restore_obeys_the_new_leader` in `tests/simulation/files/test_restored_store.py`.
 
-**Cost.** Up to eight more bytes for each term in a message. A second restore needs a later date than the first. If a restore is undone by swapping the store's files back, a node that was
-not stopped now always makes the leader stand back, where that used to be a matter of chance.
+**Cost.** Up to eight more bytes for each term in a message. A second restore needs a later date than the first. It also made [an undone restore worse](a-node-slept-through-an-undone-restore.md).

@@ -13,7 +13,7 @@ from bondchain.protocol.names import job_number
 from bondchain.schemas.status import Restoration
 
 NOTE = "restored"
-MOST_TERMS_PER_S = 10_000  # With etcd a term is a revision, so each write counts.
+TERMS_PER_RESTORE = 10**9  # With etcd a term is a revision, so each write counts.
 
 
 def last_restoration(ledger: Ledger) -> Restoration | None:
@@ -27,7 +27,12 @@ def terms_before_restore(ledger: Ledger) -> int:
     A restored store counts from 1 again, and the one that it replaces may be lost. So only the date can tell.
     """
     restored = last_restoration(ledger)
-    return int(restored.restored_at * MOST_TERMS_PER_S) if restored else 0
+    return int(restored.restored_at) * TERMS_PER_RESTORE if restored else 0
+
+
+def restore_of(term: int) -> int:
+    """The date of the last restore of the store whose orders have this term, or 0."""
+    return term // TERMS_PER_RESTORE
 
 
 def is_from_a_backup(restored: Restoration | None, job: str) -> bool:

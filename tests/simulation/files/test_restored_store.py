@@ -690,28 +690,51 @@ def test_a_node_that_has_slept_through_a_restore_obeys_the_new_leader(restore_co
             restart(term=100 - 100 * count, restored_at=1.8e9 + count)
 
 
-STANDS_BACK = pytest.mark.xfail(reason="the node has obeyed a higher term", raises=Breach, strict=True)
-
-
-@pytest.mark.parametrize("node", ["stopped", pytest.param("left running", marks=STANDS_BACK)])
+@pytest.mark.parametrize("node", ["stopped", "left running"])
 def test_somebody_leads_once_a_restore_is_undone_by_swapping_the_files_back(node):
     with scene(machine_count=3) as cluster:
-
-        def restart(machines, keys, term):
-            switch_off(cluster, machines)
-            put_in_place(cluster, keys)
-            cluster.store.term = term
-            switch_on(cluster, machines)
-            cluster.world.run_for(60)
-
-        own = cluster.until(cluster.leader).machine.name
-        cluster.world.run_for(10)
-        keys, term, machines = dict(cluster.store.keys), cluster.store.term, list(cluster.machines)
-        record = json.encode(Restoration(1.8e9, 0.0, first_job=1))
-        restart(machines, keys | {note_key(restoration.NOTE): record}, term=0)
-        assert cluster.leader()
-        if node == "left running":
-            machines.remove(max(set(machines) - {own}))
-        restart(machines, keys, term)
+        undo_a_restore(cluster, left_running=["m2"] * (node == "left running"))
         if not cluster.leader():
-            raise Breach("somebody leads", own)
+            raise Breach("somebody leads", node)
+
+
+def test_nor_do_coordinators_pass_the_lead_around_for_the_sake_of_such_a_node():
+    with scene(machine_count=4, coordinator_count=3) as cluster:
+        undo_a_restore(cluster, left_running=["m3"])
+        term = cluster.store.term
+        cluster.world.run_for(60)
+        assert cluster.leader() and cluster.store.term == term
+
+
+def test_but_a_store_stands_back_while_most_machines_have_obeyed_one_that_was_restored_later():
+    with scene(machine_count=3) as cluster:
+        undo_a_restore(cluster, left_running=["m1", "m2"])
+        assert not cluster.leader()
+        switch_off(cluster, ["m1"])
+        switch_on(cluster, ["m1"])
+        cluster.until(cluster.leader)
+
+
+@pytest.mark.xfail(reason="it obeys no lower term until it is restarted", raises=Breach, strict=True)
+def test_a_node_that_was_left_running_serves_again_once_a_restore_is_undone():
+    with scene(machine_count=3) as cluster:
+        undo_a_restore(cluster, left_running=["m2"])
+        if not cluster.leader().core.roster.responsive("n2"):
+            raise Breach("the cluster recovers by itself", "n2")
+
+
+def undo_a_restore(cluster, left_running):
+    def restart(machines, keys, term):
+        switch_off(cluster, machines)
+        put_in_place(cluster, keys)
+        cluster.store.term = term
+        switch_on(cluster, machines)
+        cluster.world.run_for(60)
+
+    cluster.until(cluster.leader)
+    cluster.world.run_for(10)
+    keys, term, machines = dict(cluster.store.keys), cluster.store.term, list(cluster.machines)
+    record = json.encode(Restoration(1.8e9, 0.0, first_job=1))
+    restart(machines, keys | {note_key(restoration.NOTE): record}, term=0)
+    assert cluster.leader()
+    restart([each for each in machines if each not in left_running], keys, term)

@@ -2,6 +2,7 @@
 
     roster.py        which nodes answer, and which may get work
     known_node.py    its entry for one node
+    obeyed_terms.py  whether they have had orders from a later leader
     machines.py      which files are on which machine, and where a copy counts
     declarations.py  what the operator has said about machines
     guests.py        how much memory the reports of guests may take

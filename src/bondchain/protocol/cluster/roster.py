@@ -18,6 +18,7 @@ from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.protocol.cluster.machines import KnownMachine, Machines
+from bondchain.protocol.cluster.obeyed_terms import ObeyedTerms
 from bondchain.protocol.cluster.slowness import (
     AVOID_SLOW_S,
     COMPARED_NODES,
@@ -60,7 +61,7 @@ class Roster:
         self.term = 0  # As orders number it: see `terms_before_restore`. 0 on a follower.
         self.tag = ""  # The term's, for the names that it gives: see names.py.
         self.led_since_s = 0.0  # When the term last changed.
-        self.highest_term = 0  # That any node has had orders from.
+        self._obeyed_terms = ObeyedTerms()
         self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
         self.has_candidates = False  # There are other coordinators, which could lead.
@@ -97,6 +98,16 @@ class Roster:
         for node in self.nodes.values():
             node.answered_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S)
         self.machines.begin_term()
+        self._obeyed_terms.begin_term(term)
+
+    @property
+    def highest_term(self) -> int:
+        """That any node has had orders from, but for those of a restore that has been undone."""
+        return self._obeyed_terms.highest
+
+    def ignores_all_leaders(self, name: str) -> bool:
+        """So it does if it has slept through the undoing of a restore: see obeyed_terms.py."""
+        return name in self.nodes and self.nodes[name].report.echo[0] > self.highest_term
 
     @property
     def is_term_young(self) -> bool:
@@ -156,7 +167,7 @@ class Roster:
         self.machines.describe(identity)
         if report.held_files:
             machine.holding_nodes = {identity.name, *filter(self.responsive, machine.holding_nodes)}
-        self.highest_term = max(self.highest_term, report.echo[0])
+        self._obeyed_terms.hear(identity, report.echo[0])
 
         inventory = report.inventory
         if inventory and machine.keeper == identity and inventory.keeper_epoch == machine.keeper_epoch:
@@ -182,7 +193,7 @@ class Roster:
         def has_answered(machine: str) -> bool:
             keeper = self.machines[machine].keeper if machine in self.machines else None
             node = self.nodes.get(keeper.name) if keeper else None
-            return node is not None and node.report.echo > last_number
+            return node is not None and last_number < node.report.echo < (self.highest_term + 1, 0)
 
         return has_answered
 

@@ -148,7 +148,8 @@ class Handover:
     def hear(self, report: Report) -> None:
         name, echo = report.identity.name, report.pings.get(self.address)
         is_new = name not in self._echoes or echo != self._echoes[name].serial
-        if echo is not None and is_new and name in self._roster.nodes:
+        could_obey = name in self._roster.nodes and not self._roster.ignores_all_leaders(name)
+        if echo is not None and is_new and could_obey:
             self._echoes[name] = _Echo(echo, self._clock.now_s)
         if report.identity.machine == self._machine:
             if report.disk_errors > self._disk_errors.get(name, report.disk_errors):
