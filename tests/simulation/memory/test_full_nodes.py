@@ -1,7 +1,7 @@
 """Nodes whose memory a run can really fill. A run that fits is never failed, and one that cannot is."""
 
 from contextlib import contextmanager
-from itertools import product
+from itertools import pairwise, product
 
 import pytest
 
@@ -73,6 +73,22 @@ def test_a_run_that_fits_no_layout_is_failed():
         cluster.submit_workload(workload(entropies=True), Tuning())
         cluster.until(lambda: cluster.run and cluster.run.phase == "failed")
         assert "every node to itself" in cluster.run.reason
+
+
+@pytest.mark.parametrize("worker_count", [2, 4])
+def test_a_run_gets_the_memory_of_several_workers_though_they_still_count_as_apart(worker_count):
+    """Their links were broken a moment ago, and nothing has tried them since."""
+    with small_nodes(2.6, machine_count=1 + worker_count, grace_s=60.0) as cluster:
+        cluster.world.run_for(3)
+        cluster.only_keep_files("n0")
+        links, workers = cluster.leader().core.roster.links, sorted(cluster.machines)[1:]
+        cluster.world.run_for(3)
+        for one, other in pairwise(workers):
+            links.see_broken(one, other, workers)
+        assert links.are_workers_apart
+        cluster.submit_workload(workload(entropies=True), Tuning(checkpoint_every_s=1000))
+        cluster.until(lambda: cluster.run and cluster.run.phase == "done", within_s=120)
+        assert cluster.run.attempt > 1
 
 
 def let_m1_seem_slow(monkeypatch, when):

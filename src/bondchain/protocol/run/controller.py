@@ -24,7 +24,7 @@ from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
-from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
+from bondchain.protocol.run.eligibility import have_enough_memory, usable_workers
 from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, ShardsToLoad, starting_shards
@@ -171,7 +171,7 @@ class Controller(ABC):
         if reason := self.failure_tracker.why_waiting(run):
             return Stall(reason)
         lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
-        if lacks_nodes and not can_begin_quarantined(run, workers, self.progress.held_bytes):
+        if lacks_nodes and not have_enough_memory(run, workers, self.progress.held_bytes):
             return None  # Other runs have yet to leave some of its nodes.
         if not workers:
             return why_no_node_can_run(run, roster)

@@ -34,7 +34,7 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
         return _present_owners(run, roster) if is_one_being_left else []
     if roster.links.are_workers_apart:
         # Sites stay where they are, since they might not arrive anywhere else.
-        return _present_owners(run, roster) or _of_one_machine(workers, state_bytes)
+        return _present_owners(run, roster) or _of_one_machine(run, workers, state_bytes)
     return workers + _slow_owners(run, workers, roster)
 
 
@@ -110,8 +110,8 @@ def _with_sick_disks(run: Run, workers: list[Worker], roster: Roster) -> list[Wo
     ]
 
 
-def can_begin_quarantined(run: Run, workers: list[Worker], state_bytes: int) -> bool:
-    """Is their memory enough? The rest of the nodes that it was granted can join as they become free."""
+def have_enough_memory(run: Run, workers: list[Worker], state_bytes: int) -> bool:
+    """To begin with, as far as its state and its failures tell."""
     has_threads = sum(worker.threads for worker in workers) >= run.failure_history.least_threads
     return has_threads and room_for_state_bytes(workers) >= state_bytes
 
@@ -132,11 +132,11 @@ def _present_owners(run: Run, roster: Roster) -> list[Worker]:
     return [worker for worker in roster.workers(or_slow=True) if worker.name in owners]
 
 
-def _of_one_machine(workers: list[Worker], state_bytes: int) -> list[Worker]:
-    """Those of the machine with most threads. All of them, if the state needs them."""
+def _of_one_machine(run: Run, workers: list[Worker], state_bytes: int) -> list[Worker]:
+    """Those of the machine with most threads. All of them, if the run is known to need more memory."""
     threads = Counter[str]()
     for worker in workers:
         threads[worker.machine] += worker.threads
     [(machine, _)] = threads.most_common(1)
     own = [worker for worker in workers if worker.machine == machine]
-    return own if room_for_state_bytes(own) >= state_bytes else workers
+    return own if have_enough_memory(run, own, state_bytes) else workers
