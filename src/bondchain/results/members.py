@@ -413,7 +413,7 @@ class ListOutline(Struct, frozen=True):
     large: dict[int, tuple[int, int]]  # The site count and the gate count of each large member.
     result_share: float
     is_one_circuit: bool = False
-    shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows.
+    shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows. One that has a run keeps its place.
     has_shapes: bool = False
 
     @property

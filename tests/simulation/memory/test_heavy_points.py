@@ -1,17 +1,21 @@
 """A point of a sweep that outgrows its node is compiled once, and becomes an ordinary run."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import OutOfMemory
+from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.tasks import Overran, RunMember
 from bondchain.readout.request import Request
 from bondchain.reference.members import MemberRunner
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import ListOutline, decode_list
+from bondchain.results.members import ListOutline, ShotApart, decode_list
 from bondchain.runtime.members import pool
 from bondchain.schemas.submission import Tuning
+from tests.simulation.files.test_adoption import JOBS, Swaps
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import (
@@ -97,6 +101,31 @@ def test_heavy_points_become_runs_and_change_no_bit(cluster, ladder, fault):
             member.result.state_digest,
             member.result.observables,
         )
+
+
+def test_a_restored_sweep_adopts_points_that_had_become_runs_in_another_order(cluster, monkeypatch):
+    def last_first(controller, draft, loss):
+        """As if the later point had been the first to outgrow its node."""
+        spec, listed = draft.run.spec, decode_list(workload.request_bytes)
+        apart = tuple(ShotApart.of(at, listed.members[at], 0) for at in reversed(HEAVY_POINTS))
+        draft.update(spec=replace(spec, outline=replace(spec.outline, shots_apart=apart)))
+        return True
+
+    def results():
+        return {run.spec.inputs.member: told.ledger.saved[run.id].points for run in told.ledger.runs.values()}
+
+    workload, told = sweep_of(members_with(None)), Swaps(cluster)
+    monkeypatch.setitem(JOBS, "a sweep", lambda: workload)
+    told.submit("a sweep")
+    backup = told.back_up()
+    assert not cluster.run.spec.outline.shots_apart
+    with patch.object(BatchController, "_set_apart", last_first):
+        told.finish()
+    assert [each.member for each in cluster.run.spec.outline.shots_apart] == [*reversed(HEAVY_POINTS)]
+    before = results()
+    told.put_back(backup)
+    told.finish()
+    assert results() == before and all(map(before.get, HEAVY_POINTS))
 
 
 def test_a_lost_program_is_not_replaced_by_another(cluster, monkeypatch):

@@ -14,6 +14,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import JobDraft
 from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import input_name
+from bondchain.protocol.leader.adopted_shots import with_compiled
 from bondchain.protocol.leader.binding import arithmetic_of
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.ledger import GivenUp
@@ -52,7 +53,7 @@ class PointPrograms:
                 if point.program:
                     take_back(first, GivenUp(inputs=(name,)), {name: holders}, roster)
                 else:
-                    _note_program(draft, replace(point, program=program))
+                    _note_program(draft, replace(point, program=program), roster)
                     first.save({name: holders})
                 del self._unsaved[point.member]
 
@@ -80,10 +81,10 @@ def points_without_program(draft: JobDraft) -> list[ShotApart]:
     return [each for each in apart if each.is_point and not is_saved(each.program)]
 
 
-def _note_program(draft: JobDraft, point: ShotApart) -> None:
+def _note_program(draft: JobDraft, point: ShotApart, roster: Roster) -> None:
     """In the first run's outline, which the job takes over in the same commit."""
     first = draft.runs[0]
     spec = first.run.spec
     assert spec.outline is not None
-    apart = tuple(point if each.member == point.member else each for each in spec.outline.shots_apart)
+    apart = with_compiled(point, first.run, roster)
     first.update(spec=replace(spec, outline=replace(spec.outline, shots_apart=apart)))
