@@ -219,6 +219,38 @@ def test_five_coordinators_are_cut_to_three_under_a_run(five: Site) -> None:
     site.finish()
 
 
+def test_deleted_jobs_also_come_back_with_more_caps_or_with_the_state_of_another(tmp_path: Path) -> None:
+    def submit(key: str, *more: object) -> tuple[object, ...]:
+        return "submit", bell(tmp_path), "--key", key, *more, *where
+
+    def finish(*command: object) -> str:
+        must("result", run := must(*command), "--wait", *where)
+        return run
+
+    where, file = ("--dir", tmp_path / "cluster"), tmp_path / "store.backup"
+    up = "cluster", "up", *where, "--machines", 2, "--nodes", 2
+    try:
+        must(*up)
+        sources = [finish(*submit(key, "--max-bond", 4, "--keep-state")) for key in ("first", "second")]
+        stage, orphan = (submit(each, "--max-bond", 4, "--start-state", f"run:{each}") for each in sources)
+        runs = [finish(*each) for each in (submit("ladder", "--max-bond", "2,4"), stage, orphan)]
+        must("delete", sources[1], *where)
+        must("store", "backup", file, *where)
+        for run in runs:
+            must("delete", run, *where)
+        eventually(lambda: all(set(runs).isdisjoint(folders) for _, folders, _ in os.walk(where[1])))
+        must("cluster", "down", *where)
+        must("store", "restore", file, *where)
+        must(*up)
+        assert [finish(*submit("ladder", "--max-bond", "2,4,8")), finish(*stage)] == runs[:2]
+        refused = bondchain(*orphan)
+        assert refused.returncode and sources[1] in refused.stderr
+        must("delete", runs[2], *where)
+        must("verify", *where)
+    finally:
+        bondchain("cluster", "down", *where)
+
+
 @pytest.mark.parametrize("caps", ["4", "2,4"])
 def test_a_job_deleted_since_the_backup_is_computed_if_it_is_submitted_again(tmp_path: Path, caps) -> None:
     where, file = ("--dir", tmp_path / "cluster"), tmp_path / "store.backup"

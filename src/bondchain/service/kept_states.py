@@ -22,6 +22,7 @@ from bondchain.mps.basis import Axis, in_users_basis
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
+from bondchain.protocol.cluster.losses import is_deleted_since_backup
 from bondchain.protocol.cluster.reach import out_of_reach
 from bondchain.protocol.files import FetchError, input_name, size_of
 from bondchain.protocol.ledger import Ledger, StatePart
@@ -37,7 +38,7 @@ from bondchain.results.past import Past
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import in_child
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
-from bondchain.schemas.shards import Shard, content_of
+from bondchain.schemas.shards import Shard, content_of, fits_name
 from bondchain.service.assembling import NOT_DONE, Results, sources_of
 
 PORTION_BYTES, PORTIONS_AT_ONCE = 2**28, 4  # So the survey takes about 1 GiB of this machine's disk.
@@ -121,9 +122,32 @@ class KeptStates:
         if given not in (source, short_id(source)) or not copies.keys() >= set(job.input_names):
             return None
         first, *shards = getattr(job.spec.inputs, part)
-        note, encoded = self._read(_note_in, [input_name(name, first.file)])
+        try:
+            note, encoded = self._read(_note_in, [input_name(name, first.file)])
+        except NotLeader:  # The job may have been deleted since a backup: see mending.py.
+            if not (again := self._take_again(user, source, first.file, tuple(shards))):
+                self._check_is_not_deleted(name, source)
+                raise
+            note, encoded = again.note, again.encoded_note
         assert note is not None
         return TakenState(source, note, encoded, tuple(shards), (job.spec.kept_ends or {}).get(part, ""))
+
+    def _take_again(self, user: str, source: str, note: str, shards: tuple[Shard, ...]) -> TakenState | None:
+        """None unless that run still gives these very files."""
+        try:
+            taken = self.take(user, source)
+        except (NotFound, Refused):
+            return None
+        return taken if taken.shards == shards and fits_name(io.BytesIO(taken.encoded_note), note) else None
+
+    def _check_is_not_deleted(self, name: str, source: str) -> None:
+        with self._process.leading() as term:
+            if name in term.ledger.runs and is_deleted_since_backup(self._process.roster, term.ledger, name):
+                raise Refused(
+                    f"no disk has the files of run {name}, which may have been deleted since the backup, and "
+                    f"run {source} does not keep the state that it took.\n"
+                    "  To fix: name a run that keeps its state, and give this job a new key."
+                )
 
     def _survey(
         self, of_result: tuple[str, ...], shards: tuple[str, ...], earlier: Past

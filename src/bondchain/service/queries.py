@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
+from bondchain.protocol.cluster.losses import is_deleted_since_backup
 from bondchain.protocol.cluster.reach import out_of_reach, work_out_of_reach
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune, Ticket
@@ -230,10 +231,13 @@ class Queries:
         return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
 
     def runs_of_command(self, caller: Caller, digest: str) -> list[Summary]:
+        """Its caller takes one of these for a confirmation, which a job without its files must not get."""
+        roster = self._process.roster
         with self._process.leading() as term:
             jobs = map(term.ledger.job, term.ledger.jobs_of(caller.user))
             found = (job.id for job in jobs if job.spec.command_digest == digest and job.phase != "staging")
-            return [_summarise(term.ledger, job, self._process.roster, term.controllers) for job in found]
+            kept = (job for job in found if not is_deleted_since_backup(roster, term.ledger, job))
+            return [_summarise(term.ledger, job, roster, term.controllers) for job in kept]
 
     def out_of_reach(self) -> list[OutOfReach]:
         """It goes through every saved file, so it holds the lock for one job at a time."""

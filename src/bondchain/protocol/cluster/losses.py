@@ -11,8 +11,8 @@ That verdict may be wrong, and nothing here tries to make sure of it: giving_up.
 from collections.abc import Collection, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import DAMAGED, UNREADABLE, is_input, run_of
-from bondchain.protocol.ledger import Ledger, Saved
+from bondchain.protocol.files import DAMAGED, UNREADABLE, input_name, is_input, run_of
+from bondchain.protocol.ledger import Job, Ledger, Saved
 from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import is_from_a_backup, last_restoration
 from bondchain.schemas.shards import content_of
@@ -46,21 +46,31 @@ def is_lost(roster: Roster, name: str, holders: Collection[str]) -> bool:
 def missing_inputs(roster: Roster, ledger: Ledger, job: str) -> list[str]:
     """Those that a repeated submission can replace. Only holders that are all off are taken on trust."""
     machines, copies, entry = roster.machines, ledger.saved[job].copies, ledger.job(job)
-    not_uploaded = entry.spec.kept_contents()
+    not_at_hand = {
+        content
+        for content, source in entry.spec.kept_contents().items()
+        if all(machines.is_guest(copy.machine) for copy in machines.places(input_name(source, content)))
+    }
 
     def is_off(machine: str) -> bool:
         return not (roster.is_term_young or machines.is_listed(machine) or machines.is_listing(machine))
 
-    uploaded = (name for name in entry.input_names if name in copies and content_of(name) not in not_uploaded)
-    return [name for name in uploaded if not (machines.places(name) or all(map(is_off, copies[name])))]
+    at_hand = (name for name in entry.input_names if name in copies and content_of(name) not in not_at_hand)
+    return [name for name in at_hand if not (machines.places(name) or all(map(is_off, copies[name])))]
 
 
 def is_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
-    """So it seems, if a backup has the job as done, and its holders answer and have none of its readings."""
-    machines = roster.machines
-    if ledger.job(job).phase != "done" or not is_from_a_backup(last_restoration(ledger), job):
+    """So it seems, if a backup has the job as done, and its holders answer and have none of its readings.
+
+    It may have been extended since, so the rungs that have ended after the restore do not count.
+    """
+    machines, entry, restored = roster.machines, ledger.job(job), last_restoration(ledger)
+    is_being_extended = isinstance(entry, Job) and entry.phase == "active" and entry.is_being_extended
+    if not (restored and is_from_a_backup(restored, job) and (entry.phase == "done" or is_being_extended)):
         return False
-    saved = [ledger.saved[run.id] for run in ledger.runs_in(job)]
+    runs = ledger.runs_in(job)
+    older = [run for run in runs if run.ended_at is not None and run.ended_at < restored.restored_at]
+    saved = [ledger.saved[run.id] for run in older or runs]
     readings = {name: each.copies[name] for each in saved for name in each.point_files}
     return bool(readings) and all(
         not machines.places(name)
