@@ -13,6 +13,7 @@
 
 **What cannot be fixed by a deletion's rules.** Put back the store, every old disk and every note, and leave the new machines off and out of the file. Each byte in reach is then as it was before they joined, when the same deletion had to erase the job.
 Erasing only what the store's own ledger names does not help, as it names just the circuit and those first points. We weighed copying a whole series to each machine that gets its last point before it is confirmed. Every long series would wait for that, so it was not built.
+A last review before release 0.3.0 found nothing further to try. Any rule that keeps these files also keeps those of the same deletion in a cluster that was never put back, so `delete` would free no room. A delay only moves the loss to machines that stay off for longer.
 
 **Test.** `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` in `tests/simulation/files/test_work_to_adopt.py`, whose case with no sign is expected to fail, and `tests/runtime/test_folder_note.py`.
 
