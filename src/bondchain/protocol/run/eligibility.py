@@ -12,6 +12,7 @@ could not load that checkpoint, so then the sites move to the machines that stay
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import cannot_save, is_sick
@@ -34,7 +35,8 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
         return _present_owners(run, roster) if is_one_being_left else []
     if roster.links.are_workers_apart:
         # Sites stay where they are, since they might not arrive anywhere else.
-        return _present_owners(run, roster) or _of_one_machine(run, workers, state_bytes)
+        are_enough = partial(have_enough_memory, run, state_bytes=state_bytes)
+        return _present_owners(run, roster) or _of_one_machine(workers, are_enough)
     return workers + _slow_owners(run, workers, roster)
 
 
@@ -132,11 +134,11 @@ def _present_owners(run: Run, roster: Roster) -> list[Worker]:
     return [worker for worker in roster.workers(or_slow=True) if worker.name in owners]
 
 
-def _of_one_machine(run: Run, workers: list[Worker], state_bytes: int) -> list[Worker]:
-    """Those of the machine with most threads. All of them, if the run is known to need more memory."""
+def _of_one_machine(workers: list[Worker], are_enough: Callable[[list[Worker]], bool]) -> list[Worker]:
+    """Those of the machine with most threads. All of them, if those are not enough."""
     threads = Counter[str]()
     for worker in workers:
         threads[worker.machine] += worker.threads
     [(machine, _)] = threads.most_common(1)
     own = [worker for worker in workers if worker.machine == machine]
-    return own if have_enough_memory(run, own, state_bytes) else workers
+    return own if are_enough(own) else workers
