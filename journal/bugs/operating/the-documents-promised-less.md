@@ -34,7 +34,7 @@
 | Five minutes of unsaved work became a warning | Open | P6, P107: long readings, and moving hot spots |
 | "Soon on a third" machine | Corrected | The README has the 128 MiB of P85 |
 | A short notice costs work | Open | P66, P70. It is newly listed |
-| A drained disk may hold a SQLite store | Open | P66. It is newly listed |
+| A drained disk may hold a SQLite store | Mended | [It no longer says `DRAINED`](a-drained-disk-held-the-only-store.md). Most of etcd's disks still can at once (P66) |
 | Some recoveries need an operator, and nothing restarts a one-host cluster | Limit | Those follow the loss of every copy, or of every process. What else breaks P45 is listed |
 | A harmful run may never end, or cost two more restarts | Limit | Without proof it cannot be told from a healthy run, which P116 forbids to fail |
 | A restore sent runs to gate 0, and deleting under it erased a newer result | Mended | Runs adopt, and such files stay as strays. The cases that remain are listed (P73, P73a) |
@@ -76,6 +76,6 @@
 **One more had come since.** P11 lets an earlier leader's files go a day after their job. [A reading now stays until an operator prunes](../backups/an-older-store-erased-what-it-had-overtaken.md), as it may be another store's result. P11 is marked for that.
 
 **Tests.** `tests/test_layout.py` holds the marks against the README. New expected failures show the reading that stays, the parser under Landlock alone, and the routes of 0.1.
-The short notice, Ctrl-C, the SQLite store on a drained disk, ZFS and btrfs, keys among the packages, and the status after five minutes have none.
+The short notice, Ctrl-C, ZFS and btrfs, keys among the packages, and the status after five minutes have none.
 
 **Cost.** No code changed. More promises are marked.

@@ -14,7 +14,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
 from bondchain.schemas.answers import Token
-from bondchain.schemas.status import MachineStatus
+from bondchain.schemas.status import HOLDS_THE_STORE, MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
@@ -94,6 +94,11 @@ def drain(
                     f"{name} is drained. Wipe only a disk on which you see the file DRAINED.", file=sys.stderr
                 )
             return
+        if found.why_not_drained == HOLDS_THE_STORE:
+            raise BadInput(
+                f"{name} is not drained: {HOLDS_THE_STORE}.",
+                "keep its disk, or move the store first: see docs/operating/store.md.",
+            )
         if found.why_not_drained:
             raise BadInput(
                 f"{name} is not drained: {found.why_not_drained}.",

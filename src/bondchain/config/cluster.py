@@ -189,6 +189,12 @@ class Config(_Section, frozen=True, kw_only=True):
     def sqlite_path(self) -> Path:
         return self.coordinators[0].data_dir / "store.sqlite"
 
+    @property
+    def store_machines(self) -> tuple[str, ...]:
+        """The machine of each folder that has a copy of the store."""
+        holders = self.coordinators if self.store == "etcd" else self.coordinators[:1]
+        return tuple(each.machine for each in holders)
+
     def api_url(self, coordinator: CoordinatorConfig) -> str:
         scheme = "https" if self.api_needs_tls else "http"
         return f"{scheme}://{host_port(coordinator.host, coordinator.api_port)}"

@@ -158,6 +158,7 @@ class CoordinatorProcess:
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
+        self.roster.store_machines = config.store_machines
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         # It is entered and left under `lock`, with nothing but one tick in between.
         self.around_tick: Callable[[], AbstractContextManager[None]] = nullcontext

@@ -15,6 +15,8 @@ WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
 OwnersWord = Literal["new_arithmetic", "new_program"]  # See protocol/leader/binding.py.
 SavedPart = Literal["result", "kept state", "circuit", "readings", "checkpoint"]
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
+# The one `why_not_drained` that says that the drain has done all it can.
+HOLDS_THE_STORE = "all its files have been read on two other disks, but it holds the cluster's store"
 
 
 class Process(Struct, frozen=True):

@@ -64,6 +64,7 @@ class Roster:
         self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
         self.has_candidates = False  # There are other coordinators, which could lead.
+        self.store_machines: tuple[str, ...] = ()  # That of the SQLite file, or of each of etcd's members.
         self.is_outreached = False  # One of them has just posted that it reaches more nodes than we do.
         self.store_room = StoreRoom()
         self.store_idle_s = math.inf  # When the leader last had no commit under way.

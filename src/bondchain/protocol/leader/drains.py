@@ -16,6 +16,9 @@ or the disk has moved, and the leader declares the machine `draining`. If the le
 machine is not declared, the operator has said `machine serve` since, and only then is the file removed.
 That word is spent once the machine lists a disk without the file: the ledger forgets the id, so a drained
 disk that is put back later is still drained.
+
+A drain does not move the store. So a disk whose loss would be the store's stops short of the third step, and
+loses the file if it has one from before it got the store.
 """
 
 from msgspec.structs import replace
@@ -29,7 +32,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, folder_of, run_of
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.protocol.restoration import last_restoration
-from bondchain.schemas.status import MachineState, MachineStatus
+from bondchain.schemas.status import HOLDS_THE_STORE, MachineState, MachineStatus
 
 PATIENCE_GRACE_PERIODS = 2  # An obstacle is told of after so long. Repairs begin only after the first.
 SEARCH_EVERY_S = 1.0  # For saved files that lack a copy. A search goes through all of them.
@@ -80,7 +83,14 @@ class Drain:
         """Why waiting may not end the drain. It is empty until that has lasted."""
         lasted_s = self._roster.clock.waited_s(self._obstacle_since_s)
         has_lasted = lasted_s >= PATIENCE_GRACE_PERIODS * self._roster.grace_s
-        return self._obstacle if has_lasted or self._obstacle == IS_FOREIGN else ""
+        return self._obstacle if has_lasted or self._obstacle in (IS_FOREIGN, HOLDS_THE_STORE) else ""
+
+    @property
+    def holds_the_store(self) -> bool:
+        """The SQLite file, or most of etcd's members. A guest's disk is never said to be free for wiping."""
+        machines, holders = self._roster.machines, self._roster.store_machines
+        own_count = sum(machines.share_a_disk(self._name, each) for each in holders)
+        return 2 * own_count > len(holders) and not machines.is_guest(self._name)
 
     @property
     def why_it_may_hide_files(self) -> str:
@@ -137,7 +147,7 @@ class Drain:
             return IS_FOREIGN if machine and machine.is_foreign else IS_OUT_OF_SIGHT
         if machine.guest or machine.drain_id:
             self.evacuation = None
-            return self.why_it_may_hide_files
+            return self.why_it_may_hide_files or (HOLDS_THE_STORE if self.holds_the_store else "")
         evacuation = self.evacuation or Evacuation(name, roster, self._ledger, Receivers(roster))
         self.evacuation = evacuation
         evacuation.find_targets()
@@ -159,6 +169,8 @@ class Drain:
                 roster, self._ledger, name
             )
             return LACKS_A_FILE if is_lacking else ""
+        if self.holds_the_store:
+            return HOLDS_THE_STORE
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
 
@@ -212,7 +224,9 @@ class Drains:
                 machines[name].drain_to_record = drain.id
                 self._may_be_writing.add(name)
         for name, drain_id in cluster.drain_ids.items():
-            if name in machines and machines[name].drain_id == drain_id and name not in cluster.machines:
+            holds_the_store = name in self.by_machine and self.by_machine[name].holds_the_store
+            is_void = holds_the_store or name not in cluster.machines
+            if is_void and name in machines and machines[name].drain_id == drain_id:
                 machines[name].drain_to_end = drain_id
 
     def changes(self) -> Changes:
@@ -250,7 +264,8 @@ class Drains:
         left, says_drained = (status.copy_count or 0) + drain.files_left, self._says_drained(status.name)
         if says_drained and not (left or status.guest):
             left = self._count_last_copies(status.name)
-        is_drained = says_drained and is_idle and not (left or drain.why_it_may_hide_files)
+        is_done = says_drained and is_idle and not left
+        is_drained = is_done and not (drain.why_it_may_hide_files or drain.holds_the_store)
         return replace(status, copy_count=left, drained=is_drained, why_not_drained=drain.obstacle)
 
     def _is_spent(self, name: str) -> bool:
