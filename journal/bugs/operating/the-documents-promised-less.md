@@ -39,7 +39,7 @@
 | A harmful run may never end, or cost two more restarts | Limit | Without proof it cannot be told from a healthy run, which P116 forbids to fail |
 | A restore sent runs to gate 0, and deleting under it erased a newer result | Mended | Runs adopt, and such files stay as strays. The cases that remain are listed (P73, P73a) |
 | A full store deletes nothing on ZFS or btrfs | Open | P73b. It is newly listed |
-| The parser's confinement needs seccomp | Open | A host with neither it nor Landlock now refuses uploads. Landlock alone, and keys among the packages, are newly listed (P91, P91a) |
+| The parser's confinement needs seccomp | Open | A host with neither it nor Landlock now refuses uploads. So does [one with keys among the packages](keys-among-the-packages-were-readable.md). Landlock alone is newly listed (P91a) |
 | Guests could pass for each other | Mended | Each has a key of its own |
 | Some checkpoints cannot be saved as a state | Open | P94 |
 | A shot depends on more than its seed and number | Open | P24 |
@@ -76,6 +76,6 @@
 **One more had come since.** P11 lets an earlier leader's files go a day after their job. [A reading now stays until an operator prunes](../backups/an-older-store-erased-what-it-had-overtaken.md), as it may be another store's result. P11 is marked for that.
 
 **Tests.** `tests/test_layout.py` holds the marks against the README. New expected failures show the reading that stays, the parser under Landlock alone, and the routes of 0.1.
-The short notice, Ctrl-C, ZFS and btrfs, keys among the packages, and the status after five minutes have none.
+The short notice, Ctrl-C, ZFS and btrfs, and the status after five minutes have none.
 
 **Cost.** No code changed. More promises are marked.

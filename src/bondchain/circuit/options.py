@@ -118,6 +118,7 @@ class CompileLimits(Struct, frozen=True, kw_only=True):
     memory_bytes: int = 12 * 2**30
     file_bytes: int | None = None  # The largest file that it may write.
     folder: bytes | None = None  # If given, it can reach no files but those in it: see confinement.py.
+    keys_dir: bytes = b""  # It checks that no key in there is left in its reach.
     is_trusted: bool = False  # Its sender has the keys anyway, so a host that cannot confine it may go on.
 
     def memory_bytes_on(self, host_bytes: int) -> int:

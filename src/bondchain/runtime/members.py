@@ -57,11 +57,11 @@ class WorkerDied(Exception):
 
 
 class _WorkerProcess:
-    def __init__(self, is_trusted: bool) -> None:
+    def __init__(self, is_trusted: bool, keys_dir: bytes) -> None:
         self.child = children.start(children.MEMBER_WORKER)
         ours, theirs = children.socket_pair()
         with theirs, suppress(ConnectionError):  # Its death will show when its reply is read.
-            socket.send_fds(self.child.control, [bytes([is_trusted])], [theirs.fileno()])
+            socket.send_fds(self.child.control, [bytes([is_trusted]) + keys_dir], [theirs.fileno()])
         self.connection = Connection(ours.detach())
         self._cpu_clock, self._cpu_s = ctypes.c_int(), 0.0
         ctypes.CDLL(None).clock_getcpuclockid(self.child.process.pid, ctypes.byref(self._cpu_clock))
@@ -143,6 +143,7 @@ class MemberPool:
     def __init__(self) -> None:
         self.is_wanted = False  # A node also wants it for members that need no compiling.
         self.is_trusted = True  # Its members may run even if this host cannot confine them.
+        self.keys_dir = b""  # They count as unconfined if they can read a key in there.
         self.disown()
 
     def disown(self) -> None:
@@ -295,7 +296,7 @@ class MemberPool:
             if worker.child.process.poll() is None:
                 return worker
             self._end(worker)
-        worker = _WorkerProcess(self.is_trusted)
+        worker = _WorkerProcess(self.is_trusted, self.keys_dir)
         with self._lock:
             self._all.add(worker)
         return worker

@@ -142,6 +142,7 @@ class NodeProcess:
         pool.is_wanted = True
         # A coordinator that cannot confine an upload takes none but the operator's.
         pool.is_trusted = all(each.host == machine.host for each in config.coordinators)
+        pool.keys_dir = bytes(config.keys_dir.absolute())
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._free_memory_at_s = math.inf
         self._has_given_up = False  # On being relieved, under notice.

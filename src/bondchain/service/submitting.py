@@ -295,6 +295,7 @@ class Submissions:
             # A small circuit can unfold into gigabytes, which are copied once.
             file_bytes=shutil.disk_usage(upload.folder).free // 2,
             folder=bytes(upload.folder.absolute()),
+            keys_dir=bytes(self._process.config.keys_dir.absolute()),
             is_trusted=caller is OPERATOR,
         )
         services = self._process.disk, self._compilers, self._kept_states

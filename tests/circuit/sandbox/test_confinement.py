@@ -243,3 +243,55 @@ def test_a_worker_that_cannot_confine_itself_runs_no_strangers_member():
     )
     done = subprocess.run([*WITHOUT_EITHER, sys.executable, "-Pc", script], capture_output=True, text=True)
     assert "neither Landlock nor seccomp" in done.stderr
+
+
+def test_a_cluster_whose_keys_lie_among_packages_takes_only_its_owners_uploads(kernel, tmp_path):
+    (packages := tmp_path / "packages").mkdir()
+    (packages / "module-1.dist-info").mkdir()
+    environment = os.environ | {"PYTHONPATH": str(packages)}
+
+    def command(*words):
+        words = [*kernel, BONDCHAIN, *words, "--dir", packages / "cluster"]
+        return subprocess.run(words, env=environment, check=True, capture_output=True, text=True).stdout
+
+    command("cluster", "up", "--nodes", "1")
+    try:
+        command("result", command("submit", bell(tmp_path), "--max-bond", "4").strip(), "--wait")
+        user = Cluster(tmp_path, load_config(packages / "cluster")).user()
+        with pytest.raises(BadInput, match="keys among Python's packages"):
+            user.client.submit(bell(tmp_path), submission())
+    finally:
+        command("cluster", "down")
+
+
+@pytest.mark.parametrize(
+    ("keys", "target", "is_refused"),
+    [
+        ("package/keys", "package/keys", True),
+        ("keys", "package/keys", True),
+        ("keys", "keys", False),
+        ("package/keys", "keys", False),
+        (".", ".", False),
+    ],
+)
+def test_a_worker_runs_a_strangers_member_unless_it_can_read_a_key(
+    kernel, tmp_path, keys, target, is_refused
+):
+    """`target` is where the key really lies. Only the package is readable, though Python's path has both."""
+    for folder in "package/keys", "keys":
+        (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / "package/__init__.py").touch()
+    (tmp_path / target / "machine-a.pem").touch()
+    if keys != target:
+        (tmp_path / keys / "machine-a.pem").symlink_to(tmp_path / target / "machine-a.pem")
+    script = (
+        "from bondchain.runtime.members import ListedCircuit, Truncation, pool\n"
+        f"pool.is_trusted, pool.keys_dir = False, {bytes(tmp_path / keys)!r}\n"
+        "pool.run(ListedCircuit('any', None, None, b''), Truncation(2))"
+    )
+    command, environment = (
+        [*kernel, sys.executable, "-Pc", script],
+        os.environ | {"PYTHONPATH": str(tmp_path)},
+    )
+    done = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert ("keys among Python's packages" in done.stderr) == is_refused

@@ -45,7 +45,7 @@ class Pair:
         self.served = queue.SimpleQueue()  # It gets an item whenever the follower has finished with a call.
         system = FileSystem(folder / "follower")
         own = Mock(scratch_folder="incoming", file_system=system, disk=Disk(system), disk_root=system.root)
-        own.config.limits = UserLimits()
+        own.config.limits, own.config.keys_dir = UserLimits(), folder / "keys"
         serve = followers.CompileService(own).serve
         listener.start({followers.SERVICE: lambda stream: self.served.put(serve(stream))})
 
@@ -103,6 +103,13 @@ def test_a_followers_confined_child_gives_the_leaders_own_bytes(pair, confined_t
     assert confined_to == ["follower", "here"]
     pair.served.get()
     assert not list((pair.folder / "follower" / "incoming").iterdir())
+
+
+def test_a_follower_whose_child_can_read_its_keys_leaves_the_task_to_the_leader(pair, confined_to):
+    (pair.folder / "keys").mkdir()
+    (pair.folder / "keys" / "api.key").symlink_to(os.__file__)
+    pair.compilers.do(CIRCUIT, *pair.upload("leader", LAB), Written)
+    assert confined_to == ["follower", "leader"]
 
 
 def test_a_bad_circuit_is_read_only_once(pair, confined_to):

@@ -28,17 +28,16 @@ _REMOVE_FILE, _MAKE_FILE, _TRUNCATE = 1 << 5, 1 << 8, 1 << 14
 _LIBRARY_PATHS = "/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/etc/ld.so.cache"
 _PROCESS_PATHS = "/proc/self", "/proc/meminfo", "/proc/cpuinfo", "/proc/stat"
 _SYSTEM_PATHS = *_LIBRARY_PATHS, *_PROCESS_PATHS, "/dev/urandom", "/sys/fs/cgroup", "/sys/devices/system/cpu"
+_KEY_SUFFIXES = ".key", ".pem", ".token"  # Of the secrets in config/keys.py.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Unconfined(Exception):
-    """This host cannot keep a process from any file."""
+    """This host cannot keep a process from the keys."""
 
     def __str__(self) -> str:
-        return (
-            "a host of the cluster has neither Landlock nor seccomp, so it cannot keep uploads from its keys"
-        )
+        return f"a host of the cluster has {self.args[0]}, so it cannot keep uploads from its keys"
 
 
 def landlock_version() -> int:
@@ -46,12 +45,14 @@ def landlock_version() -> int:
     return max(0, int(_libc.syscall(_CREATE_RULESET, None, ctypes.c_size_t(0), _ASK_VERSION)))
 
 
-def confine_to(folder: Path | None) -> None:
+def confine_to(folder: Path | None, keys_dir: bytes = b"") -> None:
     """From now on this thread can read and write plain files in `folder`, read our code, and nothing else.
 
     It cannot make links, through which its parent could be led to read a secret for it.
-    Raises Unconfined. The process can then go on, if it trusts its input.
+    Raises Unconfined, also if a key in `keys_dir` can still be read. The process can then go on, if it trusts
+    its input.
     """
+    keys = _keys_in(keys_dir)
     _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
     if folder:
         tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
@@ -63,7 +64,23 @@ def confine_to(folder: Path | None) -> None:
         start_broker(_readable_paths(), folder)
     has_filter = bool(instructions) and _install_filter(instructions)
     if not (version or has_filter):
-        raise Unconfined
+        raise Unconfined("neither Landlock nor seccomp")
+    if any(map(_can_open, keys)):
+        raise Unconfined("its keys among Python's packages or the system's libraries")
+
+
+def _keys_in(keys_dir: bytes) -> list[Path]:
+    with suppress(OSError):
+        paths = Path(os.fsdecode(keys_dir)).iterdir() if keys_dir else ()
+        return [path for path in paths if path.suffix in _KEY_SUFFIXES]
+    return []
+
+
+def _can_open(path: Path) -> bool:
+    with suppress(OSError):
+        os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+        return True
+    return False
 
 
 def _readable_paths() -> Iterator[Path]:

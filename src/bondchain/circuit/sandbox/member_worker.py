@@ -41,6 +41,7 @@ KEPT_BYTES = 2**25  # If more is in use after a turn, what has been freed is giv
 # The limit on address space stops a single step that takes far too much. It is looser than the turn's own
 # limit, because libraries set aside space that they never use, and some would rather crash than do without.
 SPARE_ADDRESS_BYTES = 2**28
+LONGEST_GREETING_BYTES = 2**13  # A flag and a path, which has at most 4096.
 
 _runner_for = lru_cache(maxsize=1)(MemberRunner)
 _compiled = lru_cache(maxsize=1)(with_program)  # A point's next turn often comes to the same worker.
@@ -48,7 +49,7 @@ _compiled = lru_cache(maxsize=1)(with_program)  # A point's next turn often come
 
 def main() -> None:
     control = socket.socket(fileno=0)
-    is_trusted, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+    greeting, descriptors, _, _ = socket.recv_fds(control, LONGEST_GREETING_BYTES, 1)
     if not descriptors:  # The node has died already.
         return
     parent, arithmetic = (
@@ -56,11 +57,11 @@ def main() -> None:
         own_arithmetic(Scope.COMPILER),
     )  # While files are in reach.
     limits, start_shards = _Limits(parent), tuple[bytes, ...]()
-    refusal = None
+    is_trusted, keys_dir, refusal = greeting[0], greeting[1:], None
     try:
-        confine_to(None)
+        confine_to(None, b"" if is_trusted else keys_dir)
     except Unconfined as error:  # The machine's fault, so it is told as ours, and the run goes elsewhere.
-        refusal = None if is_trusted[0] else WorkerReply(failure=("bug", str(error)))
+        refusal = None if is_trusted else WorkerReply(failure=("bug", str(error)))
     # By default a worker would take the core of the parent that wakes it, while others wait for their work.
     with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

@@ -194,7 +194,7 @@ def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
     if reply.refusal:
         raise BadInput(reply.refusal)
     if reply.unconfined:
-        fix = "ask the operator for a kernel with either. Until then only the operator's key can submit here."
+        fix = "ask the operator to mend that. Until then only the operator's key can submit here."
         raise CompilerGaveOut(f"{name} was not read: {reply.unconfined}.", fix)
     if reply.os_error:
         raise OSError(*reply.os_error, str(out))

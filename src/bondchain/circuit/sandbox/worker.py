@@ -181,7 +181,7 @@ def _serve(caller: socket.socket, lifeline: socket.socket) -> None:
     try:
         if limits.folder is not None:
             with suppress(Unconfined) if limits.is_trusted else nullcontext():
-                confine_to(Path(os.fsdecode(limits.folder)))
+                confine_to(Path(os.fsdecode(limits.folder)), b"" if limits.is_trusted else limits.keys_dir)
         reply = Reply(TASKS[task](*arguments))
     except Unconfined as error:
         reply = Reply(unconfined=str(error))

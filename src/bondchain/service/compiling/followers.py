@@ -200,8 +200,10 @@ class CompileService:
                 raise _Abandoned(str(error)) from None
 
         while_waiting.set(say_still_working)
+        keys_dir = bytes(self._process.config.keys_dir.absolute())
+        limits = replace(order.limits, file_bytes=file_bytes, folder=bytes(folder), keys_dir=keys_dir)
         try:
-            answer = task.run(paths, replace(order.limits, file_bytes=file_bytes, folder=bytes(folder)))
+            answer = task.run(paths, limits)
         except CompilerGaveOut:  # This host may be the cause, so the leader must see for itself.
             raise
         except BadInput as refusal:
