@@ -178,3 +178,17 @@ def test_a_copy_that_differs_from_the_quorums_is_not_confirmed(monkeypatch):
     follower.store.agreed = follower.store.own
     follower.live(1, [])
     assert follower.honours_ada()
+
+
+@pytest.mark.xfail(reason="it cannot rule out a revocation", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("seconds", "hearing"), [(310, ALL), (10, ALL[:3])], ids=["for long", "few are heard"]
+)
+def test_a_researcher_gets_a_stale_status_whenever_there_is_no_quorum(monkeypatch, seconds, hearing):
+    """Tests above require the refusal, as the price of revocations that hold. A fix must keep those."""
+    follower = Follower(monkeypatch)
+    follower.store.agreed = follower.store.own
+    follower.live(10, ALL)
+    follower.store.agreed = None
+    follower.live(seconds, hearing)
+    assert follower.honours_ada()

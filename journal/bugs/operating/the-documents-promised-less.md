@@ -76,6 +76,12 @@
 **One more had come since.** P11 lets an earlier leader's files go a day after their job. [A reading now stays until an operator prunes](../backups/an-older-store-erased-what-it-had-overtaken.md), as it may be another store's result. P11 is marked for that.
 
 **Tests.** `tests/test_layout.py` holds the marks against the README. New expected failures show the reading that stays, the parser under Landlock alone, and the routes of 0.1.
-The short notice, Ctrl-C, ZFS and btrfs, and the status after five minutes have none.
+Three more were reproduced later, each beside a control that passes, and none on real processes:
+
+| Bug | Expected failure | Why it stays open |
+|---|---|---|
+| A notice, or Ctrl-C's 120 s, ends before the checkpoint | `tests/simulation/test_short_notice.py`, with slow disks | A notice's end is not ours to move. Ctrl-C could wait while bytes are being written, but must still end if a disk hangs |
+| No status for researchers after five minutes without a quorum | `tests/service/test_tokens.py` | The limit is what makes a refused revocation hold in the end, and other tests there require it |
+| A full disk that copies on write | `tests/runtime/store/test_sqlite.py`. Its mock refuses every write, where the control allows those within the largest file's size. Neither ZFS nor btrfs was tried | Deleting needs a commit, and that needs room which nobody else can take |
 
 **Cost.** No code changed. More promises are marked.

@@ -175,3 +175,31 @@ def test_it_opens_where_connect_takes_only_keywords_as_in_python_3_15(tmp_path, 
     store.commit(store.lead("c0"), {"key": b"kept"})
     store.close()
     assert peek(tmp_path / "store", "") == {"key": b"kept"}
+
+
+# The disk is a mock: no write may go beyond some offset. On a full disk that copies on write, that is 0.
+DELETER_ON_A_FULL_DISK = """
+import pathlib, resource, sys
+from bondchain.runtime.store.sqlite import SqliteStore
+from bondchain.runtime.store.store import StoreError
+store = SqliteStore(path := pathlib.Path(sys.argv[1]), lease_s=3600)
+term = store.lead("first")
+store.commit(term, {"run": bytes(2**16)})
+limit_bytes = 0 if sys.argv[2] == "True" else max(each.stat().st_size for each in path.parent.iterdir())
+resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limit_bytes))
+try:
+    store.commit(term, {"run": None})
+except StoreError as error:
+    if "is full" not in str(error):
+        raise
+print(list(store.read("run")))
+"""
+CANNOT_OVERWRITE = pytest.mark.xfail(
+    reason="once the reserve is spent, the store can only overwrite", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("copies_on_write", [False, pytest.param(True, marks=CANNOT_OVERWRITE)])
+def test_it_deletes_on_a_full_disk_with_no_reserve_left(tmp_path: Path, copies_on_write: bool) -> None:
+    command = [sys.executable, "-c", DELETER_ON_A_FULL_DISK, tmp_path / "store", str(copies_on_write)]
+    assert subprocess.check_output(command, text=True) == "[]\n"
