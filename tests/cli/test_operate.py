@@ -62,8 +62,8 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         assert "no machine m9" in say("machine", "drain", "m9", "--dir", folder, code=2)
         say("machine", "serve", "m1", "--dir", folder)
         eventually(lambda: not (folder / "machines/m1/DRAINED").exists())
-        assert "holds the cluster's store" in say("machine", "drain", "m0", "--wait", "--dir", folder, code=2)
-        assert state_of("m0") == "draining" and not (folder / "machines/m0/DRAINED").exists()
+        say("machine", "drain", "m0", "--wait", "--dir", folder)
+        assert (folder / "machines/m0/DRAINED").exists()  # On one host, the store's folder is a disk apart.
         say("machine", "serve", "m0", "--dir", folder)
         assert "no coordinator would be left" in say("machine", "revoke", "m0", "--dir", folder, code=2)
         say("machine", "revoke", "m2", "--dir", folder)

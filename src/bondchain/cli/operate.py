@@ -76,7 +76,7 @@ def list_machines(client: Connected, as_json: AsJson = False) -> None:
 @machine.command()
 def drain(
     name: MachineName,
-    wait: Annotated[bool, Option("--wait", help="Return once its disk says DRAINED.")] = False,
+    wait: Annotated[bool, Option("--wait", help="Return once its files are safe elsewhere.")] = False,
     folder: Folder = None,
     config_file: ConfigFile = None,
 ) -> None:
@@ -95,10 +95,8 @@ def drain(
                 )
             return
         if found.why_not_drained == HOLDS_THE_STORE:
-            raise BadInput(
-                f"{name} is not drained: {HOLDS_THE_STORE}.",
-                "keep its disk, or move the store first: see docs/operating/store.md.",
-            )
+            print(f"{name} will not say DRAINED: {HOLDS_THE_STORE}. Keep its disk.", file=sys.stderr)
+            return
         if found.why_not_drained:
             raise BadInput(
                 f"{name} is not drained: {found.why_not_drained}.",

@@ -191,7 +191,9 @@ class Config(_Section, frozen=True, kw_only=True):
 
     @property
     def store_machines(self) -> tuple[str, ...]:
-        """The machine of each folder that has a copy of the store."""
+        """The machine of each copy of the store. None on one host, where each folder counts as a disk."""
+        if not self.api_needs_tls and len({each.host for each in self.machines}) == 1:
+            return ()
         holders = self.coordinators if self.store == "etcd" else self.coordinators[:1]
         return tuple(each.machine for each in holders)
 
