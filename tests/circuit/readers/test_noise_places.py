@@ -1,5 +1,7 @@
 """Which operations get a model's noise. Each error flips for sure, so it shows in the one state."""
 
+import io
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qpy
@@ -11,6 +13,7 @@ import bondchain
 from bondchain.circuit.dynamic.noise import as_json
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import QASM2, QASM3, compiled, state_of
+from tests.versions.marks import with_new_qiskit
 
 PYTKET, BRAKET = QASM2.replace("qelib1", "hqslib1"), "OPENQASM 3.0; qubit[4] q;"
 WITH_CLASSICAL = PYTKET + "if(c[0]==0) "
@@ -210,6 +213,14 @@ def test_a_file_that_cannot_tell_a_block_from_such_an_inverse_is_refused_if_it_m
     assert bondchain.run(path, 4, noise_model=flips(["y"])).state_digest
 
 
+@pytest.mark.parametrize("is_loaded_by_the_user", [False, True])
+def test_so_is_a_file_with_the_librarys_inverse(is_loaded_by_the_user):
+    saved = as_qpy(after_sx(gates.QFTGate(3).inverse()))
+    source = qpy.load(io.BytesIO(saved))[0] if is_loaded_by_the_user else saved
+    with pytest.raises(bondchain.BadInput, match="does not say whether"):
+        state(source, flips(["h"]))
+
+
 @pytest.mark.parametrize(
     "made",
     [QuantumCircuit.to_gate, lambda body: body.to_gate().inverse(), lambda body: body.inverse().to_gate()],
@@ -287,10 +298,10 @@ def test_a_controlled_phase_gets_the_noise_of_the_gate_that_it_is(call, same):
         lambda: gates.PiecewisePolynomialPauliRotationsGate(2, [0, 2], [[1], [2]]),
         lambda: gates.PolynomialPauliRotationsGate(2, [1, 2]),
         lambda: gates.QuadraticFormGate(2, [[1]], [1]),
-        lambda: gates.UniformSuperpositionGate(3),
+        with_new_qiskit(lambda: gates.UniformSuperpositionGate(3), reason="does not export it"),
         lambda: gates.PhaseOracleGate("a & b"),
         lambda: gates.BitFlipOracleGate("a ^ b"),
-        lambda: gates.MultiplierGate(2, 3),
+        with_new_qiskit(lambda: gates.MultiplierGate(2, 3), reason="defines it on a qubit too many"),
     ],
 )
 def test_an_inverse_that_has_lost_its_arguments_is_one_gate_but_a_block_by_its_name_is_not(make):

@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,7 @@ from qiskit.circuit.library import Initialize, StatePreparation
 
 from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number, power_of_numbers
 from bondchain.circuit.readers.gates import choices
-from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
+from bondchain.circuit.readers.gates.formulas import IS_QISKIT_OLD, QISKIT_VERSION
 from bondchain.circuit.refusals import Refusal
 
 _MEASUREMENT_UNDER_IF = re.compile(r"\bif\s*\([^()]*\)\s*measure\b[^;>]*>\s*(\w+)\s*(\[)?")
@@ -65,7 +66,25 @@ def check_qpy(data: bytes) -> None:
 
 def check_integer_states(circuits: list[QuantumCircuit], data: bytes) -> None:
     """Qiskit's loader makes 2^32 - 1 of any larger integer that stands for a state."""
-    waiting: list[Any] = [*circuits] if b"Initialize" in data or b"StatePreparation" in data else []
+    for part in _parts(circuits) if b"Initialize" in data or b"StatePreparation" in data else ():
+        is_wide_state = isinstance(part, Initialize | StatePreparation) and part.num_qubits > 32
+        if is_wide_state and len(part.params) == 1 and _may_have_changed(part.params[0]):
+            raise Refusal(
+                "the file gives a state by a large integer, which Qiskit reads back from QPY as another.",
+                'give the state by a label, such as "1000", or pass the QuantumCircuit itself.',
+            )
+
+
+def forget_names_of_inverses(circuits: list[QuantumCircuit], data: bytes) -> None:
+    """As the newer loader does. Older ones restore half of what inverses.py goes by, which misleads it."""
+    for part in _parts(circuits) if IS_QISKIT_OLD and b"_dg" in data else ():
+        if type(part) is qk.Gate and part.name.endswith("_dg") and part.definition is not None:
+            part.definition.name = "unnamed"
+
+
+def _parts(circuits: list[QuantumCircuit]) -> Iterator[Any]:
+    """Each operation that is not standard, at any depth, once. No definition is computed."""
+    waiting: list[Any] = [*circuits]
     seen: dict[int, object] = {}  # Each part is kept so that its id is too.
     while waiting:
         if (part := waiting.pop()) is None or id(part) in seen:
@@ -73,14 +92,10 @@ def check_integer_states(circuits: list[QuantumCircuit], data: bytes) -> None:
         seen[id(part)] = part
         if isinstance(part, QuantumCircuit):
             waiting += [item.operation for item in part.data if not item.is_standard_gate()]
-        elif not isinstance(part, Initialize | StatePreparation):
+        else:
+            yield part
             waiting += getattr(part, "blocks", ())
             waiting += [getattr(part, name, None) for name in ("base_op", "base_gate", "_definition")]
-        elif part.num_qubits > 32 and len(part.params) == 1 and _may_have_changed(part.params[0]):
-            raise Refusal(
-                "the file gives a state by a large integer, which Qiskit reads back from QPY as another.",
-                'give the state by a label, such as "1000", or pass the QuantumCircuit itself.',
-            )
 
 
 def with_annotated_parameters(circuit: QuantumCircuit) -> QuantumCircuit:

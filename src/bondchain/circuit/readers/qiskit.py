@@ -72,6 +72,7 @@ def load_qpy_list(data: bytes) -> list[QuantumCircuit]:
     circuits: list[QuantumCircuit] = guarded(lambda: qpy.load(io.BytesIO(data)), fix)
     mending.check_qpy(data)
     mending.check_integer_states(circuits, data)
+    mending.forget_names_of_inverses(circuits, data)
     if b"annotated" in data:
         circuits = guarded(lambda: list(map(mending.with_annotated_parameters, circuits)), fix)
     for circuit in circuits:

@@ -13,6 +13,7 @@ from qiskit.circuit import library as gates
 
 from bondchain.circuit.readers.gates import kinds
 from bondchain.circuit.readers.gates.definitions import parts_of
+from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
 from bondchain.circuit.refusals import Refusal
 
 _STANDARD = {name: kind for kind, name in kinds.STANDARD_NAMES.items()}
@@ -60,9 +61,13 @@ def is_from_library(operation: Any) -> bool | None:
     # `to_gate()` gives a definition the gate's name, and one register. QPY forgets the name.
     if body.name == "unnamed" and [register.name for register in body.qregs] == ["q"]:
         return None
-    if name == "qft":  # Qiskit's synthesis is given no name, so this holds for a renamed gate too.
-        return bool(body.name != body._base_name)
-    return body.name not in (name, f"{name}_dg")
+    if body.name in (name, f"{name}_dg"):
+        return False
+    # Qiskit's synthesis of `qft` is given no name, which tells it from a renamed gate too.
+    if name != "qft" or body.name != body._base_name:
+        return True
+    # The loader of Qiskit 2.3 gives it one. It also sets this attribute, which `inverse()` does not.
+    return None if QISKIT_VERSION < (2, 4) and "condition" in vars(operation) else False
 
 
 def _has_librarys_definition(operation: Any, name: str) -> bool:
