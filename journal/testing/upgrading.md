@@ -29,3 +29,13 @@ The way forward worked at the first try. The way back, tried by hand, did not.
 
 ## The way back
 At first we left it so, and the guide said to copy the folders while everything is stopped. It has since been [mended](../bugs/upgrades/there-was-no-way-back.md).
+
+## The examples of 7a6028b3 on 0.3.0
+Today's tests of the documents were pointed at the `docs/`, `examples/` and README of that commit. They cover the seven examples, the README's commands and script,
+the Python and shell blocks of the five pages for researchers, and the three recipes of `formats.md`. The function in `symmetry.md` was called by hand.
+The `curl` call of `api.md` and the operator's commands were not run in this way. All ran unchanged, with two exceptions, and the changelog has both.
+
+| Where | What happens | The step |
+|---|---|---|
+| The tutorial | It asserts that `trust="estimate"` stops at a smaller cap. Both now stop at 120 | Drop that comparison. The rest of the page then runs |
+| `structure_factor.py` | It runs, but its spectrum is off by up to 0.11, as [the example itself was wrong](../bugs/results/the-structure-factor-example-was-wrong.md) | Take today's example |
