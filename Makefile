@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick test simulate faults fuzz bench pin
+.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -80,8 +80,27 @@ lint: dev
 
 QUICK := circuit config mps protocol readout reference results test_layout.py test_links.py \
 	test_python_reference.py simulation/test_old_bugs.py simulation/test_recovery.py
+QUICK_ARGUMENTS := --dist worksteal -m "not needs" $(QUICK:%=tests/%)
 quick: dev  ## The tests that need no cluster, etcd, Slurm, PennyLane or browser.
-	$(BIN)/pytest --numprocesses $$(nproc) --dist worksteal -m "not needs" $(QUICK:%=tests/%)
+	$(BIN)/pytest --numprocesses $$(nproc) $(QUICK_ARGUMENTS)
+
+# The package is built from a copy, so that the native modules in src/ stay as they are.
+NEWEST_PYTHON := 3.15.1
+oldest: $(BIN)/uv  ## The quick tests at the lowest versions that pyproject.toml allows.
+oldest: INTERPRETER := $(BIN)/python
+newest: $(BIN)/uv build/python-$(NEWEST_PYTHON)/.installed  ## The quick tests on the newest Python. Needs micromamba.
+newest: INTERPRETER := build/python-$(NEWEST_PYTHON)/bin/python
+oldest newest:
+	rm -rf build/$@ && $(BIN)/uv venv --quiet --python $(INTERPRETER) build/$@ && mkdir build/$@/source
+	tar --exclude='*.so' -c setup.py pyproject.toml README.md src/bondchain | tar -C build/$@/source -x
+	$(BIN)/uv pip install --quiet --python build/$@/bin/python --compile-bytecode build/$@/source \
+		--requirements tests/versions/$@.txt --build-constraints tests/versions/$@.txt
+	build/$@/bin/pytest --numprocesses $(TEST_PROCESSES) $(QUICK_ARGUMENTS)
+
+build/python-%/.installed:
+	rm -rf $(@D)
+	micromamba create --quiet --yes --prefix "$(CURDIR)/$(@D)" --override-channels --channel conda-forge python=$*
+	@touch $@
 
 test: lint etcd browser firewall slurm pennylane
 	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --dist worksteal
@@ -172,6 +191,10 @@ bench-queue: dev etcd
 	$(BENCH_PYTHON) -m benchmarks.cluster.busy_queue
 	$(BENCH_PYTHON) -m benchmarks.cluster.busy_queue --steady
 
+COMPILE := $(BIN)/uv pip compile --quiet --no-header --no-annotate pyproject.toml
 pin: $(BIN)/uv  ## Refresh the pinned versions after changing the dependencies.
-	$(BIN)/uv pip compile --quiet pyproject.toml --extra dev --no-header --no-annotate --python-version 3.11 -o requirements.txt
-	$(BIN)/uv pip compile --quiet pyproject.toml --extra pennylane --no-header --no-annotate --python-version 3.11 -o $(PENNYLANE_PINS)
+	$(COMPILE) --extra dev --python-version 3.11 -o requirements.txt
+	$(COMPILE) --extra pennylane --python-version 3.11 -o $(PENNYLANE_PINS)
+	$(COMPILE) --resolution lowest-direct --python-version 3.11 | \
+		$(COMPILE) tests/versions/tools.in --constraints - --python-version 3.11 -o tests/versions/oldest.txt
+	$(COMPILE) tests/versions/tools.in --only-binary :all: --python-version $(NEWEST_PYTHON) -o tests/versions/newest.txt

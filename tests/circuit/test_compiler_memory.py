@@ -34,6 +34,10 @@ def test_working_in_place_changes_no_byte(kind, options, tmp_path, monkeypatch):
     assert (tmp_path / "program").read_bytes() == compiler.program_of(parsed, options)
 
 
+@pytest.mark.skipif(
+    np.lib.NumpyVersion(np.__version__) >= "2.6.0",
+    reason="this NumPy tells tracemalloc of both the old and the new size of an array that grows in place",
+)
 def test_each_further_gate_takes_little_more_memory_than_its_matrix(tmp_path, monkeypatch):
     monkeypatch.setattr(bulk, "BATCH", 5000)
     peaks = []

@@ -12,6 +12,7 @@ from bondchain.circuit.readers.expressions import Unusual
 from bondchain.circuit.readers.qasm import read_qasm
 from bondchain.circuit.readers.qiskit import read_circuit
 from tests.circuit.programs import QASM3, assert_same_state, compiled, compiled_bytes, refusal
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 
 def kick(angle=0.4):
@@ -48,7 +49,11 @@ def for_the_full_parser(circuit):
     return qasm3.dumps(circuit) + "const int unused = 1;"
 
 
-FORMS = pytest.mark.parametrize("form", [lambda circuit: circuit, as_plain_text, for_the_full_parser])
+EXPORTS = [
+    with_new_qiskit(form, reason="exports a loop's variable without declaring its type")
+    for form in (as_plain_text, for_the_full_parser)
+]
+FORMS = pytest.mark.parametrize("form", [lambda circuit: circuit, *EXPORTS])
 
 
 @FORMS
@@ -87,6 +92,7 @@ def test_a_point_inside_a_pass_is_still_refused():
     assert "3 layers" in refusal(looped(kick(), bonds(0, 1, 0).compose(kick()), 4), every_layers=2)
 
 
+@needs_new_qiskit("exports a loop's variable without declaring its type")
 def test_a_loop_that_the_guess_agrees_with_changes_no_byte():
     parts = kick(0.7), bonds(0, 1).compose(kick()), 5
     written = (compiled_bytes(as_plain_text(make(*parts)), every_layers=2) for make in (looped, flat))

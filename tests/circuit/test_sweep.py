@@ -22,6 +22,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.members import ListedCircuit, write_list
 from bondchain.runtime.members import MemberPool
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 ANGLES = ParameterVector("a", 4)
 
@@ -70,6 +71,7 @@ def random_circuit(seed):
 
 
 @pytest.mark.parametrize("seed", range(12))
+@needs_new_qiskit("rounds otherwise when it binds these formulas")
 def test_random_circuits(seed):
     requests = [Request(), Request(at_barriers=True), Request(observables=("Z1",), light_cone=True)]
     assert_as_alone(random_circuit(seed), request=requests[seed % 3])
@@ -155,7 +157,16 @@ def test_the_quick_look_for_an_axis_changes_no_program(case, monkeypatch):
 
 @pytest.mark.parametrize(
     "names",
-    [["t", "t2"], ["tau", "tau1"], ["angle", "angle2"], ["a", "θ₁"], ["$\\theta$", "J"], ["x[10]", "x[2]"]],
+    [
+        ["t", "t2"],
+        ["angle", "angle2"],
+        *(
+            with_new_qiskit(names, reason="exports names that OpenQASM forbids")
+            for names in (["tau", "tau1"], ["a", "θ₁"])
+        ),
+        ["$\\theta$", "J"],
+        ["x[10]", "x[2]"],
+    ],
 )
 def test_an_export_whose_new_names_sort_otherwise_is_refused(names):
     circuit = QuantumCircuit(2)

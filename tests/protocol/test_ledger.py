@@ -1,8 +1,12 @@
 """The store stays small: histories are bounded, and a deleted run leaves nothing."""
 
+import shutil
+import sys
 from collections import Counter
 from itertools import chain
+from pathlib import Path
 
+import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -63,6 +67,7 @@ def test_a_wrong_date_on_the_leader_costs_no_history():
     assert len(history_after(wrong, right, wrong)) == HISTORY_LENGTH
 
 
+@pytest.mark.needs(Path(shutil.which("etcd") or Path(sys.executable).with_name("etcd")), "etcd")
 def test_a_run_with_the_longest_history_leaves_etcd_in_one_commit(tmp_path):
     cluster, draft = EtcdCluster(etcd_config(tmp_path)), long_run()
     cluster.start(*cluster.names)

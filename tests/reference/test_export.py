@@ -12,6 +12,7 @@ from bondchain.reference.loop import run_reference
 from bondchain.reference.state import save_state
 from tests.mps.oracles import PAULIS, brickwork, program_of
 from tests.mps.symmetries import symmetric_brickwork
+from tests.versions.marks import NEEDS_QUIMB_OR_TENPY
 
 STRINGS = ("Z0", "Y7", "X10 Y11", "Z29", "X3 Z5 Y6")
 BITS = "011" * 10
@@ -27,6 +28,7 @@ def saved(request, tmp_path_factory):
     return folder, result
 
 
+@NEEDS_QUIMB_OR_TENPY
 def test_a_state_that_would_not_fit_unpacked_is_refused_before_any_is(saved, monkeypatch):
     monkeypatch.setattr("bondchain.reference.export.room_bytes", lambda: 20_000)
     monkeypatch.delattr("bondchain.reference.export.Contractions")
@@ -34,6 +36,7 @@ def test_a_state_that_would_not_fit_unpacked_is_refused_before_any_is(saved, mon
         to_quimb(saved[0])
 
 
+@NEEDS_QUIMB_OR_TENPY
 def test_quimb_sees_the_same_state(saved):
     state, result = to_quimb(saved[0]), saved[1]
     for string in STRINGS:
@@ -45,6 +48,7 @@ def test_quimb_sees_the_same_state(saved):
     assert state.entropy(15) == pytest.approx(result.entropies[14], abs=1e-10)
 
 
+@NEEDS_QUIMB_OR_TENPY
 def test_tenpy_sees_the_same_state(saved):
     state, result = to_tenpy(saved[0]), saved[1]
     for string in STRINGS:
@@ -53,6 +57,7 @@ def test_tenpy_sees_the_same_state(saved):
     np.testing.assert_allclose(state.entanglement_entropy() / np.log(2), result.entropies, atol=1e-10)
 
 
+@NEEDS_QUIMB_OR_TENPY
 def test_the_recipes_in_the_documentation_work(saved, monkeypatch):
     text = (Path(__file__).parents[2] / "docs" / "formats.md").read_text()
     section, names = text.split("## Saved states")[1].split("\n## ")[0], {}

@@ -201,6 +201,8 @@ def test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit(tmp_path):
     def note(frame, event, _):
         module, function = frame.f_globals.get("__name__", ""), frame.f_code.co_qualname.partition(".<")[0]
         name = f"{module.removeprefix('bondchain.')}.{function}"
+        if frame.f_code.co_name == "__annotate__":  # Since Python 3.14, annotations are read when first used.
+            return
         if frame.f_back in excused or any(fnmatchcase(name, f"{each}*") for each in left_out):
             excused.add(frame)
         elif event == "call" and frame.f_code.co_filename.startswith(str(PACKAGE)):

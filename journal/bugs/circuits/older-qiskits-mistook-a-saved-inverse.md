@@ -14,6 +14,6 @@ The first try took that attribute alone for the sign of a file, and so refused s
 
 **What is left.** With 2.4 or 2.5, if you load the file yourself, a block that is exactly Qiskit's transform, and was renamed `qft` after `to_gate()` and then inverted, gets no noise. It differs from Qiskit's gate in nothing that we could find.
 
-**Tests.** `test_so_is_a_file_with_the_librarys_inverse` and the test before it, in `tests/circuit/readers/test_noise_places.py`, under `make oldest`. CI has no Qiskit 2.4 or 2.5.
+**Tests.** `test_so_is_a_file_with_the_librarys_inverse` and the test before it, in `tests/circuit/readers/test_noise_places.py`, under `make oldest`. Qiskit 2.4 and 2.5 were tried only by hand.
 
 **Cost.** With Qiskit 2.3, a file with a user's block of such a name is refused if its parts get noise, as with 2.6. It used to run rightly. So did, with 2.3 only, an unnamed block that is exactly Qiskit's inverse and is renamed `qft_dg`.

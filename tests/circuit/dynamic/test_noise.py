@@ -15,6 +15,7 @@ from bondchain.circuit.dynamic.noise import as_json
 from tests.circuit.dynamic.mixtures import assert_same_mixture, of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import QASM2, QASM3, compiled, compiled_bytes, refusal
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 RELAXING = aer.thermal_relaxation_error(1, 0.7, 0.2, excited_state_population=0.1)
 ERRORS = {
@@ -97,6 +98,7 @@ def test_readout_errors_reach_conditions_and_final_measurements():
     assert_same_mixture(compiled(circuit, noise=as_json(model)), circuit, model)
 
 
+@needs_new_qiskit("takes no label in z()")
 def test_a_label_names_a_gate_and_a_users_block_is_opened():
     flip, block, circuit = aer.pauli_error([("Y", 0.2), ("I", 0.8)]), QuantumCircuit(1), QuantumCircuit(3)
     block.x(0)
@@ -238,7 +240,8 @@ OPEN = gates.CXGate(ctrl_state=0), gates.CPhaseGate(0.3, ctrl_state=0), gates.CU
 @pytest.mark.parametrize(
     ("gate", "name"),
     [(gate, name) for gate in OPEN for name in ("x", gate.name, gate.name.removesuffix("_o0"))]
-    + [(gates.CCXGate(ctrl_state=1), "x"), (gates.MCPhaseGate(0.3, 2, ctrl_state=2), "x")],
+    + [(gates.CCXGate(ctrl_state=1), "x")]
+    + [with_new_qiskit(gates.MCPhaseGate(0.3, 2, ctrl_state=2), "x", reason="may misread it from QPY")],
     ids=lambda each: getattr(each, "name", each),
 )
 def test_a_gate_with_an_open_control_has_the_noise_of_its_parts_as_in_aer(gate, name):

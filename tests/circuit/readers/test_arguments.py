@@ -14,6 +14,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.program import Program
 from tests.circuit import programs
 from tests.circuit.test_sweep import compiled
+from tests.versions.marks import needs_new_qiskit
 
 S, T, P0 = map(Parameter, ["s", "t", "p0"])  # Qiskit renames the first two, and otherwise in each scope.
 V, GREEK, NUMBERED = (
@@ -77,6 +78,11 @@ KEPT = {
 }
 
 
+def cases(table):
+    marks = {"one stem": needs_new_qiskit("exports θ₁ as it is, which is no OpenQASM")}
+    return [pytest.param(each, id=name, marks=marks.get(name, ())) for name, each in table.items()]
+
+
 def assert_is(text, circuit):
     point = POINT[: circuit.num_parameters]
     (member,) = compiled(text.encode(), [point])
@@ -85,7 +91,7 @@ def assert_is(text, circuit):
     assert abs(np.vdot(state, expected)) == pytest.approx(1)
 
 
-@pytest.mark.parametrize("operations", CHANGED.values(), ids=CHANGED)
+@pytest.mark.parametrize("operations", cases(CHANGED))
 def test_a_call_that_the_export_has_changed_is_refused_and_the_fix_works(operations):
     circuit = circuit_of(*operations)
     with pytest.raises(BadInput, match=r"(?s)not the circuit that was exported.*decompose"):
@@ -93,7 +99,7 @@ def test_a_call_that_the_export_has_changed_is_refused_and_the_fix_works(operati
     assert_is(qasm3.dumps(circuit.decompose(reps=2)), circuit)
 
 
-@pytest.mark.parametrize("operations", KEPT.values(), ids=KEPT)
+@pytest.mark.parametrize("operations", cases(KEPT))
 def test_other_exports_still_run(operations):
     assert_is(qasm3.dumps(circuit := circuit_of(*operations)), circuit)
 
@@ -103,6 +109,7 @@ def test_so_too_if_a_parameter_has_one_of_the_exporters_own_names():
         compiled(qasm3.dumps(circuit_of(evolution(Parameter("_gate_p_0") / 2))).encode(), [POINT[:1]])
 
 
+@needs_new_qiskit("exports a loop's variable without declaring its type")
 def test_so_too_with_the_index_of_a_loop():
     def looped(scale):
         circuit = QuantumCircuit(2)

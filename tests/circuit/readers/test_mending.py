@@ -13,6 +13,7 @@ from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.mixtures import of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import QASM2, assert_same_state, compiled, compiled_bytes, refusal, state_of
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 STATE = [0.1, 0.7, 0.5, 0.5j]
 
@@ -117,6 +118,7 @@ def test_a_dynamic_circuit_may_be_exported_with_delays_of_several_lengths():
 
 @pytest.mark.parametrize("is_nested", [False, True])
 @pytest.mark.parametrize("method", ["initialize", "prepare_state"])
+@needs_new_qiskit("reads 2**35 back from QPY as it is, so that is not refused")
 def test_a_state_by_an_integer_keeps_all_its_bits_or_is_refused(method, is_nested):
     def circuit_of(state):
         circuit, outer = QuantumCircuit(60), QuantumCircuit(60)
@@ -131,7 +133,16 @@ def test_a_state_by_an_integer_keeps_all_its_bits_or_is_refused(method, is_neste
         assert compiled_bytes(source) == compiled_bytes(circuit_of(f"{state:060b}"))
 
 
-@pytest.mark.parametrize("place", ["top", "loop", "block", "inverted block", "loop's variable"])
+@pytest.mark.parametrize(
+    "place",
+    [
+        "top",
+        "loop",
+        "block",
+        "inverted block",
+        with_new_qiskit("loop's variable", reason="counts a loop's variable as a parameter"),
+    ],
+)
 def test_a_file_has_the_parameters_of_its_annotated_gates(place):
     def circuit_at(angle):
         inner, circuit, index = QuantumCircuit(3), QuantumCircuit(3), Parameter("index")

@@ -11,6 +11,7 @@ from qiskit.quantum_info import SparsePauliOp, random_clifford, random_unitary
 
 from tests.circuit.dynamic.mixtures import of_program
 from tests.circuit.programs import QASM2, QASM3, assert_same_state, compiled, refusal, state_of
+from tests.versions.marks import needs_new_qiskit
 
 
 def circuit_with(operation, qubits=None):
@@ -172,6 +173,7 @@ def test_a_files_own_gate_is_not_qiskits_gate_of_that_name():
     assert state_of(compiled(QASM2 + for_qiskit + own_h))[0b1100] == pytest.approx(1)
 
 
+@needs_new_qiskit("has other words for it")
 def test_a_definition_that_fails_only_when_it_is_unfolded_is_refused():
     assert "divide by zero" in refusal(QASM2 + "gate g(t) a { rx(1/t) a; } g(0) q[0];")
 
@@ -186,6 +188,7 @@ def test_a_syntax_error_that_only_qiskits_parser_sees_has_its_line():
 
 
 @pytest.mark.parametrize("is_under_if", [False, True])
+@needs_new_qiskit("has no such loops")
 def test_a_loop_over_a_classical_variable(is_under_if):
     circuit = QuantumCircuit(2, 2)
     circuit.measure(1, 1)

@@ -103,7 +103,11 @@ def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
         ("import fcntl; fcntl.ioctl(0, 0x5412, b'x')", 1),
         ("os.fork()", 1),
         ("os.posix_spawn(sys.executable, ['python'], {})", 1),
-        ("os.memfd_create('unlimited')", 1),
+        (  # Some builds of Python lack os.memfd_create.
+            "import ctypes; libc = ctypes.CDLL(None, use_errno=True)\n"
+            "if libc.memfd_create(b'unlimited', 0) < 0: raise OSError(ctypes.get_errno(), 'refused')",
+            1,
+        ),
     ],
 )
 def test_a_child_that_was_taken_over_reaches_nothing(kernel, upload, deed, from_version):

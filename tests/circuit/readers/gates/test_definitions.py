@@ -1,11 +1,13 @@
 """Gates that are given by numbers, against those numbers. tests/fuzz/meanings.py tries many more."""
 
+from contextlib import suppress
+from itertools import islice
 from random import Random
 
 import numpy as np
 import pytest
 import scipy.linalg
-from qiskit import QuantumCircuit
+from qiskit import QiskitError, QuantumCircuit
 from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, Instruction, InverseModifier, Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import Pauli, SparsePauliOp, random_clifford, random_statevector, random_unitary
@@ -15,6 +17,7 @@ from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import assert_same_state, compiled, refusal, state_of
 from tests.fuzz.meanings import X, assert_makes, controlled, generic_start, on_qubits, rotation
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 
 def heisenberg(count, delta=1.0):
@@ -81,6 +84,7 @@ def test_an_isometry_acts_as_its_columns():
         assert_makes(wider, matrix[:, :8] @ state)
 
 
+@needs_new_qiskit("cannot add a control to some of these")
 def test_a_unitary_near_the_identity_wherever_it_is():
     for matrix in small_steps(4):
         assert_acts_as(gates.UnitaryGate(matrix), matrix)
@@ -124,11 +128,20 @@ def test_a_multiplexer_whose_controls_do_not_all_matter():
 
 
 def test_a_controlled_block_with_a_parameter_and_a_unitary():
-    for matrix in small_steps(4)[:3]:
-        block, angle = QuantumCircuit(4), Parameter("angle")
-        block.unitary(matrix, range(4))
-        block.rx(angle, 0)
-        circuit, state = after_generic_start(block.to_gate().control(1, annotated=False))
+    def cases():
+        for matrix in small_steps(4):
+            block, angle = QuantumCircuit(4), Parameter("angle")
+            block.unitary(matrix, range(4))
+            block.rx(angle, 0)
+            with suppress(
+                ValueError, QiskitError
+            ):  # By a matrix's last bits, Qiskit may fail to add a control.
+                yield matrix, block.to_gate().control(1, annotated=False)
+
+    made = list(islice(cases(), 3))
+    assert len(made) == 3
+    for matrix, gate in made:
+        circuit, state = after_generic_start(gate)
         wanted = controlled(on_qubits(rotation(X, 0.4), [0], 4) @ matrix) @ state
         assert_makes(sweep.bound(circuit, np.array([0.4])), wanted)
 
@@ -160,6 +173,7 @@ def test_a_clifford_has_the_matrix_that_qiskit_gives_it(count, modifiers):
 
 @pytest.mark.parametrize("letters", ["I", "-II", "IIII", "IZI"])
 @pytest.mark.parametrize("control", [None, "annotated", "plain", "of a block"])
+@needs_new_qiskit("has no PauliProductRotationGate")
 def test_a_pauli_rotation_about_the_identity_keeps_its_phase(letters, control):
     rotation, states = gates.PauliProductRotationGate(Pauli(letters), 1.4), []
     for gate in rotation, gates.UnitaryGate(rotation.to_matrix()):
@@ -169,7 +183,9 @@ def test_a_pauli_rotation_about_the_identity_keeps_its_phase(letters, control):
     np.testing.assert_allclose(*states, atol=1e-11)
 
 
-@pytest.mark.parametrize("name", ["rccx", "rotation"])
+@pytest.mark.parametrize(
+    "name", ["rccx", with_new_qiskit("rotation", reason="has no PauliProductRotationGate")]
+)
 def test_a_gate_with_a_matrix_ignores_a_definition_that_was_reversed(name):
     gate = (
         gates.RCCXGate().to_mutable() if name == "rccx" else gates.PauliProductRotationGate(Pauli("XYZ"), 1)

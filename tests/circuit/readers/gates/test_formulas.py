@@ -19,6 +19,7 @@ from bondchain.circuit.refusals import Refusal
 from bondchain.errors import BadInput
 from tests.circuit.programs import QASM3, assert_same_state, compiled
 from tests.circuit.readers.gates.test_definitions import after_generic_start
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 X, Y = Parameter("x"), Parameter("y")
 FUNCTIONS = ["sin", "cos", "tan", "exp", "log", "arcsin", "arccos", "arctan", "abs", "sign", "conjugate"]
@@ -34,6 +35,7 @@ def expression(rng, depth):
     return rng.choice(OPERATORS)(*rng.sample([expression(rng, depth - 1), other], 2))
 
 
+@needs_new_qiskit("gives a false account of some formulas, which are refused")
 def test_an_expression_has_qiskits_value_whether_it_is_bound_at_once_or_in_turn():
     compared = 0
     for seed in range(1000):
@@ -60,7 +62,9 @@ def block(angle):
 
 
 @pytest.mark.parametrize(
-    "angle", [X.sin() + Y**2, (X - 1).log().abs() + Y], ids=["real", "complex on its way"]
+    "angle",
+    [X.sin() + Y**2, with_new_qiskit((X - 1).log().abs() + Y, reason="gives a false account of it")],
+    ids=["real", "complex on its way"],
 )
 @pytest.mark.parametrize(
     "make",
@@ -74,7 +78,10 @@ def block(angle):
         lambda angle: gates.RYGate(angle).control(2, annotated=False),
         lambda angle: gates.RYGate(angle).control(2, annotated=True),
         lambda angle: gates.PauliEvolutionGate(Pauli("XYZ"), angle),
-        lambda angle: gates.PauliProductRotationGate(Pauli("XY"), angle),
+        with_new_qiskit(
+            lambda angle: gates.PauliProductRotationGate(Pauli("XY"), angle),
+            reason="has no PauliProductRotationGate",
+        ),
     ],
 )
 @pytest.mark.filterwarnings("ignore::scipy.sparse.SparseEfficiencyWarning")
@@ -105,6 +112,7 @@ def test_a_tiny_value_is_not_taken_for_zero(angle, point, wanted):
     assert sweep.read_sweep(circuit, np.array([point] * 2), CompileOptions())[1] == pytest.approx(wanted)
 
 
+@needs_new_qiskit("counts a loop's variable as a parameter")
 def test_a_tiny_value_beside_a_loops_variable_is_refused_if_qiskit_would_lose_it():
     circuit = QuantumCircuit(2)
     with circuit.for_loop(range(1, 3)) as step:

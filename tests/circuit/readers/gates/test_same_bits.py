@@ -23,6 +23,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import sweep
 from tests.circuit.programs import QASM2, QASM3, compiled, refusal
 from tests.circuit.readers.test_functions import OLDER_PROCESSOR, differing_on_an_older_processor, in_qpy
+from tests.versions.marks import needs_new_qiskit
 
 OTHER_LIBRARY = """
 #include <complex.h>
@@ -130,6 +131,7 @@ def differing(tmp_path_factory):
     return {name for name, _ in digests().items() - json.loads(output).items()}
 
 
+@needs_new_qiskit("counts a loop's variable as a parameter")
 def test_the_programs_are_the_same(differing):
     assert differing == {"Qiskit's own"}
 

@@ -10,6 +10,7 @@ from qiskit.quantum_info import SparsePauliOp
 from bondchain import BadInput
 from bondchain.primitives import Estimator
 from tests.stages import run
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 TIMES, READ = [0.1, 0.5, 1.0], ["X0", "Z1", "Y2"]
 GATES = {
@@ -55,6 +56,7 @@ def test_a_sweep_and_bound_copies_have_their_own_values(name, kind):
     assert estimated.data.evs == pytest.approx(exact[:, 0])
 
 
+@needs_new_qiskit("saves this circuit without its parameter")
 def test_so_has_a_file_and_the_circuit_that_was_given_as_a_body(tmp_path):
     body, circuit = QuantumCircuit(3), QuantumCircuit(3)
     body.append(GATES["evolution"](Parameter("t")), range(3))
@@ -76,7 +78,9 @@ def test_a_remembered_definition_does_not_keep_the_first_binding():
         )
 
 
-@pytest.mark.parametrize("form", ["loop", "file", "phase"])
+@pytest.mark.parametrize(
+    "form", ["loop", with_new_qiskit("file", reason="saves this circuit without its parameter"), "phase"]
+)
 def test_a_block_whose_definition_was_overwritten_is_refused(form, tmp_path):
     block, time = QuantumCircuit(3), Parameter("t")
     if form == "phase":
