@@ -112,17 +112,50 @@ The audit had five breaches, and was not run again. Its seed draws a climb to ca
 Four of its disks of 1 GiB filled meanwhile, and a drain still had 16 copies on each machine after 120 s. That drain also cost one restart, for "a very slow link".
 Later, 60 s of notice were too short for two of three machines, as the leader died. The last two were not traced.
 
+## With racing clients, at commit 92fbefec
+
+A third such model had an hour, on six cores that its clusters shared. No confirmed data was lost, and no result was wrong.
+
+| Record | Cluster | Faults | What it has |
+|---|---|---|---|
+| The audit, seed 1201 | etcd, racks, 5 nodes | 44, chiefly of stores, notices and drains | 34,497 calls, 695 jobs, 514 results, 851 checkpoints, 62 restarts |
+| *Races*: [races.py](../../tests/open_bugs/core/kit/races.py), seeds 1211 to 1214 | etcd, 4 nodes; in 1212, ext4 images that lose unsynced writes | 96 | 18,698 calls about 261 keys: 297 submitted jobs, 902 results to the bit, 285 checkpoints, 16 restarts |
+| *Scenes*: [rare.py](../../tests/open_bugs/core/kit/rare.py) | etcd, 4 nodes | As below | Four scenes, each played once |
+
+In Races, three clients give commands about one key at once. [Its checker](../../tests/open_bugs/core/kit/race_check.py) looks for an order of their calls that explains every answer.
+It caught all 30 lies, of six kinds, that were forged into a record. Its first model was wrong in one point: a cancelled extension does not bring back the earlier priority.
+Its jobs take seconds, so few of them restarted. Of its faults, 23 hit only the store: etcd killed or frozen, a second fault while a member rejoins, and an old or empty disk beside a lagging member.
+Others were 7 cuts of power, 7 notices, 4 drains with a wiped disk, 8 slow links and 9 firewalls that reject the leader's answers.
+
+| Id | Cases | Verdict, and the parts that were not checked |
+|---|---|---|
+| P37, P58 | Races: 9 firewalls | **Broken**: [a call whose answer is lost waits for up to an hour][waits]. The checker missed it, as it counts from the last fault; a call of 47 s showed it |
+| P53 | Races: 3 keys | **Broken**: [the repeat of a call that took effect is refused][repeat] |
+| P11 | 515 deletions; 128 in Races | **Breached in the audit**: 3,073 files of 5 deleted jobs stayed. Its store had been swapped three times, and machines were gone. The cause was not traced. None stayed in Races |
+| P19, P51, P52, P55 to P57, P74, P75, P118 | Races: 1,326 submissions, 116 changes of a ladder, 107 cancellations, 179 suspensions, 44 acceptances | Held. Only 3 extensions were cancelled in the histories that were read |
+| P47, P48 | Races: 7 spoilt disks beside a lagging member, and 7 faults during a rejoining | Held. The known stalls of a rejoining were not timed |
+| P2, P3, P13 | Races: 7 cuts of power | Held, with unsynced writes lost |
+| P122, P124 | Races: 20 jobs `after` a run that others were extending or deleting | Held |
+| P23c | 1 sweep with 3 points set apart, through a failover, a notice and the death of everything | Held, to the bit |
+| P45a | Races: 9 spells in which a machine could start no thread or process | Held. A `run` that crashes at every start was not tried |
+| P64d | 3 clients that waited a fifth of the 4.2 s that a result took | Held: each got it by its fifth try. None stood in a queue |
+| P73c | 3 losses of keys from etcd, each put back after a restart | Held: nobody led, no file went, and the results were served again |
+| P123 | A drain, a notice and a new job each freed a lender within 0.6 s. 350 lent parts, and `--no-lend` gave the same bits | Held. Shares and quarantine were not checked |
+| All else that the audit checks | 54 of its 56 checks | Held |
+
+Its other breach was a `bondchain result` that did not return within the audit's patience. Faults followed each other meanwhile, and the audit's three cores stood still six times.
+That was not traced either. The same result was served before and afterwards. Races never swaps the store, and fetches no kept state or partial result.
+
 ## Not checked
 
 | Why | Id |
 |---|---|
 | It is inside a node or a link, and a client sees only the bits | P6a, P12a, P17a, P17b, P17c, P27b, P30, P97, P98, P104, P105, P109, P120, P121 |
 | It needs exact values of truncated, noisy or unusual circuits | P27a, P27c, P28, P29, P29a, P29b, P29c, P29d, P99, P103, P117 |
-| It needs a harmful or oversized job, or a bug in the leader | P18a, P23c, P49, P49a, P49b, P49c, P49d, P77a, P115 |
+| It needs a harmful or oversized job, or a bug in the leader | P18a, P49, P49a, P49b, P49c, P49d, P77a, P115 |
 | It needs hostile input, or a look inside a host | P62a, P62b, P62c, P63a, P63c, P63d, P63e, P64, P64a, P64b, P64c, P65, P90, P90a, P90b, P91, P91a, P92 |
 | It needs another release, Slurm, `--dir` or a browser | P15a, P33b, P69, P70, P70a, P70b, P71, P71a, P71b, P81, P83, P93 |
 | It needs more machines or time, or is about design | B10, B11, B12, B13, B14, P46b, P51a, P72, P113 |
-| A record could, but these had no such fault, call or check | P45a, P64d, P73c, P123 |
 
 [list]: ../bugs/states/a-list-without-its-state-blamed-sound-nodes.md
 [reads]: ../bugs/disks/a-disk-whose-reads-hung-went-unnoticed.md
@@ -133,3 +166,5 @@ Later, 60 s of notice were too short for two of three machines, as the leader di
 [rests]: ../../tests/open_bugs/faults/run_that_waits_for_last_copies_is_called_running.py
 [loads]: ../../tests/open_bugs/faults/run_that_cannot_load_is_called_running.py
 [blames]: ../../tests/open_bugs/faults/sound_node_is_blamed_while_last_copies_move.py
+[waits]: ../../tests/open_bugs/faults/submit_waits_for_an_answer_that_was_lost.py
+[repeat]: ../../tests/open_bugs/core/repeat_of_an_extended_submission_is_refused.py
