@@ -131,7 +131,7 @@ Others were 7 cuts of power, 7 notices, 4 drains with a wiped disk, 8 slow links
 |---|---|---|
 | P37, P58 | Races: 9 firewalls | **Broken**: [a call whose answer is lost waits for up to an hour][waits]. The checker missed it, as it counts from the last fault; a call of 47 s showed it |
 | P53 | Races: 3 keys | **Broken**: [the repeat of a call that took effect is refused][repeat] |
-| P11 | 515 deletions; 128 in Races | **Breached in the audit**: 3,073 files of 5 deleted jobs stayed. Its store had been swapped three times, and machines were gone. The cause was not traced. None stayed in Races |
+| P11 | 515 deletions; 128 in Races | **Breached in the audit**: 3,073 files of 5 deleted jobs stayed as strays until `prune --strays`. Older stores had served, so `protocol/leader/deletions.py` may have spared them on purpose; that was not traced. None stayed in Races, nor in three scenes of a deletion just after a failover |
 | P19, P51, P52, P55 to P57, P74, P75, P118 | Races: 1,326 submissions, 116 changes of a ladder, 107 cancellations, 179 suspensions, 44 acceptances | Held. Only 3 extensions were cancelled in the histories that were read |
 | P47, P48 | Races: 7 spoilt disks beside a lagging member, and 7 faults during a rejoining | Held. The known stalls of a rejoining were not timed |
 | P2, P3, P13 | Races: 7 cuts of power | Held, with unsynced writes lost |
