@@ -91,3 +91,19 @@ Seen once:
 - A list goes back to machines that cannot confine its parser after each quarantine.
 - After `guests` is revoked, `slurm add --certificate new.guests` succeeds, but its guests get no work. Guests of a revoked group are listed as `serving`.
 - Marked steps of two sweeps along the chain were refused at their documented count of layers. Unmarked steps under a ramp gave an unexpected number of points.
+
+## From the last tests before the release
+
+Seen once:
+
+- After an audit's swaps of stores, 3,073 files of five deleted jobs stayed until `store prune --strays`. Either `protocol/leader/deletions.py` spares too much, or the audit's check is too strict.
+- A `bondchain result` outlasted the audit's patience, under repeated faults on starved cores.
+- After switching back to 0.1 or b0c0a14 and upgrading again, a drain called a sound disk "not the one expected". The test had broken another machine's folder.
+
+From reading the code:
+
+- Founding the store anew leaves no note that the dead member is gone, so a later restart may wait for it.
+- A job that is extended before it is confirmed may never be forgotten (`is_abandoned`).
+- A machine that was revoked and let in again may stay in, though it is later revoked under 0.2.
+
+Not tried: a half-done list or bra with `--new-arithmetic`, the quota of bytes, and Braket's and Stim's files.
