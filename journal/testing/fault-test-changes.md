@@ -1211,4 +1211,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `spinning_gate_is_found_late.py`, and the transcripts' stage | The script asks for a restart. The stage passes `load_wait` on | [Such a run is now paused](../bugs/hangs-and-status/a-standstill-with-an-excuse-was-called-running.md) | Stricter, and as strict. Read by a model that did not write the change |
 | The expected failures for a heavy circuit with bars and for a heavy point, `ListWorkload`, and the observer | Both became tests that must pass, and a list's members keep their ladders | [Rungs](../bugs/members/a-heavy-circuit-with-error-bars-failed-its-list.md) and [points](../bugs/members/a-heavy-point-failed-its-sweep.md) become runs | Stricter: results are now compared, and all 19 cases fail on 1bb6fe4f. The simulator's points have a made-up compiler. Read by a model that did not write the change |
 | `many_brief_shortages_set_a_run_aside.py` | It became a case of `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time` | [It is fixed](../bugs/shortages/brief-shortages-set-a-healthy-run-aside.md) | Stricter: it also has 40 shortages, and the three new cases fail on 1bb6fe4f. Read by a model that did not write the change |
-| The simulator's `_needs_no_word` | The files of a deleted job may wait for `store prune --strays` if a shelved store has confirmed more of that job than the deleting store had | Seed 9000000000000770142: the check demanded that [another store's result](../bugs/backups/deleting-under-a-backup-erased-a-result.md) be erased, which P73a forbids | |
+| The simulator's `_needs_no_word` | The files of a deleted job may wait for `store prune --strays` if a shelved store has confirmed more of that job than the deleting store had | Seed 9000000000000770142: the check demanded that [another store's result](../bugs/backups/deleting-under-a-backup-erased-a-result.md) be erased, which P73a forbids | Sound. It spares only what the operator's guide says must stay, goes by the stores' commits and not by what the leader believes, and still demands that pruning erases those files. Read by a model that did not write the change |
+| `test_somebody_leads_once_a_restore_is_undone_by_swapping_the_files_back` | Its case with a node left running must now pass | [It is fixed](../bugs/backups/a-node-slept-through-an-undone-restore.md) | Stricter: the steps and times are the same, and what is left has a strict expected failure. Read by a model that did not write the change |
+| `test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change` | Its ids have tags. Without one, a new test demands that nothing is adopted | [That work may be a namesake's](../bugs/backups/a-run-adopted-a-namesakes-result.md) | As strict for ids with a tag. For the others the old demand allowed a wrong answer, and the README names the cost. The new test does not see the run to its end. Read by a model that did not write the change |

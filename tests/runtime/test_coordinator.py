@@ -4,13 +4,17 @@ import math
 import threading
 from contextlib import nullcontext
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
+from msgspec import json
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.effects import Tick
+from bondchain.protocol.effects import Clock, Tick
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.restoration import NOTE, terms_before_restore
 from bondchain.runtime.coordinator import CoordinatorProcess, tick_period_s
+from bondchain.schemas.status import Restoration
 
 
 @pytest.mark.parametrize("cost_s", [0.001, 0.04, 0.5])
@@ -92,6 +96,20 @@ def test_nor_do_the_orders_of_a_leader_that_doubts_itself_or_the_word_of_a_guest
 @pytest.mark.parametrize("case", [{"last_orders_s": -10.0}, {"coordinator_count": 1}])
 def test_it_waits_for_nothing_long_after_the_last_orders_or_with_no_other_coordinator(ask, case):
     assert ask(quorum_s=0.1, **case) == (False, 0.0)
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_a_follower_counts_the_terms_of_its_own_restored_store_however_few_have_obeyed_them(is_undone):
+    """Or it would not count the nodes that the leader reaches, and so might not seem to reach more."""
+    restored, roster = Ledger(), Roster(Clock(), 10.0, 2)
+    restored.notes[NOTE] = json.encode(Restoration(1.8e9, 0.0, first_job=1))
+    term = terms_before_restore(restored) + 5
+    for at, obeyed in enumerate([term, 0, 0]):
+        roster._obeyed_terms.hear(SimpleNamespace(name=f"n{at}", machine=f"m{at}", guest=False), obeyed)
+    process = MagicMock(roster=roster)
+    process._core.term, process._cache.ledger = None, Ledger() if is_undone else restored
+    CoordinatorProcess._tick(process, 0.0, None)
+    assert roster.highest_term == (0 if is_undone else term)
 
 
 @pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)

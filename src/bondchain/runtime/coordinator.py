@@ -60,7 +60,7 @@ from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, ProgressNote, Report, SequenceNumber
 from bondchain.protocol.names import draw_tag
-from bondchain.protocol.restoration import last_restoration
+from bondchain.protocol.restoration import last_restoration, terms_before_restore
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
@@ -277,6 +277,7 @@ class CoordinatorProcess:
             self._peers.close_idle()
             if self._core.term is None:  # Or it would go by what it knew when it last led.
                 self.roster.declare(self._cache.ledger.cluster.machines)
+                self.roster.note_own_term(terms_before_restore(self._cache.ledger))
             if notice and notice.is_given:
                 notice.answer(self.settings.name, self._core.close())
 

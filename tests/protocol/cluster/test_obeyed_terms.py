@@ -11,7 +11,7 @@ FIRST, SECOND = 1_800_000_000 * TERMS_PER_RESTORE, 1_800_000_001 * TERMS_PER_RES
 def highest(own, terms, guests=()):
     """Each term is that of one machine's node."""
     obeyed = ObeyedTerms()
-    obeyed.begin_term(own)
+    obeyed.note_own(own)
     for at, term in enumerate([*terms, *guests]):
         obeyed.hear(SimpleNamespace(name=f"n{at}", machine=f"m{at}", guest=at >= len(terms)), term)
     return obeyed.highest

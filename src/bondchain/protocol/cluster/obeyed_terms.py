@@ -19,9 +19,11 @@ class ObeyedTerms:
         self._highest_by_restore: dict[int, int] = {}
         self._restores: dict[str, dict[str, int]] = {}  # By machine and node. A guest's word does not count.
 
-    def begin_term(self, term: int) -> None:
-        self._own_restore = max(self._own_restore, restore_of(term))
-        self._find_highest()
+    def note_own(self, term: int) -> None:
+        """Any term of the coordinator's own store."""
+        if restore_of(term) > self._own_restore:
+            self._own_restore = restore_of(term)
+            self._find_highest()
 
     def hear(self, node: Identity, term: int) -> None:
         restore = restore_of(term)

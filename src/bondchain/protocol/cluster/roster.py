@@ -99,7 +99,11 @@ class Roster:
         for node in self.nodes.values():
             node.answered_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S)
         self.machines.begin_term()
-        self._obeyed_terms.begin_term(term)
+        self.note_own_term(term)
+
+    def note_own_term(self, term: int) -> None:
+        """Any term of our store. It shows which restore's terms always count: see obeyed_terms.py."""
+        self._obeyed_terms.note_own(term)
 
     @property
     def highest_term(self) -> int:
