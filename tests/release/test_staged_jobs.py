@@ -3,6 +3,8 @@
 import os
 import tarfile
 
+import pytest
+
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
@@ -23,17 +25,18 @@ def test_each_command_finds_its_job_and_no_other_does(tmp_path):
         assert "same key" in cluster.say("submit", *from_other, *cluster.as_operator, code=2)
 
 
-def test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works(tmp_path):
+@pytest.mark.parametrize("job", JOBS)
+def test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works(tmp_path, job):
     with tarfile.open(DATA / "7a6028b3-stages.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path)
-    submit = "submit", *JOBS["r1"].split()
+    submit = "submit", *JOBS[job].split()
     with (cluster := OneHostCluster(BONDCHAIN, tmp_path)):
         cluster.operate("store", "backup", "backup")
-        cluster.operate("delete", "r1")
-        eventually(lambda: not any(each.startswith("r1-") for _, own, _ in os.walk(tmp_path) for each in own))
+        cluster.operate("delete", job)
+        eventually(lambda: not any(each.startswith(job) for _, own, _ in os.walk(tmp_path) for each in own))
     cluster.operate("store", "restore", "backup")
     with cluster:
-        assert "`bondchain delete r1-" in cluster.say(*submit, *cluster.as_operator, code=2)
-        cluster.operate("delete", "r1")
+        assert f"`bondchain delete {job}-" in cluster.say(*submit, *cluster.as_operator, code=2)
+        cluster.operate("delete", job)
         cluster.operate("result", cluster.operate(*submit), "--wait")

@@ -10,6 +10,8 @@
 
 We first meant to judge the ladder before its extension. But if the leader died in between, the next try would have seen an ordinary job under way.
 
-**Test.** `test_deleted_jobs_also_come_back_with_more_caps_or_with_the_state_of_another` in `tests/cli/test_store.py`.
+A further independent test, by a model, found that the refusal said that the other run kept no state. It may keep one in other files, if it was computed again or an earlier release wrote the note. The refusal now says only what is known, and that the job may be deleted again.
+
+**Tests.** `test_deleted_jobs_also_come_back_with_more_caps_or_with_the_state_of_another` in `tests/cli/test_store.py`, and the last of `tests/release/test_staged_jobs.py`.
 
 **Cost.** A repeat whose own note is out of reach may have the other run's state read once more.

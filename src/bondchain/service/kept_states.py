@@ -145,8 +145,9 @@ class KeptStates:
             if name in term.ledger.runs and is_deleted_since_backup(self._process.roster, term.ledger, name):
                 raise Refused(
                     f"no disk has the files of run {name}, which may have been deleted since the backup, and "
-                    f"run {source} does not keep the state that it took.\n"
-                    "  To fix: name a run that keeps its state, and give this job a new key."
+                    f"run {source} cannot give the very files that it took.\n"
+                    "  To fix: give this job a new key or, if that one was deleted, say "
+                    f"`bondchain delete {name}`. Then submit it again, from a run that keeps its state."
                 )
 
     def _survey(
