@@ -91,6 +91,17 @@ def test_a_run_gets_the_memory_of_several_workers_though_they_still_count_as_apa
         assert cluster.run.attempt > 1
 
 
+def test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link():
+    with small_nodes(2.6, machine_count=3) as cluster:
+        cluster.world.run_for(3)
+        cluster.only_keep_files("n0")
+        cluster.network.cut({"m1"}, {"m2"})
+        cluster.network.cut({"m2"}, {"m1"})
+        cluster.submit_workload(workload(entropies=True), Tuning(checkpoint_every_s=1000))
+        cluster.until(lambda: cluster.run and "It may need the memory of" in cluster.status().reason, 600)
+        assert "machine gone" not in cluster.status().reason
+
+
 def let_m1_seem_slow(monkeypatch, when):
     monkeypatch.setattr(Roster, "is_slow", lambda _, machine: machine == "m1" and when())
 

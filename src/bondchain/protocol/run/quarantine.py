@@ -103,7 +103,8 @@ class FailureTracker:
         reason = f"waiting to try again, after {why_quarantined(run.failure_history)}"
         if wanted := wait.ruling.wanted:
             reason += f". It may need the memory of {', '.join(sorted(wanted)[:8])}"
-            if away := sorted(wanted - {worker.machine for worker in roster.workers(or_slow=True)}):
+            present = roster.workers(or_slow=True) + roster.workers_with_any_disk(or_avoided=True)
+            if away := sorted(wanted - {worker.machine for worker in present}):
                 reason += f". If {' or '.join(away[:8])} will not return, say `bondchain machine gone NAME`"
         return reason
 
