@@ -97,9 +97,9 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
             "matrix elements with a bra need the whole state, and not a light cone.", "drop --light-cone."
         )
     data = read_file(source) if isinstance(source, Path) else None
-    start_error = options.start.compiler_error if options.start else 0.0
+    of_states = _facts_of_states(options)
     if data is not None and is_program(data):
-        header = copy_program(data, file, options.start is None, start_error)
+        header = copy_program(data, file, options.start is None, **of_states)
         return Written(_with_barriers_as_asked(header, options), depends_on_host=False)
     qubit_count, batches, wiring, standard_names, events, is_portable, repeats, is_joined, synthesis_error = (
         _read_circuit(source, data, options)
@@ -120,11 +120,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     wiring = replace(wiring, is_only_a_kick=True) if marks.is_only_a_kick else wiring
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": marks.every_layers, "every_barriers": marks.every_barriers}
-    facts |= {"keeps_barriers": options.keep_barriers, "synthesis_error": synthesis_error}
-    for name, state in ("start", options.start), ("bra", options.bra):
-        facts[f"{name}_lacks_phase"] = bool(state and state.lacks_phase)
-    facts["start_may_be_laid_out"] = bool(options.start and options.start.may_be_laid_out)
-    facts["start_compiler_error"] = start_error
+    facts |= {"keeps_barriers": options.keep_barriers, "synthesis_error": synthesis_error, **of_states}
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
         raise Refusal(problem, "drop --light-cone.")
@@ -229,6 +225,17 @@ def _read_circuit(
     from bondchain.circuit.readers.qiskit import load_qpy, read_circuit
 
     return read_circuit(source if data is None else load_qpy(data), options)
+
+
+def _facts_of_states(options: CompileOptions) -> dict[str, Any]:
+    """What a header says of the start state and the bra."""
+    start, bra = options.start, options.bra
+    return {
+        "start_lacks_phase": bool(start and start.lacks_phase),
+        "bra_lacks_phase": bool(bra and bra.lacks_phase),
+        "start_may_be_laid_out": bool(start and start.may_be_laid_out),
+        "start_compiler_error": start.compiler_error if start else 0.0,
+    }
 
 
 def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:

@@ -27,14 +27,14 @@ _OLD_DIGEST_LENGTH = 32  # Release 0.1 wrote a digest that anybody can forge. It
 _MISMATCH = "the program does not match its header"
 
 
-def copy_program(
-    data: bytes, file: IO[bytes], starts_as_product: bool = True, start_compiler_error: float = 0.0
-) -> Header:
-    """Raises Corrupt unless the program's matrices, pages, staircases and header are sound and agree."""
+def copy_program(data: bytes, file: IO[bytes], starts_as_product: bool = True, **at_least: float) -> Header:
+    """Raises Corrupt unless the program's matrices, pages, staircases and header are sound and agree.
+
+    `at_least` has the header's fields about the start state and the bra. It may have been compiled with none.
+    """
     program = Program(io.BytesIO(data))
-    claimed = program.header
-    if start_compiler_error > claimed.start_compiler_error:  # It was compiled without this start state.
-        claimed = replace(claimed, start_compiler_error=start_compiler_error)
+    raised = {name: max(getattr(program.header, name), least) for name, least in at_least.items()}
+    claimed = replace(program.header, **raised)
     refusals.check_qubit_count(max(claimed.qubit_count, len(claimed.wiring.measured_qubits)))
     refusals.check_gate_count(int(program.step_counts.sum(dtype=float)) // 2)
     if not 0 <= claimed.swap_count <= refusals.MAX_GATES or claimed.qubit_count < 1:

@@ -333,12 +333,12 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     layout = []
     if _was_transpiled(circuit) and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
-    places = initial_layout(circuit) if options.start and options.keep_layout else ()
+    places = initial_layout(circuit) if options.keep_layout else ()  # A program may get its start later.
     if layout == list(range(circuit.num_qubits)) and not has_moved(places):
         layout = []  # It is as good as not transpiled.
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
     wiring = options.with_opening_noted(wiring, bool(calls.opens_with_barrier))
-    if places:
+    if places and (layout or options.start):
         wiring = replace(wiring, initial_layout=places, moved_spares=_moved_spares(circuit, places) or UNSET)
     if circuit.cregs and (local := circuit.cregs[-1]).name == kinds.LOCAL_BITS:
         shown = Wiring.of({}, circuit.num_clbits - local.size, register_sizes[:-1])
