@@ -1,10 +1,12 @@
 """The key of a job that 7a6028b3 has started from a kept state still finds it."""
 
+import json
 import tarfile
 
 from tests.command import BONDCHAIN
+from tests.release import make_joined_series
 from tests.release.clusters import OneHostCluster
-from tests.release.make_old_clusters import DATA
+from tests.release.make_old_clusters import DATA, unpack
 from tests.release.make_staged_jobs import JOBS
 
 
@@ -19,3 +21,17 @@ def test_each_command_finds_its_job_and_no_other_does(tmp_path):
         cluster.operate("result", cluster.operate("submit", *other.split()), "--wait")
         from_other = JOBS["r2"].replace("run:r1", "run:r3").split()
         assert "same key" in cluster.say("submit", *from_other, *cluster.as_operator, code=2)
+
+
+def test_so_does_one_that_follows_a_series_whose_bars_have_changed_since(tmp_path):
+    unpack("7a6028b3-series", tmp_path)
+    with (cluster := OneHostCluster(BONDCHAIN, tmp_path)):
+        for job, command in make_joined_series.JOBS.items():
+            assert cluster.operate("submit", *command.split()).startswith(f"{job}-")
+        cluster.operate("result", "r3", "--out", "r3.json")
+        edited = json.loads((tmp_path / "r3.json").read_text())
+        from_file = make_joined_series.JOBS["r4"].replace("run:r3", "r3.json --start-state run:r3").split()
+        assert cluster.operate("submit", *from_file).startswith("r4-")
+        edited["series"]["observables"]["Z0"][1] += 0.01
+        (tmp_path / "r3.json").write_text(json.dumps(edited))
+        assert "same key" in cluster.say("submit", *from_file, *cluster.as_operator, code=2)

@@ -30,6 +30,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import noise
 from bondchain.reference.start import read_note
 from bondchain.results.compact import compacted
+from bondchain.results.joining import ERRORS_OF, columns_of, read_series
 from bondchain.results.members import ListedCircuit, decode_list
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import in_child
@@ -90,7 +91,7 @@ def as_job_with_its_key(
     if old.contents() == new.contents():
         return replace(spec, inputs=replace(new, truncation=truncation))
     may_be_same = (old.member, bool(old.start)) == (new.member, bool(new.start))
-    may_be_same &= old.earlier_series == new.earlier_series
+    may_be_same &= bool(old.earlier_series) == bool(new.earlier_series)
     # The request names the bra by its digest. But a kept one is copied from its run, shard by shard.
     may_be_same &= old.bra == new.bra or "bra" not in spec.kept_from | job.spec.kept_from
     # A kept state is never written afresh, so its shards and its note must be equal. Any other is compared
@@ -103,6 +104,10 @@ def as_job_with_its_key(
         return spec
 
     def compare(paths: dict[str, Path], _: Path) -> Verdict:
+        if old.earlier_series != new.earlier_series:
+            series = paths[job.series_files[0]], upload / new.earlier_series
+            if not in_child(differ_only_in_errors, *series):
+                return Verdict(False)
         old_files, new_files = (
             [paths[each] for each in job.input_names[:stop_of_old]],
             [
@@ -143,6 +148,19 @@ def as_job_with_its_key(
         )
     adopted = replace(spec, inputs=replace(old, truncation=truncation), outline=job.spec.outline)
     return adopted if verdict.is_same_job else spec
+
+
+def differ_only_in_errors(*series_files: Path) -> bool:
+    """A result always gets today's bars, and so does the series that a repeated command takes from it."""
+    one, other = (
+        {
+            column: entries
+            for column, entries in columns_of(read_series(path.read_bytes(), compacted)).items()
+            if column.field not in ERRORS_OF
+        }
+        for path in series_files
+    )
+    return one == other
 
 
 def _has_truncated(assembly: Assembly, results: Results) -> bool:
