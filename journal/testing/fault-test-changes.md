@@ -1211,3 +1211,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `spinning_gate_is_found_late.py`, and the transcripts' stage | The script asks for a restart. The stage passes `load_wait` on | [Such a run is now paused](../bugs/hangs-and-status/a-standstill-with-an-excuse-was-called-running.md) | Stricter, and as strict. Read by a model that did not write the change |
 | The expected failures for a heavy circuit with bars and for a heavy point, `ListWorkload`, and the observer | Both became tests that must pass, and a list's members keep their ladders | [Rungs](../bugs/members/a-heavy-circuit-with-error-bars-failed-its-list.md) and [points](../bugs/members/a-heavy-point-failed-its-sweep.md) become runs | Stricter: results are now compared, and all 19 cases fail on 1bb6fe4f. The simulator's points have a made-up compiler. Read by a model that did not write the change |
 | `many_brief_shortages_set_a_run_aside.py` | It became a case of `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time` | [It is fixed](../bugs/shortages/brief-shortages-set-a-healthy-run-aside.md) | Stricter: it also has 40 shortages, and the three new cases fail on 1bb6fe4f. Read by a model that did not write the change |
+| The campaign's load | It has one more researcher, except in `lending` | [No job was read in stretches any more](../bugs/tests/the-campaigns-load-was-no-longer-read-in-stretches.md), so the check for that route could not pass | Not yet read by anybody else. No limit, check, seed or other researcher's draw changed |

@@ -60,7 +60,7 @@ PROFILES = {
             "lena": Habits((Job("fsim", 24, 200, 48), Job("parity", 24, 120, 64, every_layers=30)), 0.1, 0.0),
             "leo": Habits((Job("lab", 16, 120, 48), Job("heisenberg", 24, 120, 48)), 0.2, 2.0),
         },
-        absent=("ada", "bo", "cy", "eve", "fay", "gus", "hal"),
+        absent=("ada", "bo", "cy", "eve", "fay", "gus", "hal", "ivy"),
         routes_not_taken=("in turned bases", "read in stretches", "up a ladder", "averaged over shots"),
         has_loans=True,
         calm_s=0.0,
