@@ -52,6 +52,43 @@ All three look like [the starved leader](../bugs/clients/a-starved-leader-answer
   Even the clusters that passed needed up to 26 s to resume.
 - **`hostile`: a run was called running for 4.7 s after its machine was cut off,** where 3.5 s are allowed. The leader then committed only every 2.3 s. We infer that it was starved, and did not prove it.
 
+## Seeds 77100 and 77101, after the later fixes
+
+`python -m tests.faults.campaign --seed 77100 --clusters 2 --faults 120` failed at 92fbefec, on six crowded cores, after 62 faults. Both clusters "waited 120 s for lost copies to be made again" after the failover with thousands of kept files.
+**No copy was lost and no repair was stuck. It was the starved leader again, which stays open.** The wait needs a status of each run, and names those that it has no status of too.
+
+| | 77100 | 77101 |
+|---|---|---|
+| Runs that the wait named | 487 | 308 |
+| Those of them whose status was ever answered in that wait | 0 | 0 |
+| Those that had three copies or more of every input and reading on the disks | 476 | 300 |
+| Those that their owners had deleted meanwhile | 10 | 8 |
+| Those that had two copies or more, but not three | 1 | 0 |
+| Statuses answered a second, where about 6.5 are needed | 2.1 | 3.6 |
+| Tries that timed out while connecting, and after that | 1,239 and 609 | 795 and 583 |
+
+The 2,100 kept files had two copies from the start. By the files' dates, the leader made third copies at about 15 a second, and had made them all within 170 s of the fault's beginning. The store named them all.
+
+**It is not new.** We dealt only that fault, with seed 77100, to both versions, once for each row. The host had four to seven runnable threads for each core. The runs on two cores were side by side.
+
+| Code | Cores | Statuses a second | The wait | Breaches |
+|---|---|---|---|---|
+| 7a6028b3 | 2 | 0.3 | Ran out | Yes |
+| 783ae3e1 | 2 | 0.5 | Ran out | Yes |
+| 7a6028b3 | 5 | 62 and 28 | 12 and 27 s | 0 |
+| 783ae3e1 | 5 | 33 and 33 | 22 and 22 s | 0 |
+
+The passes only test the cause, and mend nothing. So few runs cannot show a small difference, and the simulator does show one. With 700 kept runs, a tick took 5.7 to 6.0 ms of CPU while third copies were made, against 4.7 to 5.2 ms at 7a6028b3.
+Reports took less, so the leader's total was the same. Afterwards a tick took 4.7 to 6.7 ms, against 3.5 to 3.7. So a leader may now starve somewhat sooner.
+
+Our wrong guesses were that the scrubber's two rounds starved the repairs, and that each status now read its run's final point. The timelines in the store show that none of the 700 needed that.
+We changed nothing in the leader. Statuses that need no lock would not help the tries that end in the handshake, which are most, and moving HTTP to a process of its own is no small fix.
+
+**The other breaches.**
+- Eleven runs had no result or no end in the record, since the load was killed while they were under way.
+- "Status called gate 2850 saved, and no manifest names it" has the same cause. The leader logged that checkpoint 0.7 s before that status was asked for. The record's last history of the run is from 1.4 s before the checkpoint.
+- "No result was read in stretches" was [a fault of the load](../bugs/tests/the-campaigns-load-was-no-longer-read-in-stretches.md), and would have failed on any host.
+
 ## The reproductions of old bugs
 
 All 131 scripts ran once, on commits from 7a6028b3 to 4605e94c, beside the campaign. 123 said that their bug is gone.

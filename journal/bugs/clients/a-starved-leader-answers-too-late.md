@@ -40,5 +40,6 @@ The shorter turns improve it on a quiet host although they do not help a real cl
 
 **What release 0.3 changes.** It [keeps the three changes of the last row](../../sharing/the-leaders-work.md), in forms that follow the load. Slow ticks no longer stop the clock, which is the likely cause of the 45 s.
 Followers compile, and the status of a watched job comes from a snapshot. The model still left 39 of 60 calls unanswered on a crowded host, and [seed 82000 still fails on two cores](../../testing/release-campaign.md#the-failures), so the bug stays open.
+[Seeds 77100 and 77101](../../testing/release-campaign.md#seeds-77100-and-77101-after-the-later-fixes) failed in the same way.
 
 **What is left to try.** Handshakes and HTTP could move to a process of their own.
