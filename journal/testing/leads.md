@@ -9,6 +9,15 @@ Seen once:
 
 - A list on this host refuses files with includes, though each runs alone.
 - Qiskit's OpenQASM 3 exports of `asin` and `abs` are refused.
+- 31 series with unmarked steps on fixed pairs had other point counts than expected. In a sweep, the point 0 can double its count.
+
+Three mismatches were followed up with new small circuits, since the tester's own were not kept. None showed a wrong answer of ours:
+
+| Mismatch | What was found |
+|---|---|
+| `initialize(1)` inside an `if`, where Aer aborted | On entangled qubits, in four placements, the means of 2,000 shots were within 0.6 standard errors of a density matrix worked out by hand |
+| PennyLane's exports with `StatePrep` | PennyLane 0.45.1 numbers the file's qubits in the order in which the wires are first used. In that order, the overlap with its state was 1, with the phase |
+| Global phases after Qiskit's export | Neither export writes the phase. Our state had an overlap of 1, with the phase, with that of Qiskit's own reading of each file |
 
 Not tried: etcd, cut links, a reverse proxy, lists over raw HTTP, qiskit-machine-learning and qiskit-experiments.
 
@@ -23,7 +32,7 @@ From reading the code:
 
 - Once a suspended list has lost its controller, status works out its gates as if all members were alike.
 - A large result is built among the temporary files only if the leader's data folder is full, and not if that is read-only or hangs.
-- A run that is done again by taking files back, or by a cancelled extension, may keep an earlier truncation error in its status.
+- A run that is done again by taking files back may keep an earlier truncation error in its status. After four cancelled extensions of a ladder, on real processes, status agreed with the result.
 
 Not tried: loss of unsynced writes, slow links, jumping clocks, and shots that are set apart during a failover.
 
@@ -54,13 +63,10 @@ Not tried: cut links, a restore that is interrupted while the stores change plac
 - `Preparation.stored` skips the checks of a job's past. Deleting the stored job just then might admit an unchecked one. From reading.
 - With Qiskit 2.1, 49 tests fail. Their messages show missing interfaces and other refusals, but not each was traced.
 - Five audits with 29 faults and 471 results had no loss or wrong answer. In seeds 41 to 43, ten submissions waited 31 to 55 s, while three audits shared eight cores. Two of those faults passed alone. Those with older stores were not run again.
-- Qiskit's synthesis of a wide gate is accepted if it is within 1e-10 on one probe state (`circuit/readers/gates/synthesis.py`), and `compiler_error` does not count that. Three kinds of gate with angles of 1e-12 to 1e-9 stayed within their bars, but a prepared amplitude of 9e-11 does not (`tests/results/test_evidence.py`).
 - Shortages after leaving a sick disk might set a run aside. From reading.
 - The simulator's `OtherStores.see_removal` may blame an order to erase that arrives after a swap of stores. Seen once, under a planted bug, and not traced to its end.
 - Warm gates round light rows once a bond has lost 4e-6, which may blur a rare branch. They can also charge an exact cut an amplitude of 2e-8.
 - With a long notice and a crawling link, runs may stand still for half of it. Leaders whose reads hang may still resign in turn for a candidate that is unfit to lead. From reading.
-- Joining a series can make a tolerance missed while the status says met. From reading.
-- A laid-out stage after an empty one with `start_bits` is refused, though 7a6028b3 ran it rightly. A primitive does not check a laid-out state against a circuit without a layout.
 
 ## From the tests of flow control, the store and the guards
 
@@ -85,3 +91,19 @@ Seen once:
 - A list goes back to machines that cannot confine its parser after each quarantine.
 - After `guests` is revoked, `slurm add --certificate new.guests` succeeds, but its guests get no work. Guests of a revoked group are listed as `serving`.
 - Marked steps of two sweeps along the chain were refused at their documented count of layers. Unmarked steps under a ramp gave an unexpected number of points.
+
+## From the last tests before the release
+
+Seen once:
+
+- After an audit's swaps of stores, 3,073 files of five deleted jobs stayed until `store prune --strays`. Either `protocol/leader/deletions.py` spares too much, or the audit's check is too strict.
+- A `bondchain result` outlasted the audit's patience, under repeated faults on starved cores.
+- After switching back to 0.1 or b0c0a14 and upgrading again, a drain called a sound disk "not the one expected". The test had broken another machine's folder.
+
+From reading the code:
+
+- Founding the store anew leaves no note that the dead member is gone, so a later restart may wait for it.
+- A job that is extended before it is confirmed may never be forgotten (`is_abandoned`).
+- A machine that was revoked and let in again may stay in, though it is later revoked under 0.2.
+
+Not tried: a half-done list or bra with `--new-arithmetic`, the quota of bytes, and Braket's and Stim's files.

@@ -34,12 +34,12 @@
 | Five minutes of unsaved work became a warning | Open | P6, P107: long readings, and moving hot spots |
 | "Soon on a third" machine | Corrected | The README has the 128 MiB of P85 |
 | A short notice costs work | Open | P66, P70. It is newly listed |
-| A drained disk may hold a SQLite store | Open | P66. It is newly listed |
+| A drained disk may hold a SQLite store | Mended | [It no longer says `DRAINED`](a-drained-disk-held-the-only-store.md). Most of etcd's disks still can at once (P66) |
 | Some recoveries need an operator, and nothing restarts a one-host cluster | Limit | Those follow the loss of every copy, or of every process. What else breaks P45 is listed |
 | A harmful run may never end, or cost two more restarts | Limit | Without proof it cannot be told from a healthy run, which P116 forbids to fail |
 | A restore sent runs to gate 0, and deleting under it erased a newer result | Mended | Runs adopt, and such files stay as strays. The cases that remain are listed (P73, P73a) |
 | A full store deletes nothing on ZFS or btrfs | Open | P73b. It is newly listed |
-| The parser's confinement needs seccomp | Open | A host with neither it nor Landlock now refuses uploads. Landlock alone, and keys among the packages, are newly listed (P91, P91a) |
+| The parser's confinement needs seccomp | Open | A host with neither it nor Landlock now refuses uploads. So does [one with keys among the packages](keys-among-the-packages-were-readable.md). Landlock alone is newly listed (P91a) |
 | Guests could pass for each other | Mended | Each has a key of its own |
 | Some checkpoints cannot be saved as a state | Open | P94 |
 | A shot depends on more than its seed and number | Open | P24 |
@@ -76,6 +76,12 @@
 **One more had come since.** P11 lets an earlier leader's files go a day after their job. [A reading now stays until an operator prunes](../backups/an-older-store-erased-what-it-had-overtaken.md), as it may be another store's result. P11 is marked for that.
 
 **Tests.** `tests/test_layout.py` holds the marks against the README. New expected failures show the reading that stays, the parser under Landlock alone, and the routes of 0.1.
-The short notice, Ctrl-C, the SQLite store on a drained disk, ZFS and btrfs, keys among the packages, and the status after five minutes have none.
+Three more were reproduced later, each beside a control that passes, and none on real processes:
+
+| Bug | Expected failure | Why it stays open |
+|---|---|---|
+| A notice, or Ctrl-C's 120 s, ends before the checkpoint | `tests/simulation/test_short_notice.py`, with slow disks | A notice's end is not ours to move. Ctrl-C could wait while bytes are being written, but must still end if a disk hangs |
+| No status for researchers after five minutes without a quorum | `tests/service/test_tokens.py` | The limit is what makes a refused revocation hold in the end, and other tests there require it |
+| A full disk that copies on write | `tests/runtime/store/test_sqlite.py`. Its mock refuses every write, where the control allows those within the largest file's size. Neither ZFS nor btrfs was tried | Deleting needs a commit, and that needs room which nobody else can take |
 
 **Cost.** No code changed. More promises are marked.

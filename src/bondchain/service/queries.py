@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
+from bondchain.protocol.cluster.losses import is_deleted_since_backup
 from bondchain.protocol.cluster.reach import out_of_reach, work_out_of_reach
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune, Ticket
@@ -53,7 +54,7 @@ from bondchain.service.endings import FinalPoint, PointTotals, read_totals
 from bondchain.service.kept_states import kept_shards
 from bondchain.service.slow_reads import SlowReads
 from bondchain.service.snapshots import Snapshots
-from bondchain.service.verdicts import fetch_verdict, has_foreign_verdict, with_verdict
+from bondchain.service.verdicts import fetch_verdict, has_unsure_verdict, with_verdict
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -79,6 +80,7 @@ class Reported(NamedTuple):
     status: Status
     resting_run: EndedAttempt | None  # If no node tells of its main run. The last frame then has its numbers,
     final_point: FinalPoint | None  # or else this.
+    joins_series: bool  # Its result has an earlier run's series before its own.
 
     @classmethod
     def of(cls, status: Status, ledger: Ledger, controllers: Container[str] = ()) -> "Reported":
@@ -88,7 +90,7 @@ class Reported(NamedTuple):
         elif main.plan and main.checkpoint_count and main.id not in controllers:
             is_unknown = not (status.largest_bond or status.member_count)
             ended = EndedAttempt(main.id, main.attempt - 1) if is_unknown else None
-        return cls(status, ended, FinalPoint.of(ledger, status.id))
+        return cls(status, ended, FinalPoint.of(ledger, status.id), bool(ledger.job(status.id).series_files))
 
 
 class Queries:
@@ -129,8 +131,8 @@ class Queries:
     def _totals_of_point(self, name: str) -> PointTotals:
         return self._results.work_on([name], lambda paths, _: read_totals(paths[name]))
 
-    def with_todays_verdict(self, status: Status) -> Status:
-        if not has_foreign_verdict(status):
+    def with_todays_verdict(self, status: Status, joins_series: bool) -> Status:
+        if not has_unsure_verdict(status, joins_series):
             return status
         return with_verdict(status, self._verdicts.get((status.id, status.ladder, status.climb)))
 
@@ -230,10 +232,13 @@ class Queries:
         return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
 
     def runs_of_command(self, caller: Caller, digest: str) -> list[Summary]:
+        """Its caller takes one of these for a confirmation, which a job without its files must not get."""
+        roster = self._process.roster
         with self._process.leading() as term:
             jobs = map(term.ledger.job, term.ledger.jobs_of(caller.user))
             found = (job.id for job in jobs if job.spec.command_digest == digest and job.phase != "staging")
-            return [_summarise(term.ledger, job, self._process.roster, term.controllers) for job in found]
+            kept = (job for job in found if not is_deleted_since_backup(roster, term.ledger, job))
+            return [_summarise(term.ledger, job, roster, term.controllers) for job in kept]
 
     def out_of_reach(self) -> list[OutOfReach]:
         """It goes through every saved file, so it holds the lock for one job at a time."""

@@ -5,6 +5,7 @@ from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
@@ -18,7 +19,7 @@ from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Repeat
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.readers.gates import kinds
+from bondchain.circuit.readers.gates import deviations, kinds
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
@@ -233,6 +234,7 @@ class CallCollector:
         all_angles += angles
         all_qubits += qubits
         self.size += gate.size
+        deviations.note(gate.deviation)
         self._call_count += 1
         self._calls_so_far += 1
         if self._call_count == BATCH:
@@ -262,7 +264,9 @@ class GateConverter:
         if key not in self._known:
             if len(self._known) >= BATCH:
                 self._known.clear()
-            self._known[key] = self._convert(operation), operation
+            with deviations.collected() as own:
+                gate = self._convert(operation)
+            self._known[key] = replace(gate, deviation=gate.deviation + own.total), operation
         return self._known[key][0]
 
     def identity(self, operation: Any) -> Hashable:
@@ -308,7 +312,8 @@ class GateConverter:
     def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
         qubit_count = circuit.num_qubits
         calls = CallCollector(self, qubit_count)
-        calls.add(circuit, range(qubit_count))
+        with deviations.collected() as of_calls:
+            calls.add(circuit, range(qubit_count))
         if calls.size > refusals.MAX_GATES:
             raise refusals.oversized_definition(name)
         # A circuit from a file may have thousands of copies of one definition, each a separate object.
@@ -319,7 +324,7 @@ class GateConverter:
             if outline is not None:
                 self._known[outline] = gate, None
         # Always a copy, so that its calls are grouped as they would be.
-        return replace(gate, opens_with_barrier=bool(calls.opens_with_barrier))
+        return replace(gate, opens_with_barrier=bool(calls.opens_with_barrier), deviation=of_calls.total)
 
 
 def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOptions) -> Wiring:
@@ -334,7 +339,7 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
     wiring = options.with_opening_noted(wiring, bool(calls.opens_with_barrier))
     if places:
-        wiring = replace(wiring, initial_layout=places)
+        wiring = replace(wiring, initial_layout=places, moved_spares=_moved_spares(circuit, places) or UNSET)
     if circuit.cregs and (local := circuit.cregs[-1]).name == kinds.LOCAL_BITS:
         shown = Wiring.of({}, circuit.num_clbits - local.size, register_sizes[:-1])
         wiring = replace(wiring, register_sizes=shown.register_sizes)
@@ -352,6 +357,11 @@ def initial_layout(circuit: QuantumCircuit) -> tuple[int, ...]:
         return ()
     fix = "transpile the circuit again."
     return tuple(guarded(lambda: circuit.layout.initial_index_layout(filter_ancillas=True), fix))
+
+
+def _moved_spares(circuit: QuantumCircuit, places: Sequence[int]) -> tuple[tuple[int, int], ...]:
+    ends, used = guarded(circuit.layout.routing_permutation, "transpile the circuit again."), set(places)
+    return tuple((place, end) for place, end in enumerate(ends) if place != end and place not in used)
 
 
 def with_phase_noted(wiring: Wiring, circuit: QuantumCircuit, options: CompileOptions) -> Wiring:

@@ -16,7 +16,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import mending
 from bondchain.circuit.readers.calls import CallCollector, GateConverter, wiring_of
 from bondchain.circuit.readers.dynamic import read_dynamic
-from bondchain.circuit.readers.gates import choices, kinds
+from bondchain.circuit.readers.gates import choices, deviations, kinds
 from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.kinds import guarded
 from bondchain.circuit.readers.gates.shared import with_own_parameters
@@ -72,6 +72,7 @@ def load_qpy_list(data: bytes) -> list[QuantumCircuit]:
     circuits: list[QuantumCircuit] = guarded(lambda: qpy.load(io.BytesIO(data)), fix)
     mending.check_qpy(data)
     mending.check_integer_states(circuits, data)
+    mending.forget_names_of_inverses(circuits, data)
     if b"annotated" in data:
         circuits = guarded(lambda: list(map(mending.with_annotated_parameters, circuits)), fix)
     for circuit in circuits:
@@ -83,8 +84,9 @@ def load_qpy_list(data: bytes) -> list[QuantumCircuit]:
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    with choices.while_reading(circuit):
-        return read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
+    with choices.while_reading(circuit), deviations.collected() as found:
+        parsed = read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
+    return parsed._replace(synthesis_error=found.total)  # A circuit that was read twice counts twice.
 
 
 def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -> Parsed:

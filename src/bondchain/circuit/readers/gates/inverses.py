@@ -13,6 +13,7 @@ from qiskit.circuit import library as gates
 
 from bondchain.circuit.readers.gates import kinds
 from bondchain.circuit.readers.gates.definitions import parts_of
+from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
 from bondchain.circuit.refusals import Refusal
 
 _STANDARD = {name: kind for kind, name in kinds.STANDARD_NAMES.items()}
@@ -30,6 +31,7 @@ _MAKERS: dict[str, Callable[[int, list[Any]], Any]] = {
     "HalfAdder": lambda count, _: gates.HalfAdderGate(count // 2),
     "FullAdder": lambda count, _: gates.FullAdderGate(count // 2 - 1),
 }
+_NOT_WRITTEN_BY_HAND = {"ucrx", "ucry", "ucrz", "ModularAdder", "HalfAdder", "FullAdder"}
 _WITH_LOST_ARGUMENTS = {
     *("Bit-flip Oracle", "Phase Oracle", "ExactReciprocal", "IntComp", "Multiplier", "QuadraticForm", "USup"),
     *("LinFunction", "LinPauliRot", "PiecewiseChebyshev", "PiecewisePolyPauli", "PolyPauli", "PwLinPauliRot"),
@@ -37,15 +39,18 @@ _WITH_LOST_ARGUMENTS = {
 
 
 def is_from_library(operation: Any) -> bool | None:
-    """Has `inverse()` made it of a gate of the library, in one call? None if nothing can tell.
+    """Has `inverse()` made it of a gate of the library? None if nothing can tell.
 
-    A second call leaves no sign, so a plain name is the user's.
+    A second call leaves no sign, so a plain name is the user's, but for gates that users do not write so.
     """
     if type(operation) is not qk.Gate or (body := operation.definition) is None:
         return False
     name = operation.name.removesuffix("_dg")
     if name == operation.name:
-        return False
+        is_unlike_a_block = bool(operation.params) or len(body.qregs) > 1  # `to_gate()` gives one register.
+        return (
+            name in _NOT_WRITTEN_BY_HAND and is_unlike_a_block and _has_librarys_definition(operation, name)
+        )
     if name in _MAKERS or name in _STANDARD:
         if not _has_librarys_definition(operation, name):
             return False
@@ -56,15 +61,20 @@ def is_from_library(operation: Any) -> bool | None:
     # `to_gate()` gives a definition the gate's name, and one register. QPY forgets the name.
     if body.name == "unnamed" and [register.name for register in body.qregs] == ["q"]:
         return None
-    if name == "qft":  # Qiskit's synthesis is given no name, so this holds for a renamed gate too.
-        return bool(body.name != body._base_name)
-    return body.name not in (name, f"{name}_dg")
+    if body.name in (name, f"{name}_dg"):
+        return False
+    # Qiskit's synthesis of `qft` is given no name, which tells it from a renamed gate too.
+    if name != "qft" or body.name != body._base_name:
+        return True
+    # The loader of Qiskit 2.3 gives it one. It also sets this attribute, which `inverse()` does not.
+    return None if QISKIT_VERSION < (2, 4) and "condition" in vars(operation) else False
 
 
 def _has_librarys_definition(operation: Any, name: str) -> bool:
     def has_same_definition() -> bool:
         count, given = operation.num_qubits, list(operation.params)
         own = (_STANDARD[name](*given) if name in _STANDARD else _MAKERS[name](count, given)).inverse()
+        own = own.inverse() if name == operation.name else own
         return list(_unfolded(own, range(own.num_qubits))) == list(_unfolded(operation, range(count)))
 
     try:
