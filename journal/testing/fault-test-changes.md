@@ -1212,3 +1212,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The expected failures for a heavy circuit with bars and for a heavy point, `ListWorkload`, and the observer | Both became tests that must pass, and a list's members keep their ladders | [Rungs](../bugs/members/a-heavy-circuit-with-error-bars-failed-its-list.md) and [points](../bugs/members/a-heavy-point-failed-its-sweep.md) become runs | Stricter: results are now compared, and all 19 cases fail on 1bb6fe4f. The simulator's points have a made-up compiler. Read by a model that did not write the change |
 | `many_brief_shortages_set_a_run_aside.py` | It became a case of `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time` | [It is fixed](../bugs/shortages/brief-shortages-set-a-healthy-run-aside.md) | Stricter: it also has 40 shortages, and the three new cases fail on 1bb6fe4f. Read by a model that did not write the change |
 | The simulator's `_needs_no_word` | The files of a deleted job may wait for `store prune --strays` if a shelved store has confirmed more of that job than the deleting store had | Seed 9000000000000770142: the check demanded that [another store's result](../bugs/backups/deleting-under-a-backup-erased-a-result.md) be erased, which P73a forbids | |
+| `test_a_cluster_from_up_to_down_and_up_again`, and `Pair` in `test_followers.py` | The first also drains m0. It briefly asked that this fail, and now asks for `DRAINED`. `Pair` has a folder of keys | [On one host each folder counts as a disk](../bugs/operating/a-drained-disk-held-the-only-store.md) | Read by a model that did not write the change. As strict as before both changes, but no test on real processes was left of a disk that is refused the file. `test_machines.py` now has one |

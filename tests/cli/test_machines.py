@@ -13,10 +13,12 @@ import pytest
 
 from bondchain.cli import machines
 from bondchain.config.cluster import Config
+from bondchain.schemas.status import HOLDS_THE_STORE
 from tests.cli.long_run import LongRun
 from tests.command import BONDCHAIN, bondchain
 from tests.etcd_cluster import eventually
 from tests.faults.scene import PATIENT_S
+from tests.service.clusters import bell
 
 HEADS = "head1", "head2", "head3"
 GRACE_S = 5
@@ -145,6 +147,39 @@ def test_machines_that_are_given_notice_together_take_no_file_along(site: Site) 
     for name in "a", "b", "c":
         shutil.rmtree(site.folder / name)
     assert "X3 Y4" in site("result", site.run)
+
+
+def test_the_head_with_a_sqlite_store_gives_up_its_files_but_never_says_drained(tmp_path: Path) -> None:
+    site = Site(tmp_path, ("head1",))
+    site.config.write_text(
+        f"grace_s = {PATIENT_S}\n[defaults]\nfirst_node_port = 7410\n"
+        f'[[coordinators]]\nname = "head1"\nhost = "{site.subnet}.1"\n'
+    )
+    site("keys")
+
+    def listed() -> dict[str, dict]:
+        found = json.loads(bondchain("machine", "list", "--json", "--config", site.config).stdout or "[]")
+        return {each["name"]: each for each in found if each["reachable"]}
+
+    try:
+        site.start("head1")
+        eventually(listed)
+        run = site("submit", bell(tmp_path), "--max-bond", 2, "--observe", "Z0 Z1")  # Only the head has it.
+        site.start("a", 11)
+        site.start("b", 12)
+        result = site("result", run, "--wait")
+        eventually(lambda: len(listed()) == 3)
+
+        site("machine", "drain", "head1", "--wait")
+        eventually(lambda: listed().get("head1", {}).get("why_not_drained") == HOLDS_THE_STORE)
+        site.stop("head1")
+        folder = tmp_path / "head1/data/head1"
+        assert folder.exists() and not (folder / "DRAINED").exists()
+        shutil.rmtree(folder)
+        site.start("head1")
+        assert site("result", run, "--wait") == result
+    finally:
+        site.stop(*site.processes, how=signal.SIGKILL)
 
 
 def test_a_lost_machine_is_replaced_under_a_new_name_at_its_address(site: Site) -> None:

@@ -22,5 +22,6 @@ Other names for its host count too, by the rule that keeps two copies apart. A f
 A lone etcd coordinator cannot exist, as the cluster's file must name three or five.
 
 **Test.** `tests/simulation/files/test_draining_the_store.py`, with an expected failure for etcd. `tests/cli/test_operate.py` drains m0 on one host.
+`test_the_head_with_a_sqlite_store_gives_up_its_files_but_never_says_drained` in `tests/cli/test_machines.py` drains the head of fixed machines on real processes, and then removes its data folder.
 
 **Cost.** The machine of a SQLite store is never listed as `drained`, even if the store is on a second disk there.
