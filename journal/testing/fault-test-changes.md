@@ -1213,3 +1213,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `many_brief_shortages_set_a_run_aside.py` | It became a case of `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time` | [It is fixed](../bugs/shortages/brief-shortages-set-a-healthy-run-aside.md) | Stricter: it also has 40 shortages, and the three new cases fail on 1bb6fe4f. Read by a model that did not write the change |
 | The campaign's load | It has one more researcher, except in `lending` | [No job was read in stretches any more](../bugs/tests/the-campaigns-load-was-no-longer-read-in-stretches.md), so the check for that route could not pass | Not yet read by anybody else. No limit, check, seed or other researcher's draw changed |
 | The simulator's `_needs_no_word` | The files of a deleted job may wait for `store prune --strays` if a shelved store has confirmed more of that job than the deleting store had | Seed 9000000000000770142: the check demanded that [another store's result](../bugs/backups/deleting-under-a-backup-erased-a-result.md) be erased, which P73a forbids | |
+| `test_a_cluster_from_up_to_down_and_up_again`, and `Pair` in `test_followers.py` | The first also drains m0. It briefly asked that this fail, and now asks for `DRAINED`. `Pair` has a folder of keys | [On one host each folder counts as a disk](../bugs/operating/a-drained-disk-held-the-only-store.md) | Read by a model that did not write the change. As strict as before both changes, but no test on real processes was left of a disk that is refused the file. `test_machines.py` now has one |
