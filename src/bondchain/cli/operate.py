@@ -14,7 +14,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
 from bondchain.schemas.answers import Token
-from bondchain.schemas.status import MachineStatus
+from bondchain.schemas.status import HOLDS_THE_STORE, MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
@@ -76,7 +76,7 @@ def list_machines(client: Connected, as_json: AsJson = False) -> None:
 @machine.command()
 def drain(
     name: MachineName,
-    wait: Annotated[bool, Option("--wait", help="Return once its disk says DRAINED.")] = False,
+    wait: Annotated[bool, Option("--wait", help="Return once its files are safe elsewhere.")] = False,
     folder: Folder = None,
     config_file: ConfigFile = None,
 ) -> None:
@@ -93,6 +93,9 @@ def drain(
                 print(
                     f"{name} is drained. Wipe only a disk on which you see the file DRAINED.", file=sys.stderr
                 )
+            return
+        if found.why_not_drained == HOLDS_THE_STORE:
+            print(f"{name} will not say DRAINED: {HOLDS_THE_STORE}. Keep its disk.", file=sys.stderr)
             return
         if found.why_not_drained:
             raise BadInput(

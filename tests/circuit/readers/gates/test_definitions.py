@@ -1,20 +1,32 @@
 """Gates that are given by numbers, against those numbers. tests/fuzz/meanings.py tries many more."""
 
+from contextlib import suppress
+from itertools import islice
 from random import Random
 
 import numpy as np
 import pytest
 import scipy.linalg
-from qiskit import QuantumCircuit
+from qiskit import QiskitError, QuantumCircuit
 from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, Instruction, InverseModifier, Parameter
 from qiskit.circuit import library as gates
-from qiskit.quantum_info import Pauli, SparsePauliOp, random_clifford, random_statevector, random_unitary
+from qiskit.quantum_info import (
+    Operator,
+    Pauli,
+    SparsePauliOp,
+    random_clifford,
+    random_statevector,
+    random_unitary,
+)
+from qiskit_aer.noise import NoiseModel, pauli_error
 from threadpoolctl import threadpool_limits
 
+import bondchain
 from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import assert_same_state, compiled, refusal, state_of
 from tests.fuzz.meanings import X, assert_makes, controlled, generic_start, on_qubits, rotation
+from tests.versions.marks import needs_new_qiskit, with_new_qiskit
 
 
 def heisenberg(count, delta=1.0):
@@ -81,6 +93,7 @@ def test_an_isometry_acts_as_its_columns():
         assert_makes(wider, matrix[:, :8] @ state)
 
 
+@needs_new_qiskit("cannot add a control to some of these")
 def test_a_unitary_near_the_identity_wherever_it_is():
     for matrix in small_steps(4):
         assert_acts_as(gates.UnitaryGate(matrix), matrix)
@@ -124,11 +137,20 @@ def test_a_multiplexer_whose_controls_do_not_all_matter():
 
 
 def test_a_controlled_block_with_a_parameter_and_a_unitary():
-    for matrix in small_steps(4)[:3]:
-        block, angle = QuantumCircuit(4), Parameter("angle")
-        block.unitary(matrix, range(4))
-        block.rx(angle, 0)
-        circuit, state = after_generic_start(block.to_gate().control(1, annotated=False))
+    def cases():
+        for matrix in small_steps(4):
+            block, angle = QuantumCircuit(4), Parameter("angle")
+            block.unitary(matrix, range(4))
+            block.rx(angle, 0)
+            with suppress(
+                ValueError, QiskitError
+            ):  # By a matrix's last bits, Qiskit may fail to add a control.
+                yield matrix, block.to_gate().control(1, annotated=False)
+
+    made = list(islice(cases(), 3))
+    assert len(made) == 3
+    for matrix, gate in made:
+        circuit, state = after_generic_start(gate)
         wanted = controlled(on_qubits(rotation(X, 0.4), [0], 4) @ matrix) @ state
         assert_makes(sweep.bound(circuit, np.array([0.4])), wanted)
 
@@ -160,6 +182,7 @@ def test_a_clifford_has_the_matrix_that_qiskit_gives_it(count, modifiers):
 
 @pytest.mark.parametrize("letters", ["I", "-II", "IIII", "IZI"])
 @pytest.mark.parametrize("control", [None, "annotated", "plain", "of a block"])
+@needs_new_qiskit("has no PauliProductRotationGate")
 def test_a_pauli_rotation_about_the_identity_keeps_its_phase(letters, control):
     rotation, states = gates.PauliProductRotationGate(Pauli(letters), 1.4), []
     for gate in rotation, gates.UnitaryGate(rotation.to_matrix()):
@@ -169,7 +192,9 @@ def test_a_pauli_rotation_about_the_identity_keeps_its_phase(letters, control):
     np.testing.assert_allclose(*states, atol=1e-11)
 
 
-@pytest.mark.parametrize("name", ["rccx", "rotation"])
+@pytest.mark.parametrize(
+    "name", ["rccx", with_new_qiskit("rotation", reason="has no PauliProductRotationGate")]
+)
 def test_a_gate_with_a_matrix_ignores_a_definition_that_was_reversed(name):
     gate = (
         gates.RCCXGate().to_mutable() if name == "rccx" else gates.PauliProductRotationGate(Pauli("XYZ"), 1)
@@ -281,3 +306,42 @@ def test_a_definition_that_is_wider_than_its_gate_is_refused(count, form):
     else:
         circuit.compose(inner, wrap=form == "nested", inplace=True)
     assert "more qubits" in refusal(circuit)
+
+
+def narrow_gate(width, count):
+    gate, body = Gate("narrow", count, []), QuantumCircuit(width, global_phase=0.3)
+    for qubit in range(width):
+        body.rx(0.4 + qubit, qubit)
+    for qubit in range(1, width):
+        body.cx(qubit - 1, qubit)
+    gate.definition = body
+    return gate, np.kron(np.eye(2 ** (count - width)), Operator(body).data)
+
+
+@pytest.mark.parametrize(("width", "count"), [(0, 1), (1, 2), (1, 3), (2, 3), (3, 5)])
+@pytest.mark.parametrize("form", ["plain", "inverse", "power", "control", "nested", "twice"])
+def test_a_definition_that_is_narrower_than_its_gate_leaves_the_last_qubits_alone(width, count, form):
+    gate, matrix = narrow_gate(width, count)
+    if form == "inverse":
+        gate, matrix = gate.inverse(annotated=True), matrix.conj().T
+    elif form == "power":
+        gate, matrix = gate.power(2, annotated=True), matrix @ matrix
+    elif form == "control":
+        gate = gate.control(1, annotated=True)
+        matrix = np.kron(np.eye(2**count), np.diag([1, 0])) + np.kron(matrix, np.diag([0, 1]))
+    elif form == "nested":
+        (outer := QuantumCircuit(count)).append(gate, range(count))
+        gate, matrix = outer.to_gate().inverse(annotated=True), matrix.conj().T
+    circuit, state = after_generic_start(gate)
+    if form == "twice":
+        circuit.append(gate, circuit.qubits)
+        matrix = matrix @ matrix
+    assert_makes(circuit, matrix @ state)
+
+
+def test_the_parts_of_a_narrow_definition_get_noise():
+    circuit, model = QuantumCircuit(3), NoiseModel()
+    circuit.append(narrow_gate(1, 3)[0], range(3))
+    model.add_all_qubit_quantum_error(pauli_error([("X", 1)]), "rx")
+    result = bondchain.run(circuit, 2, noise_model=model, progress=False)
+    assert result.values == pytest.approx([-np.cos(0.4), 1, 1])
