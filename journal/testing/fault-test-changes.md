@@ -1211,5 +1211,9 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `spinning_gate_is_found_late.py`, and the transcripts' stage | The script asks for a restart. The stage passes `load_wait` on | [Such a run is now paused](../bugs/hangs-and-status/a-standstill-with-an-excuse-was-called-running.md) | Stricter, and as strict. Read by a model that did not write the change |
 | The expected failures for a heavy circuit with bars and for a heavy point, `ListWorkload`, and the observer | Both became tests that must pass, and a list's members keep their ladders | [Rungs](../bugs/members/a-heavy-circuit-with-error-bars-failed-its-list.md) and [points](../bugs/members/a-heavy-point-failed-its-sweep.md) become runs | Stricter: results are now compared, and all 19 cases fail on 1bb6fe4f. The simulator's points have a made-up compiler. Read by a model that did not write the change |
 | `many_brief_shortages_set_a_run_aside.py` | It became a case of `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time` | [It is fixed](../bugs/shortages/brief-shortages-set-a-healthy-run-aside.md) | Stricter: it also has 40 shortages, and the three new cases fail on 1bb6fe4f. Read by a model that did not write the change |
-| The campaign's load | It has one more researcher, except in `lending` | [No job was read in stretches any more](../bugs/tests/the-campaigns-load-was-no-longer-read-in-stretches.md), so the check for that route could not pass | Not yet read by anybody else. No limit, check, seed or other researcher's draw changed |
+| The campaign's load | It has one more researcher, except in `lending` | [No job was read in stretches any more](../bugs/tests/the-campaigns-load-was-no-longer-read-in-stretches.md), so the check for that route could not pass | As strict, with more load. No limit, check, seed or other researcher's jobs changed, and each draws from a generator of her own. The one excuse that goes by the cast, in `outages.py`, now needs her to wait too. Read by a model that did not write the change |
+| The marks of `tests/versions/marks.py`, and those in `test_compiler_memory.py` and `test_ledger.py` | They skip cases with a Qiskit before 2.6, NumPy from 2.6 on or Python from 3.15 on. The test that starts etcd says that it needs it | [The quick tests run at other versions](other-versions.md) | As strict in `make test`: with the pinned versions, the changed files skip nothing, and in CI a missing etcd fails. Only `make quick` loses that test. Pinning NumPy 2.6 would skip the test of the compiler's memory. Read by a model that did not write the change |
+| `test_a_controlled_block_with_a_parameter_and_a_unitary`, the deed `memfd_create` in `test_confinement.py`, and `test_fingerprint.py` | The first takes the first three matrices that Qiskit can control. The deed calls the C library. The last passes over `__annotate__` | The same | As strict. Three cases are still demanded, and only Qiskit's own call may fail. The deed succeeds unconfined, and confined it is the call itself that is refused. The pinned Python has no such frames. Read by a model that did not write the change |
+| The traps' `excuse_the_hold` | It passes `load_wait` on | `HealthCheck.check` has that new argument | As strict: the argument is unchanged, and the hold excuses just what it did. Read by a model that did not write the change |
+| The planted bug "a list ends before its last large member has begun" | Planted in the new text of `CircuitList.next` | Its old line is gone | As strict: as before, one large member is asked for while none has finished, and the list does not wait for the others. The promise and the seeds are the same, and the first seed catches it. Read by a model that did not write the change |
 | The simulator's `_needs_no_word` | The files of a deleted job may wait for `store prune --strays` if a shelved store has confirmed more of that job than the deleting store had | Seed 9000000000000770142: the check demanded that [another store's result](../bugs/backups/deleting-under-a-backup-erased-a-result.md) be erased, which P73a forbids | |
