@@ -32,6 +32,17 @@ def test_its_initial_layout_must_be_the_earlier_final_one(program_of, ends_in_or
     assert result.observables[f"Z{result.final_layout[1]}"] == pytest.approx(-1)
 
 
+@pytest.mark.xfail(reason="nothing can recover that layout", raises=pytest.fail.Exception, strict=True)
+def test_so_must_that_of_an_earlier_releases_program_which_does_not_note_it(program_of, monkeypatch):
+    first, second = QuantumCircuit(5), QuantumCircuit(5)
+    first.x(0), second.swap(0, 1)
+    with monkeypatch.context() as as_before:
+        as_before.setattr("bondchain.circuit.readers.calls.initial_layout", lambda _: ())
+        program = program_of(laid_out(second, [1, 0, 2, 3, 4], 2))
+    with pytest.raises(BadInput):
+        run(program, after=run(first, 4, keep_state=True))
+
+
 def test_its_routing_may_move_the_qubits_of_earlier_stages(program_of):
     first, second = QuantumCircuit(5), QuantumCircuit(2)
     first.x(2), second.cx(0, 1)
