@@ -1,6 +1,6 @@
 # The quick tests at other versions
 
-The tests of `circuit`, `config`, `mps`, `protocol`, `readout`, `reference` and `results` were first run by hand in two more environments. `make oldest` and `make newest` now do so. CI does not call them yet, as neither has been run to its end.
+The tests of `circuit`, `config`, `mps`, `protocol`, `readout`, `reference` and `results` were first run by hand in two more environments. `make oldest` and `make newest` now do so. CI calls both after `make test`.
 
 ## The lowest versions that were allowed
 
