@@ -1211,6 +1211,9 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `spinning_gate_is_found_late.py`, and the transcripts' stage | The script asks for a restart. The stage passes `load_wait` on | [Such a run is now paused](../bugs/hangs-and-status/a-standstill-with-an-excuse-was-called-running.md) | Stricter, and as strict. Read by a model that did not write the change |
 | The expected failures for a heavy circuit with bars and for a heavy point, `ListWorkload`, and the observer | Both became tests that must pass, and a list's members keep their ladders | [Rungs](../bugs/members/a-heavy-circuit-with-error-bars-failed-its-list.md) and [points](../bugs/members/a-heavy-point-failed-its-sweep.md) become runs | Stricter: results are now compared, and all 19 cases fail on 1bb6fe4f. The simulator's points have a made-up compiler. Read by a model that did not write the change |
 | `many_brief_shortages_set_a_run_aside.py` | It became a case of `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time` | [It is fixed](../bugs/shortages/brief-shortages-set-a-healthy-run-aside.md) | Stricter: it also has 40 shortages, and the three new cases fail on 1bb6fe4f. Read by a model that did not write the change |
+| The simulator's `_needs_no_word` | The files of a deleted job may wait for `store prune --strays` if a shelved store has confirmed more of that job than the deleting store had | Seed 9000000000000770142: the check demanded that [another store's result](../bugs/backups/deleting-under-a-backup-erased-a-result.md) be erased, which P73a forbids | Sound. It spares only what the operator's guide says must stay, goes by the stores' commits and not by what the leader believes, and still demands that pruning erases those files. Read by a model that did not write the change |
+| `test_somebody_leads_once_a_restore_is_undone_by_swapping_the_files_back` | Its case with a node left running must now pass | [It is fixed](../bugs/backups/a-node-slept-through-an-undone-restore.md) | Stricter: the steps and times are the same, and what is left has a strict expected failure. Read by a model that did not write the change |
+| `test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change` | Its ids have tags. Without one, a new test demands that nothing is adopted | [That work may be a namesake's](../bugs/backups/a-run-adopted-a-namesakes-result.md) | As strict for ids with a tag. For the others the old demand allowed a wrong answer, and the README names the cost. The new test does not see the run to its end. Read by a model that did not write the change |
 | `product_has_too_small_a_standard_error.py`, and the expected failures in `test_cleared_state.py` and `test_evidence.py` | The script became tests in `test_mixture.py`, and the two others must pass | They are fixed | Read by a model that did not write the change. `test_cleared_state.py` is stricter: it has three cases and an upper limit. The new tests fix the allowance itself, but none draws a flip. The deleted script passes |
 | `other_ways_to_transpile_ignore_the_start.py` | Its first case also replaces the scheduling stage | [The former case is refused](../bugs/clients/another-translation-ignored-a-backends-start.md) | As strict, as read by a model that did not write the change: `test_backend.py` has the former case |
 | The campaign's load | It has one more researcher, except in `lending` | [No job was read in stretches any more](../bugs/tests/the-campaigns-load-was-no-longer-read-in-stretches.md), so the check for that route could not pass | As strict, with more load. No limit, check, seed or other researcher's jobs changed, and each draws from a generator of her own. The one excuse that goes by the cast, in `outages.py`, now needs her to wait too. Read by a model that did not write the change |
@@ -1218,5 +1221,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_controlled_block_with_a_parameter_and_a_unitary`, the deed `memfd_create` in `test_confinement.py`, and `test_fingerprint.py` | The first takes the first three matrices that Qiskit can control. The deed calls the C library. The last passes over `__annotate__` | The same | As strict. Three cases are still demanded, and only Qiskit's own call may fail. The deed succeeds unconfined, and confined it is the call itself that is refused. The pinned Python has no such frames. Read by a model that did not write the change |
 | The traps' `excuse_the_hold` | It passes `load_wait` on | `HealthCheck.check` has that new argument | As strict: the argument is unchanged, and the hold excuses just what it did. Read by a model that did not write the change |
 | The planted bug "a list ends before its last large member has begun" | Planted in the new text of `CircuitList.next` | Its old line is gone | As strict: as before, one large member is asked for while none has finished, and the list does not wait for the others. The promise and the seeds are the same, and the first seed catches it. Read by a model that did not write the change |
-| The simulator's `_needs_no_word` | The files of a deleted job may wait for `store prune --strays` if a shelved store has confirmed more of that job than the deleting store had | Seed 9000000000000770142: the check demanded that [another store's result](../bugs/backups/deleting-under-a-backup-erased-a-result.md) be erased, which P73a forbids | |
 | `test_a_cluster_from_up_to_down_and_up_again`, and `Pair` in `test_followers.py` | The first also drains m0. It briefly asked that this fail, and now asks for `DRAINED`. `Pair` has a folder of keys | [On one host each folder counts as a disk](../bugs/operating/a-drained-disk-held-the-only-store.md) | Read by a model that did not write the change. As strict as before both changes, but no test on real processes was left of a disk that is refused the file. `test_machines.py` now has one |
