@@ -134,6 +134,7 @@ def test_machines_that_are_given_notice_together_take_no_file_along(site: Site) 
     site.start("c", 13)
     for name in HEADS:  # So that the others hold every copy.
         site("machine", "drain", name, "--wait")
+    assert list(site.folder.glob("*/data/*/DRAINED")) == [site.folder / "head1/data/head1/DRAINED"]
     site.finish()
     eventually(lambda: files_on("a") == files_on("b") == files_on("c"))
     for name in HEADS:

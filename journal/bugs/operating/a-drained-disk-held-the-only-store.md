@@ -18,10 +18,10 @@ Other names for its host count too, by the rule that keeps two copies apart. A f
 | Compare the devices of the two folders | Partitions and subvolumes of one disk differ in that. On one host, where each folder counts as a disk, no machine could be drained |
 | Withhold the file while most of etcd's machines are draining | Draining all coordinators with `--wait` keeps files off them, as `tests/cli/test_machines.py` does, and that would fail |
 
-**What stays open.** Three etcd coordinators can all say `DRAINED`. Each may be wiped, but only one at a time. A fix needs a second word for a disk that has no needed files but has a member.
+**What stayed open.** Three etcd coordinators could all say `DRAINED`. That was [fixed later](most-of-etcds-disks-said-drained.md).
 A lone etcd coordinator cannot exist, as the cluster's file must name three or five.
 
-**Test.** `tests/simulation/files/test_draining_the_store.py`, with an expected failure for etcd. `tests/cli/test_operate.py` drains m0 on one host.
+**Test.** `tests/simulation/files/test_draining_the_store.py`. `tests/cli/test_operate.py` drains m0 on one host.
 `test_the_head_with_a_sqlite_store_gives_up_its_files_but_never_says_drained` in `tests/cli/test_machines.py` drains the head of fixed machines on real processes, and then removes its data folder.
 
 **Cost.** The machine of a SQLite store is never listed as `drained`, even if the store is on a second disk there.

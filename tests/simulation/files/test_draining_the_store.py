@@ -7,6 +7,7 @@ from tests.simulation.files.test_absent_disks import save
 from tests.simulation.files.test_draining import drain, files_of_runs, holders_of
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
 from tests.simulation.harness.scripted import scene
+from tests.simulation.test_saving import switch_off, switch_on
 
 
 def put_the_store_on(cluster, *machines):
@@ -51,9 +52,64 @@ def test_the_file_goes_when_the_store_comes_and_is_back_once_that_has_moved():
         assert not says_drained(cluster, "m1")
 
 
-@pytest.mark.xfail(reason="each of etcd's disks is judged by itself", raises=AssertionError, strict=True)
+def saying_drained(cluster):
+    return {name for name in cluster.machines if says_drained(cluster, name)}
+
+
+def assert_it_stays_so(cluster):
+    before, until_s = saying_drained(cluster), cluster.world.now_s + 30
+    cluster.until(lambda: cluster.world.now_s > until_s or saying_drained(cluster) != before)
+    assert saying_drained(cluster) == before
+
+
 def test_nor_do_most_of_the_disks_of_etcd_say_drained_at_once():
-    with scene(machine_count=4) as cluster:
+    with scene(machine_count=5) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2")
+        assert drain(cluster, "m2").drained
+        row = drain(cluster, "m1")
+        assert (row.drained, row.copy_count, row.why_not_drained) == (False, 0, HOLDS_THE_STORE)
+        assert drain(cluster, "m3").drained
+        assert saying_drained(cluster) == {"m2", "m3"}
+        assert_it_stays_so(cluster)
+        declare(cluster, "serving", "m2")
+        cluster.until(lambda: says_drained(cluster, "m1"))
+        assert not says_drained(cluster, "m2")
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_of_members_that_are_drained_together_just_under_half_say_so(member_count):
+    with scene(machine_count=member_count + 3) as cluster:
+        save(cluster, "done")
+        members = [f"m{number}" for number in range(1, member_count + 1)]
+        put_the_store_on(cluster, *members)
+        declare(cluster, "draining", *members)
+        cluster.world.run_for(30)
+        assert len(saying_drained(cluster)) == member_count // 2
+        for name in {*members} - saying_drained(cluster):
+            assert listed(cluster, name).why_not_drained == HOLDS_THE_STORE
+        assert_it_stays_so(cluster)
+
+
+def test_a_new_leader_counts_a_drained_member_that_it_has_never_heard():
+    with scene(machine_count=5) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2")
+        assert drain(cluster, "m2").drained
+        switch_off(cluster, ["m2", "m0"])
+        switch_on(cluster, ["m0"])
         cluster.until(cluster.leader)
         put_the_store_on(cluster, "m0", "m1", "m2")
-        assert not all([drain(cluster, "m1").drained, drain(cluster, "m2").drained])
+        assert "m2" not in cluster.leader().core.roster.machines
+        assert drain(cluster, "m1").why_not_drained == HOLDS_THE_STORE and not says_drained(cluster, "m1")
+
+
+def test_disks_that_say_drained_before_they_get_most_members_lose_the_file_for_good():
+    with scene(machine_count=5) as cluster:
+        save(cluster, "done")
+        assert drain(cluster, "m1").drained and drain(cluster, "m2").drained
+        put_the_store_on(cluster, "m0", "m1", "m2")
+        cluster.until(lambda: not saying_drained(cluster))
+        assert_it_stays_so(cluster)
+        declare(cluster, "serving", "m1")
+        cluster.until(lambda: listed(cluster, "m2").drained)

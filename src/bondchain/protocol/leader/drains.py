@@ -18,8 +18,12 @@ That word is spent once the machine lists a disk without the file: the ledger fo
 disk that is put back later is still drained.
 
 A drain does not move the store. So a disk whose loss would be the store's stops short of the third step, and
-loses the file if it has one from before it got the store.
+loses the file if it has one from before it got the store. All disks with the file may be wiped together, so
+that goes for any of etcd's disks that would make a majority with those. The ledger's ids tell which they are,
+also to a new leader, and also while they are off.
 """
+
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -64,10 +68,16 @@ class Drain:
     """That of one machine, as far as this term has got with it."""
 
     def __init__(
-        self, name: str, drain_id: str, roster: Roster, ledger: Ledger, notes: ProgressNotes
+        self,
+        name: str,
+        drain_id: str,
+        roster: Roster,
+        ledger: Ledger,
+        notes: ProgressNotes,
+        may_be_wiped: Callable[[], set[str]],
     ) -> None:
         self._name, self.id, self._roster, self._ledger = name, drain_id, roster, ledger
-        self._notes = notes
+        self._notes, self._may_be_wiped = notes, may_be_wiped
         self.evacuation: Evacuation | None = None  # While the disk is in sight, and does not say DRAINED.
         self.is_ready = False  # Nothing but the writing of that file is left.
         self._obstacle, self._obstacle_since_s = "", 0.0
@@ -87,10 +97,18 @@ class Drain:
 
     @property
     def holds_the_store(self) -> bool:
-        """The SQLite file, or most of etcd's members. A guest's disk is never said to be free for wiping."""
+        """The SQLite file, or a member of etcd that would make a majority with those that may be wiped.
+
+        A guest's disk is never said to be free for wiping.
+        """
         machines, holders = self._roster.machines, self._roster.store_machines
-        own_count = sum(machines.share_a_disk(self._name, each) for each in holders)
-        return 2 * own_count > len(holders) and not machines.is_guest(self._name)
+
+        def count_on(names: set[str]) -> int:
+            return sum(any(machines.share_a_disk(name, each) for name in names) for each in holders)
+
+        if machines.is_guest(self._name) or not count_on({self._name}):
+            return False
+        return 2 * count_on({self._name} | self._may_be_wiped()) > len(holders)
 
     @property
     def why_it_may_hide_files(self) -> str:
@@ -292,6 +310,13 @@ class Drains:
             return False
         return machine.guest or bool(machine.drain_id)
 
+    def _may_be_wiped(self) -> set[str]:
+        """The machines whose disks say DRAINED, or are about to."""
+        ready = (name for name, drain in self.by_machine.items() if drain.is_ready)
+        seen = (name for name, machine in self._roster.machines.items() if machine.drain_id)
+        return {*self._ledger.cluster.drain_ids, *ready, *seen}
+
     def _begin(self, name: str) -> Drain:
         self._count += 1
-        return Drain(name, f"{self._term_name}_{self._count}", self._roster, self._ledger, self._notes)
+        drain_id = f"{self._term_name}_{self._count}"
+        return Drain(name, drain_id, self._roster, self._ledger, self._notes, self._may_be_wiped)
