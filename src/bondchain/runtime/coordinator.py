@@ -33,7 +33,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.config.cluster import Config, CoordinatorConfig
+from bondchain.config.cluster import Config, CoordinatorConfig, canonical_host
 from bondchain.config.keys import load_credentials, load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
@@ -159,6 +159,8 @@ class CoordinatorProcess:
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.roster.store_machines = config.store_machines
+        holders = (each for each in config.coordinators if each.machine in config.store_machines)
+        self.roster.store_hosts = {each.machine: canonical_host(each.host) for each in holders}
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         # It is entered and left under `lock`, with nothing but one tick in between.
         self.around_tick: Callable[[], AbstractContextManager[None]] = nullcontext

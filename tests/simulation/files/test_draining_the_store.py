@@ -27,14 +27,26 @@ def test_its_files_are_moved_and_it_says_why_it_is_not_drained(members):
         assert drain(cluster, "m2").drained
 
 
-def test_nor_is_another_name_for_its_host_drained():
+@pytest.mark.parametrize("members", [["m1"], ["m0", "m1", "m3"]])
+def test_nor_is_another_name_for_its_host_drained(members):
     with scene(machine_count=4) as cluster:
         save(cluster, "done")
-        put_the_store_on(cluster, "m1")
+        put_the_store_on(cluster, *members)
         machines = cluster.leader().core.roster.machines
         share_a_disk = machines.share_a_disk
         machines.share_a_disk = lambda *names: set(names) == {"m1", "m2"} or share_a_disk(*names)
         assert drain(cluster, "m2").why_not_drained == HOLDS_THE_STORE and not says_drained(cluster, "m2")
+
+
+def test_nor_is_it_while_the_file_keeper_of_the_stores_machine_has_never_been_heard():
+    with scene(machine_count=4) as cluster:
+        for name, machine in cluster.machines.items():
+            machine.host = f"host of {name}"
+        save(cluster, "done")
+        put_the_store_on(cluster, "head")
+        cluster.leader().core.roster.store_hosts = {"head": "host of m1"}
+        assert drain(cluster, "m1").why_not_drained == HOLDS_THE_STORE and not says_drained(cluster, "m1")
+        assert drain(cluster, "m2").drained
 
 
 def test_the_file_goes_when_the_store_comes_and_is_back_once_that_has_moved():

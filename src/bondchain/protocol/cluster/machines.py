@@ -183,6 +183,10 @@ class Machines(dict[str, KnownMachine]):
             return name == other_name
         return (self._has_several_hosts and one.host == other.host != "") or one.may_share_folder_with(other)
 
+    def is_on_host(self, name: str, host: str) -> bool:
+        """Never where machines are pretended."""
+        return self._has_several_hosts and name in self and self[name].host == host != ""
+
     def sharing_a_disk(self, names: Iterable[str]) -> Iterator[tuple[str, str]]:
         """Pairs of these machines that do, at least one if there is any.
 

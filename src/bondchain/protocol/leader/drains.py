@@ -103,11 +103,17 @@ class Drain:
         """
         machines, holders = self._roster.machines, self._roster.store_machines
 
+        def is_with(name: str, holder: str) -> bool:
+            host = self._roster.store_hosts.get(holder, "")
+            return machines.share_a_disk(name, holder) or machines.is_on_host(name, host)
+
         def count_on(names: set[str]) -> int:
-            return sum(any(machines.share_a_disk(name, each) for name in names) for each in holders)
+            return sum(any(is_with(name, each) for name in names) for each in holders)
 
         if machines.is_guest(self._name) or not count_on({self._name}):
             return False
+        if self._name not in holders:
+            return True  # Once it is off, a new leader could not tell that its file frees a member's disk.
         return 2 * count_on({self._name} | self._may_be_wiped()) > len(holders)
 
     @property
