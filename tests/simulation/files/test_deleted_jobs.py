@@ -61,6 +61,23 @@ def test_a_result_that_a_power_cut_has_left_unsaved_goes_with_its_job(job, is_la
         assert not holders(cluster)
 
 
+@pytest.mark.xfail(reason="on two disks, it may be another store's", raises=AssertionError, strict=True)
+def test_so_does_one_that_had_reached_two_machines():
+    with without_checkpoints("a plain run") as (_, cluster):
+        cluster.until(lambda: holders(cluster, "r1/points/"))
+        hidden = [(name, each.volume.take_away(name)) for each, name in cluster.files("r1/points/")]
+        switch_off(cluster, list(cluster.machines))
+        switch_on(cluster, ["m0"])
+        command(cluster, Cancel("r1"))
+        for machine in "m1", "m2":
+            for name, data in hidden:
+                cluster.machines[machine].volume.copy_in(name, data)
+        switch_on(cluster, ["m1", "m2"])
+        delete(cluster)
+        cluster.world.run_for(60)
+        assert not holders(cluster)
+
+
 @pytest.mark.parametrize("job", ["a plain run", "a list"])
 @pytest.mark.parametrize("are_notes_lost", [False, True])
 def test_but_not_one_that_a_newer_store_has_saved_however_often_the_leader_changes(job, are_notes_lost):

@@ -76,12 +76,12 @@ def test_nor_before_the_owner_has_allowed_an_earlier_releases_work(monkeypatch):
     monkeypatch.setattr(
         "bondchain.protocol.run.chain.lineage_of", lambda run: lineage_of(run) * bool(run.earlier)
     )
-    with swaps("a series") as told:
+    with swaps("a series", has_full_ids=True) as told:
         work, _ = go_on_and_restore(told)
         upgrade(told.cluster, "new")
         prune_at_once(told.cluster)
         attempts = told.attempts()
-        command(told.cluster, Retune("r1", new_arithmetic=True))
+        command(told.cluster, Retune(told.id, new_arithmetic=True))
         told.cluster.until(lambda: told.has(work))
         assert told.attempts() == attempts
 
