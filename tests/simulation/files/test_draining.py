@@ -10,8 +10,8 @@ import pytest
 
 from bondchain.protocol import restoration
 from bondchain.protocol.cluster.evacuation import Evacuation
-from bondchain.protocol.files import DRAINED, is_sound
-from bondchain.protocol.leader.commands import Declare, Delete, Put
+from bondchain.protocol.files import DAMAGED, DRAINED, is_sound
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put
 from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.ledger import Saved, note_key
 from bondchain.protocol.tasks import RecordDrain
@@ -30,9 +30,11 @@ from tests.simulation.files.test_restored_store import (
     submit_a_small_job,
     without_adoption,
 )
+from tests.simulation.files.test_taking_back import SERIES, submit
 from tests.simulation.harm.leavers import WipingOperator
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import WIPED_BACKUPS_FROM, simulate
+from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import Breach
 from tests.simulation.test_planted_bugs import plant
 from tests.simulation.test_saving import switch_off, switch_on
@@ -100,6 +102,27 @@ def test_a_holder_of_the_backups_missing_checkpoint_says_so_and_is_drained_once_
         assert "is missing" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
         recompute(cluster)
         drain_and_wipe_two(told)
+
+
+@pytest.mark.parametrize("remedy", ["remove the file", "delete the job"])
+def test_a_damaged_last_copy_of_a_cancelled_job_holds_up_a_drain_until_it_is_given_up(remedy):
+    with scene(machine_count=4) as cluster:
+        submit(cluster, Workload(8, brickwork(8, 200), SERIES))
+        cluster.until(lambda: len(cluster.saved.points) > 1)
+        command(cluster, Cancel("r1"))
+        cluster.world.run_for(5)
+        holders = cluster.saved.copies[file := cluster.saved.points[-1].file]
+        for each in holders:
+            cluster.machines[each].volume.rot(file)
+        cluster.until(lambda: file in cluster.saved.given_up.files)
+        machine = max(holders)
+        assert f"it cannot read {file}" in drain(cluster, machine).why_not_drained
+        assert not says_drained(cluster, machine)
+        if remedy == "remove the file":
+            cluster.machines[machine].volume.take_away(file + DAMAGED)
+        else:
+            command(cluster, Delete("r1"))
+        cluster.until(lambda: says_drained(cluster, machine))
 
 
 def test_a_drain_that_leaves_too_few_machines_says_so_until_one_is_added():
