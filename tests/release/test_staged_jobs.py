@@ -41,6 +41,26 @@ def test_so_does_one_that_follows_a_series_whose_bars_have_changed_since(tmp_pat
         assert "same key" in cluster.say("submit", *from_file, *cluster.as_operator, code=2)
 
 
+@pytest.mark.parametrize(
+    "key",
+    [
+        "new",
+        pytest.param("after-ladder", marks=pytest.mark.xfail(raises=AssertionError, strict=True)),
+    ],
+)
+def test_but_not_one_that_follows_a_series_with_the_same_values_and_other_bars(tmp_path, key):
+    """The second key is that of an earlier release's job, whose bars may differ for that reason alone."""
+    unpack("7a6028b3-series", tmp_path)
+    submit = "submit", "circuit.qasm", "--after", "r3.json", "--start-state", "run:r3", "--key", key
+    with (cluster := OneHostCluster(BONDCHAIN, tmp_path)):
+        cluster.operate("result", "r3", "--out", "r3.json")
+        assert cluster.operate(*submit) == cluster.operate(*submit)
+        edited = json.loads((tmp_path / "r3.json").read_text())
+        edited["series"]["error_bars"]["Z0"][1] = 0.25
+        (tmp_path / "r3.json").write_text(json.dumps(edited))
+        assert "same key" in cluster.say(*submit, *cluster.as_operator, code=2)
+
+
 @pytest.mark.parametrize("job", JOBS)
 def test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works(tmp_path, job):
     with tarfile.open(DATA / "7a6028b3-stages.tar.xz") as archive:

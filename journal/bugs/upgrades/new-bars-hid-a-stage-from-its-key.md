@@ -6,7 +6,7 @@
 
 **Cause.** The command sends the earlier result's series, and a result always gets today's bars. The job's stored series had the old ones, and the two files had to be equal.
 
-**Fix.** They may differ in their errors, and in nothing else (`service/same_job.py`).
+**Fix.** They may differ in their errors, and in nothing else (`service/same_job.py`). That holds [only for an earlier release's job](../series/a-key-found-a-stage-with-other-bars.md).
 
 **Test.** `test_so_does_one_that_follows_a_series_whose_bars_have_changed_since` in `tests/release/test_staged_jobs.py`.
 

@@ -93,6 +93,8 @@ def as_job_with_its_key(
         return replace(spec, inputs=replace(new, truncation=truncation))
     may_be_same = (old.member, bool(old.start)) == (new.member, bool(new.start))
     may_be_same &= bool(old.earlier_series) == bool(new.earlier_series)
+    # Only an earlier release, which stored no past, has given the same series other bars.
+    may_be_same &= old.earlier_series == new.earlier_series or not job.spec.past
     # The request names the bra by its digest. But a kept one is copied from its run, shard by shard.
     may_be_same &= old.bra == new.bra or "bra" not in spec.kept_from | job.spec.kept_from
     # A kept state is never written afresh, so its shards and its note must be equal. Any other is compared
