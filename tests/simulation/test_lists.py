@@ -6,13 +6,14 @@ from itertools import groupby
 
 import pytest
 
-from bondchain.protocol.leader.commands import Retune
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.ledger import SavedBatch
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
-from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.processes import NodeProcess, Process
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LISTS_FROM, SHOTS_FROM, simulate
 from tests.simulation.harness.substitutes import SeededRunner
@@ -173,6 +174,27 @@ def test_long_members_are_suspended_at_once_and_lose_nothing(long_members):
     assert saved_gates(cluster) >= before and not cluster.saved.batches
     cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
     cluster.finish()
+
+
+def test_a_list_that_waited_for_a_copy_is_not_called_idle_as_it_moves(monkeypatch):
+    def fetch_no_checkpoint(process, address, name, permit):
+        if "/begun-" in name and not any(reasons):
+            raise ConnectionRefusedError
+        yield from fetch(process, address, name, permit)
+
+    fetch, tell, reasons = Process._fetch, Draft.tell_of_pause, set()
+    monkeypatch.setattr(Process, "_fetch", fetch_no_checkpoint)
+    monkeypatch.setattr(Draft, "tell_of_pause", lambda draft, why: (reasons.add(why), tell(draft, why)))
+    monkeypatch.setattr(SeededRunner, "CHANCES_OF_PAUSE", [1.0])
+    with scene(machine_count=4, grace_s=10.0, gate_s=0.05) as cluster:
+        cluster.submit_workload(ListWorkload([Workload(3, brickwork(3, 400), Request())]), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.status().gates_done)
+        [name] = cluster.run.plan.participants
+        machine = cluster.machine_of[name].name
+        cluster.world.spawn(insist(cluster, Declare(machine, "draining")))
+        cluster.until(lambda: cluster.run.phase == "done")
+        assert reasons == {"", f"a reading on {machine} waits for another machine to fetch a copy"}
+        assert cluster.run.restart_count == 0
 
 
 def test_a_batch_whose_checkpoint_is_lost_begins_again(long_members):

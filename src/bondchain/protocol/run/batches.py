@@ -190,13 +190,16 @@ class BatchController(Controller):
         if self._has_result(draft):
             self._finish(draft)
             return None
+        count_before = draft.run.checkpoint_count
         participants = self._save_checkpoints(draft, participants, reports)
+        has_wait_ended = draft.run.checkpoint_count > count_before  # Its node has yet to hear of that.
         working_disks = [
             machine for machine in roster.machines.storage_machines() if not roster.fails_to_write(machine)
         ]
         lacks_disks = len(working_disks) < roster.machines.copy_count
         load_wait = self._why_load_must_wait(draft, reports)
-        stall = self.health.check(plan, reports, self.progress, excused=lacks_disks, load_wait=load_wait)
+        is_excused = lacks_disks or has_wait_ended
+        stall = self.health.check(plan, reports, self.progress, excused=is_excused, load_wait=load_wait)
         stall = self._excuse_loaders(draft, reports, stall)
         if stall and stall.give_up:
             is_mended = stall.loss and self._set_apart(draft, stall.loss)
