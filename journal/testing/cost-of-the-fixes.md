@@ -70,3 +70,12 @@ The two commits ran in turn on 32 virtual cores of an AMD EPYC, three times each
 At 350b8655, with the fixes to the kernel and the readout, the first job took 26.3, 26.1 and 25.3 s, against 26.0, 25.2 and 25.2 s. The CPU time was the same.
 At e06fbdfe, with the measured residual and the machines' notes, it took 28.2, 26.1 and 26.4 s, against 27.2, 26.6 and 24.9 s.
 That job has almost no gate in single precision, so it does not show what steep spectra now cost.
+
+With nearly all fixes, at 87b2e7e7, three times in turn on the same kind of host:
+
+| The first job | 7a6028b3 | 87b2e7e7 | Ratio of the medians |
+|---|---|---|---|
+| The whole run | 27.4, 25.6, 24.9 s | 27.3, 27.0, 25.1 s | 1.05, which is within the noise |
+| Compiling its 3 million gates alone | 3.26, 3.11, 3.04 s | 3.69, 3.78, 3.45 s | **1.19** |
+
+The CPU time of both together was the same, at 610 and 614 s.
