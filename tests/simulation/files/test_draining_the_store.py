@@ -125,3 +125,20 @@ def test_disks_that_say_drained_before_they_get_most_members_lose_the_file_for_g
         assert_it_stays_so(cluster)
         declare(cluster, "serving", "m1")
         cluster.until(lambda: listed(cluster, "m2").drained)
+
+
+def test_a_member_that_failed_to_write_the_file_holds_up_no_other_once_it_is_replaced():
+    with scene(machine_count=5) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2")
+        volume = cluster.machines["m1"].volume
+        volume.full = True
+        assert "fails to write DRAINED" in drain(cluster, "m1").why_not_drained
+        switch_off(cluster, ["m1"])
+        volume.full = False
+        volume.restore({})
+        switch_on(cluster, ["m1"])
+        cluster.world.run_for(5)
+        declare(cluster, "serving", "m1")
+        cluster.world.run_for(5)
+        assert drain(cluster, "m2").drained and saying_drained(cluster) == {"m2"}

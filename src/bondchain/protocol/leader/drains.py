@@ -35,6 +35,7 @@ from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, folder_of, run_of
 from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.protocol.messages import Identity
 from bondchain.protocol.restoration import last_restoration
 from bondchain.schemas.status import HOLDS_THE_STORE, MachineState, MachineStatus
 
@@ -230,7 +231,8 @@ class Drains:
         self._roster, self._ledger, self._term_name, self._notes = roster, ledger, term_name, notes
         self.by_machine: dict[str, Drain] = {}
         self._count = 0
-        self._may_be_writing: set[str] = set()  # They were told to write DRAINED, and have yet to list it.
+        # By machine, the file keeper that was told to write DRAINED, until it lists that or has restarted.
+        self._may_be_writing: dict[str, Identity | None] = {}
 
     def tick(self) -> None:
         """Also notes, for each machine's orders, what its file keeper is to do about the file DRAINED."""
@@ -240,13 +242,15 @@ class Drains:
         count = max(1, sum(drain.evacuation is not None for drain in self.by_machine.values()))
         for name, machine in machines.items():
             machine.drain_to_record = machine.drain_to_end = ""
-            if machine.drain_id:
-                self._may_be_writing.discard(name)
+            told, keeper = self._may_be_writing.get(name), machine.keeper
+            has_restarted = told and keeper and told.name == keeper.name and told != keeper
+            if machine.drain_id or has_restarted:
+                self._may_be_writing.pop(name, None)
         for name, drain in self.by_machine.items():
             drain.tick(count)
             if drain.is_ready and cluster.drain_ids.get(name) == drain.id:
                 machines[name].drain_to_record = drain.id
-                self._may_be_writing.add(name)
+                self._may_be_writing[name] = machines[name].keeper
         for name, drain_id in cluster.drain_ids.items():
             holds_the_store = name in self.by_machine and self.by_machine[name].holds_the_store
             is_void = holds_the_store or name not in cluster.machines
