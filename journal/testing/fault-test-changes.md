@@ -1223,4 +1223,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The planted bug "a list ends before its last large member has begun" | Planted in the new text of `CircuitList.next` | Its old line is gone | As strict: as before, one large member is asked for while none has finished, and the list does not wait for the others. The promise and the seeds are the same, and the first seed catches it. Read by a model that did not write the change |
 | `test_a_cluster_from_up_to_down_and_up_again`, and `Pair` in `test_followers.py` | The first also drains m0. It briefly asked that this fail, and now asks for `DRAINED`. `Pair` has a folder of keys | [On one host each folder counts as a disk](../bugs/operating/a-drained-disk-held-the-only-store.md) | Read by a model that did not write the change. As strict as before both changes, but no test on real processes was left of a disk that is refused the file. `test_machines.py` now has one |
 | `test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works`, and `highest` in `test_obeyed_terms.py` | The first runs for each staged job. The second calls `note_own` | A stage is refused in other words, and the method has a new name | Stricter, as the former job is one of its cases, and as strict. Read by a model that did not write the change |
-| `test_nor_before_the_owner_has_allowed_an_earlier_releases_work` | Its job's id has a tag | [Only such a job adopts an earlier release's work](../bugs/backups/a-run-adopted-a-namesakes-result.md) | The same change as in `test_adoption.py`, whose reader found it as strict. This one was made after that reading |
+| `test_nor_before_the_owner_has_allowed_an_earlier_releases_work` | Its job's id has a tag | [Only such a job adopts an earlier release's work](../bugs/backups/a-run-adopted-a-namesakes-result.md) | As strict for a job with a tag: the steps and assertions are the same. Without a tag the work is no longer adopted, which `test_adoption.py` checks. Read by a model that did not write the change |
+| `test_nor_do_most_of_the_disks_of_etcd_say_drained_at_once`, and `test_nor_is_another_name_for_its_host_drained` | The first is no longer an expected failure, and has a fifth machine. The second also runs with three members | [The bug is fixed](../bugs/operating/most-of-etcds-disks-said-drained.md) | Stricter: the first now says which disks have the file, and the second keeps its old case. Read by a model that did not write the change |
