@@ -60,3 +60,9 @@ A gate whose sites have 0.1 MiB claims 8.2 MiB in double precision, and touches 
 
 `test_a_calls_own_traffic_is_not_taken_for_a_dead_coordinator` failed once on a crowded host. The client asked only after a probe whether its own bytes might be in the way. If the answer had just come, but had not been passed on,
 it gave the call up. It now also asks before the probe. That this caused the one failure is inferred. A new test forces that order, and the old one is unchanged.
+
+## A worker that was just being replaced
+
+`test_an_endless_shot_shows_its_progress_is_saved_and_stops` failed once on a crowded host, just after its second checkpoint. It then looked, once, for the node's one worker and its limit on memory.
+But the node replaces that worker when the shot outgrows its memory, which is at about that time. In each of three runs, quick looks met a new worker that had no limit yet, and in one no worker at all.
+The test now waits for one worker with a limit. A worker that never gets one still fails it.

@@ -84,6 +84,14 @@ def is_computing(node):
     return True  # A worker is just ending, so look again.
 
 
+def has_one_limited_worker(node):
+    """A shot that outgrows its memory gets a new worker, which has no limit until its first turn."""
+    with suppress(psutil.NoSuchProcess):
+        limits = [each.rlimit(resource.RLIMIT_AS)[0] for each in workers_of(node.pid)]
+        return len(limits) == 1 and limits[0] != resource.RLIM_INFINITY
+    return False
+
+
 def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request_with_a_heavy_shot):
     circuit = rare_branch(tmp_path / "c.qpy", 24, 1200)
     job = submission(256, request=request_with_a_heavy_shot, tuning=Tuning(max_unsaved_s=4))
@@ -93,8 +101,7 @@ def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request
         status = client.status(run)
         assert status.gates_done % (status.gate_count // SHOT_COUNT) and status.members_done < SHOT_COUNT
         eventually(lambda: client.status(run).unsaved_s > 0)
-        (worker,) = workers_of(node.pid)
-        assert worker.rlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+        eventually(lambda: has_one_limited_worker(node))
 
         other = client.submit(bell(tmp_path), submission())
         eventually(lambda: client.status(other).state == "done")
