@@ -7,18 +7,18 @@ These ran after nearly all the fixes to 7a6028b3. They shared 32 cores with each
 |---|---|---|---|
 | `make audit`, in two parts | 92fbefec | All 163 kinds of fault, once each: 112,126 calls, 1,961 results compared, 3,062 checkpoints and 223 restarts | [Nine breaches](#the-audit). Two came from one bug of status, which is fixed |
 | The fault campaign, seed 77100 | 92fbefec | 62 of 120 faults, on two clusters that shared six cores | Both gave up on [a starved leader](release-campaign.md). No job was read in stretches, so the load got one |
-@CAMPAIGN@
-@RACES@
-@SEEDS@
+| ... again | 0adbd454 | 102 faults, on two clusters that shared ten cores: 57,851 calls, 798 results and 789 checkpoints | One false alarm: a shard was said to be in one rack with no warning. Status had warned until a third copy lay in another rack, which the history does not record. The check was not changed |
+| [Racing clients](record-against-every-promise.md), seed 7711 | 0adbd454 | 48 faults of 16 kinds and 12,229 calls, with the load and checker of an independent test | One: [a repeat was refused](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md), which is a known issue |
+| New seeds of the simulator | 92fbefec to 0adbd454 | 27,293, of which 7,790 at 0adbd454 | [15](#the-seeds) |
 | `make fuzz` | d6eedf42 | Ten minutes in eight processes: 2,150 cases in 36 targets | None |
 | `tests/fuzz/written.py` | 87b2e7e7 | 20,000 new files, from seed 7,700,000 on | None |
 | `make accuracy`, seed 2000559939 | 92fbefec | 105 runs of 23 cases. The highest ratio of errors was 1.21, for a limit of 1.5 | None |
 | `make calibration` | 92fbefec | 820,241 values, of which 342,109 got a bar. Then the search's 5,008 circuits | None: [every bar held](#bars-before-and-after) |
 | `make dist` and `make demo` | Between 92fbefec and be34ab7b | Each once, on a fresh clone | None |
-| The scripts of the bugs of 7a6028b3 | @CHECKAT@ | 153 scripts | [@CHECKN@](#the-scripts-of-earlier-bugs) |
+| The scripts of the bugs of 7a6028b3 | 92fbefec and 0adbd454 | 153 scripts | [Four, and then three](#the-scripts-of-earlier-bugs) |
 | The scripts of the bugs of b0c0a14 | 92fbefec | 131 scripts | [Nine](#the-scripts-of-earlier-bugs). None is a bug that has come back |
 
-**Not run:** the whole of `make faults`, which deals about 1,300 faults; most of the 100,000 seeds that were the aim; and the audit on the final commit.
+**Not run:** the whole of `make faults`, which deals about 1,300 faults; most of the 100,000 seeds that were the aim; and the audit after 92fbefec. One fix to drains came after 0adbd454.
 
 ## The audit
 
@@ -43,16 +43,23 @@ The seeds were 7701 and 7702, each on four cores. No check was changed, and no f
 
 They began 770,000 beyond the start of each of 29 families, in a fixed mix.
 
-@SEEDTABLE@
+| Seeds | What happened | What became of it |
+|---|---|---|
+| 9000000000000770142 | The check wanted a deleted job's files erased, though another store had confirmed them | [The check was wrong](fault-test-changes.md), and the seed is pinned |
+| 9000000000000770749, …770773, …770980; 9100000000000770163, …770287, …770355, …770984 | Stores were swapped, and a deleted job's files stayed as strays. The leader had seen work or disks of another store | The manual says that they stay, and the check is stricter than that. Neither was changed, so such seeds go on failing |
+| 770961, 4000000000000771176 | The same with no swap: an earlier leader had left work unsaved | [Open](../bugs/backups/a-deleted-job-with-an-unsaved-result-stays.md). It costs only room |
+| 100000000000771149, …771218 | The same, with the deletion still unsettled at the end | Probably that bug, with a machine that never came back. They were not traced further |
+| 9550000000000770508, …770566 | The only coordinator restarted on a disk that hangs, and the run stood still | Status does name that disk, as a replay of the first showed. The check asks only the run's controller, and there was none. It was not changed |
+| 9200000000000770056 | Drains moved sites of gigabytes back and forth. The link was then called very slow, and the run went back to its checkpoint | [Open](../bugs/links/drains-of-large-sites-cost-a-rollback.md) |
 
 ## The scripts of earlier bugs
 
 | Bugs of | Script | Outcome |
 |---|---|---|
-| 7a6028b3 | A renamed shard passes for a state; full disks withhold a deletion | Still there. Both are [known issues](../../README.md#known-issues) |
+| 7a6028b3 | A renamed shard passes for a state; full disks withhold a deletion | The first is still there. The second showed in one of the two runs. Both are [known issues](../../README.md#known-issues) |
 | 7a6028b3 | The partial result of a waiting climb | It sets no scene. Under today's bars, `--trust estimate` ends its climb where the bars do, so no rung is left to wait |
-| 7a6028b3 | `accept` gives up what the bars have decided | It set no scene: the bars did not decide before the state was saved. That was not traced |
-@CHECKMORE@| b0c0a14 | A fall back from the newest checkpoint; an unreadable copy | They set no scene, as on 7a6028b3 |
+| 7a6028b3 | `accept` gives up what the bars have decided | It sets no scene with its tolerance of 3e-5, probably as today's bars miss that. With 3e-3 it does, and the bug is gone |
+| b0c0a14 | A fall back from the newest checkpoint; an unreadable copy | They set no scene, as on 7a6028b3 |
 | b0c0a14 | Batches exceed `--max-unsaved`; long readings take turns | They fail as on 7a6028b3. The first counts only whole batches as saved, and the second does not know full ids |
 | b0c0a14 | An upgrade strands runs | The run of an early compiler pauses and asks to be submitted again, as the changelog says. It could not be run on 7a6028b3 |
 | b0c0a14 | A guest's file names; a revoked guest stays in | They set no scene, as they call a guest by [a name that is now refused](../bugs/security/guests-could-pass-for-each-other.md) |
@@ -80,3 +87,10 @@ For the 16 hard families. Every bar held, in each family, before and after. The 
 | xy in a transverse field | 88% | 62% | 503 | 2,852 |
 | kicked ladder | 100% | 78% | 342 | 1,782 |
 | all | 53% | 37% | 302 | 1,283 |
+
+## The suite
+
+| Commit | Load | Outcome |
+|---|---|---|
+| 3790b957 | 60 to 140 | One failure, which was certain: a test of adoption still gave its job no tag |
+| 0adbd454 | Up to 140 | One failure by chance, [whose cause was found](tests-that-fail-by-chance.md#a-worker-that-was-just-being-replaced) |

@@ -17,6 +17,7 @@ from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LONG_GATES_FROM, simulate
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import Breach
 from tests.simulation.large_losses import WIDE_SITES_ARE_NOT_RETAINED, large_job
 
 GATE_S = 120.0
@@ -199,3 +200,8 @@ def test_faults_change_only_the_speed_where_some_sites_are_too_large_to_retain(f
     with constants_set_to(WIDE_SITES_ARE_NOT_RETAINED):
         tally = sum(map(simulate, range(first, first + 8)), Counter())
     assert tally["history: checkpoint"]
+
+
+@pytest.mark.xfail(reason="a link that carries gigabytes for a drain is called very slow", raises=Breach)
+def test_drains_in_turn_cost_no_rollback():
+    simulate(LONG_GATES_FROM + 770_056)

@@ -1,0 +1,13 @@
+# Drains of very large sites cost a rollback
+
+**How it showed.** Two machines were drained and served in turn, so that sites of gigabytes were sent to and fro three times in 70 s. Over 100 s after the last move began, the run was paused for a very slow link, and then restarted from its checkpoint. Nothing saved was lost.
+
+**Who found it.** The fault simulator, seed 9200000000000770056. An audit had once shown the like. That seed passes on 7a6028b3, where it may tell another story.
+
+**Cause.** A run restarts once no gate has run for two grace periods while a link is slow. Why this move outlasted that was not traced.
+
+**Fix.** None was tried: **it is open.**
+
+**Test.** `test_drains_in_turn_cost_no_rollback` in `tests/simulation/test_long_gates.py`, an expected failure.
+
+**Cost.** None.
