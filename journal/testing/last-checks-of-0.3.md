@@ -14,7 +14,7 @@ These ran after nearly all the fixes to 7a6028b3. They shared 32 cores with each
 | `tests/fuzz/written.py` | 87b2e7e7 | 20,000 new files, from seed 7,700,000 on | None |
 | `make accuracy`, seed 2000559939 | 92fbefec | 105 runs of 23 cases. The highest ratio of errors was 1.21, for a limit of 1.5 | None |
 | `make calibration` | 92fbefec | 820,241 values, of which 342,109 got a bar. Then the search's 5,008 circuits | None: [every bar held](#bars-before-and-after) |
-| `make dist` and `make demo` | Between 92fbefec and be34ab7b | Each once, on a fresh clone | None |
+| `make dist` and `make demo` | 269459b8 | Each once, on a fresh clone | None |
 | The scripts of the bugs of 7a6028b3 | 92fbefec and 0adbd454 | 153 scripts | [Four, and then three](#the-scripts-of-earlier-bugs) |
 | The scripts of the bugs of b0c0a14 | 92fbefec | 131 scripts | [Nine](#the-scripts-of-earlier-bugs). None is a bug that has come back |
 

@@ -63,6 +63,6 @@ it gave the call up. It now also asks before the probe. That this caused the one
 
 ## A worker that was just being replaced
 
-`test_an_endless_shot_shows_its_progress_is_saved_and_stops` failed once on a crowded host, just after its second checkpoint. It then looked, once, for the node's one worker and its limit on memory.
+`test_an_endless_shot_shows_its_progress_is_saved_and_stops` failed once on a crowded host, just after its second checkpoint. It then looked, once, for the node's one worker and its limit on memory, and found no worker.
 But the node replaces that worker when the shot outgrows its memory, which is at about that time. In each of three runs, quick looks met a new worker that had no limit yet, and in one no worker at all.
 The test now waits for one worker with a limit. A worker that never gets one still fails it.
