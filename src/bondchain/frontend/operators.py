@@ -5,6 +5,8 @@ from collections.abc import Iterable, Mapping
 from itertools import product
 from typing import Any
 
+import numpy as np
+
 from bondchain.errors import BadInput
 from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS, MAX_TEXT
 from bondchain.readout.run_together import check_each_is_one
@@ -16,6 +18,8 @@ _AS_PAULIS = {
     for projector, letter, sign in (("+", "X", 1), ("-", "X", -1), ("r", "Y", 1), ("l", "Y", -1))
 }
 ROUNDING = 4e-16  # Of the largest weight, a constant's too. Any other may be off by as much.
+_TINY = 1e-140  # Qiskit drops a weight below 1e-162, whose square is 0. Beside this, that is only rounding.
+_LIFT = 2.0**600  # It gives the least float a square above 0, and leaves any allowed weight finite.
 
 
 def observable_texts(observables: Any, qubit_count: int | None) -> tuple[str, ...]:
@@ -73,7 +77,7 @@ def _terms_of(observable: Any, keeps_projectors: bool) -> list[tuple[str, list[i
     terms = observable.to_sparse_list()
     keeps_any = keeps_projectors and any(set(letters) & _AS_LADDERS.keys() for letters, _, _ in terms)
     if not keeps_any and _written_out_count(terms, kept="XYZ") <= max(MAX_TERMS, len(terms)):
-        return list(observable.as_paulis().simplify(0).to_sparse_list())
+        return list(collected(observable.as_paulis()).to_sparse_list())
     if _written_out_count(terms, kept="XYZ01") > MAX_TERMS:
         raise BadInput(
             f"an observable's projectors along X and Y stand for more than {MAX_TERMS:,} Pauli strings.",
@@ -85,6 +89,14 @@ def _terms_of(observable: Any, keeps_projectors: bool) -> list[tuple[str, list[i
             left = {qubit: letter for qubit, (letter, _) in zip(qubits, parts, strict=True) if letter}
             found.append(("".join(left.values()), list(left), weight * math.prod(each for _, each in parts)))
     return found
+
+
+def collected(observable: Any) -> Any:
+    """A `SparseObservable` with its equal terms added up, however small their weights are."""
+    sizes, is_constant = np.abs(observable.coeffs[:]), np.diff(observable.boundaries[:]) == 0
+    if 0 < sizes[~is_constant].max(initial=0) < _TINY:
+        return (observable * _LIFT).simplify(0) * (1 / _LIFT)
+    return observable.simplify(0)
 
 
 def _written_out_count(terms: Any, kept: str) -> int:

@@ -8,6 +8,8 @@ from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.observables_array import ObservablesArray
 from qiskit.quantum_info import Pauli, SparseObservable, SparsePauliOp
 
+from bondchain.frontend.operators import collected
+
 _QISKITS_ZERO = 1e-8  # Here it is only a share, and only of imaginary parts.
 
 
@@ -39,7 +41,7 @@ class _WholeObservables(ObservablesArray):  # type: ignore[misc]
             whole = SparseObservable(observable)
         else:
             return super().coerce_observable(observable)
-        weights = np.array((whole := whole.simplify(0)).coeffs)
+        weights = np.array((whole := collected(whole)).coeffs)
         if not weights.any():
             return super().coerce_observable(whole)
         if abs(weights.imag).max() > _QISKITS_ZERO * min(1, abs(weights).max()):

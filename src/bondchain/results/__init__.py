@@ -16,6 +16,7 @@
     shot_trial.py  what such shots will cost, from a trial of the first
     mixture.py     means and standard errors over those shots
     flips.py       what those errors allow for an event that no shot has had
+    units.py       how errors are squared without underflow
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing those caps to meet a tolerance
     estimates.py   error estimates from two bond caps: the rule

@@ -38,8 +38,9 @@ def _bars(seen: Evidence) -> Array:
 
 def _rounded_up(errors: Array) -> Array:
     """To two digits, which is all that they are good for."""
-    power = 10.0 ** (1 - np.floor(np.log10(np.maximum(errors, 1e-300))))
-    return np.asarray(np.ceil(errors * power) / power)
+    lift = np.where(errors < 1e-300, 1e100, 1)  # Without it, the power would overflow.
+    power = 10.0 ** (1 - np.floor(np.log10(np.maximum(errors * lift, 1e-300))))
+    return np.asarray(np.ceil(errors * lift * power) / power / lift)
 
 
 class Errors(NamedTuple):

@@ -35,6 +35,7 @@ import numpy as np
 
 from bondchain.mps.tensor import Array
 from bondchain.results.evidence import Evidence
+from bondchain.results.units import unit_of
 
 MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
 FROZEN_PER_PROBE = 1e-5  # A value whose step is below this share of its probes' is the same at both caps.
@@ -82,7 +83,7 @@ def _held_back(seen: Evidence) -> Array:
     probes show that losses of this size reach the value.
     """
     amplitude = seen.full_bond_amplitude
-    stirred = seen.probe / np.maximum(seen.scale * amplitude, seen.probe + 1e-300)
+    stirred = seen.probe / np.where(seen.probe > 0, np.maximum(seen.scale * amplitude, seen.probe), 1)
     is_frozen = seen.step < FROZEN_PER_PROBE * seen.probe
     return np.asarray(amplitude * np.where(is_frozen, 1, STIRRED_SHARE * stirred**2))
 
@@ -97,4 +98,6 @@ def error_of_the_cap(seen: Evidence, factors: Factors = FACTORS, most_exponent: 
     fading = factors.fading * seen.carried_weight * seen.size
     # The sign of a blocking bond is a larger cap that discards nearly as much as the smaller.
     blocked = factors.blocked * seen.scale * (seen.carried_amplitude * seen.carried_ratio) ** 2
-    return np.asarray(np.linalg.norm([rest, lost_branch, fading, blocked], axis=0))
+    parts = np.array([rest, lost_branch, fading, blocked])
+    unit = unit_of(parts.max(axis=0))
+    return np.asarray(np.linalg.norm(parts / unit, axis=0) * unit)

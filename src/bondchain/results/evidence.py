@@ -31,6 +31,7 @@ from bondchain.results.losses import (
     unexplained,
 )
 from bondchain.results.shared_losses import SharedLosses
+from bondchain.results.units import unit_of
 
 # A term is *lost* once more weight than this has been discarded near it. Cutting one Bell pair discards 0.5,
 # and can turn a 1 into a 0 at both caps alike.
@@ -253,20 +254,22 @@ class Terms:
         self.constants = np.zeros(len(values))  # Each value's multiple of the identity, which has no error.
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
         self.scale = self._total(np.abs(self._coefficients))
+        self._units = unit_of(self.scale)
+        self._coefficients /= self._units[self._owners]  # From here on they are in their value's unit.
 
     def furthest_from(self, values: Array) -> Array:
         """No state gives values that are further from these, as a Pauli string lies between -1 and 1."""
         return np.asarray(self.scale + np.abs(values - self.constants).clip(max=self.scale))
 
     def weight(self, nearby: Nearby) -> Array:
-        return self._total(np.abs(self._coefficients) * nearby.of(self.first, self.last))
+        return self._weighted(nearby.of(self.first, self.last))
 
     def lost(self, weight: Nearby | Carried) -> Array:
-        return self._total(np.abs(self._coefficients) * (weight.of(self.first, self.last) > LOST_WEIGHT))
+        return self._weighted(weight.of(self.first, self.last) > LOST_WEIGHT)
 
     def mean(self, by_term: Array) -> Array:
         total = self._total(np.abs(self._coefficients) * by_term)
-        return np.asarray(total / np.where(self.scale > 0, self.scale, 1))
+        return np.asarray(total / np.where(self.scale > 0, self.scale / self._units, 1))
 
     def mean_near(self, loss: Nearby | Carried) -> Array:
         return self.mean(loss.of(self.first, self.last))
@@ -284,7 +287,10 @@ class Terms:
         for steps in pauli_steps.T if len(in_a_sum) else ():
             moved = self._coefficients[in_a_sum] * steps[self.first[in_a_sum]]
             step = np.maximum(step, np.abs(np.bincount(self._owners[in_a_sum], moved, len(step))))
-        return np.asarray(step)
+        return np.asarray(step * self._units)
+
+    def _weighted(self, by_term: Array) -> Array:
+        return np.asarray(self._total(np.abs(self._coefficients) * by_term) * self._units)
 
     def _total(self, by_term: Array) -> Array:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)

@@ -13,20 +13,29 @@ from functools import lru_cache
 from itertools import combinations
 
 from bondchain.readout.request import MAX_TERMS, Factor, PauliString, PauliSum, parse_observables
+from bondchain.results.units import unit_of
 
 _MOST_FACTORS = MAX_TERMS.bit_length() - 1  # No product of more projectors can be written out.
 _AS_PAULI = {"X": "X", "Y": "Y"} | dict.fromkeys("Znh", "Z") | dict.fromkeys("+-j", "X")  # See ladders.py.
 
 
 @lru_cache(maxsize=2)  # Every join of shots asks for the same.
-def squared_jumps(texts: tuple[str, ...], qubit_count: int, counts_joint_flips: bool) -> dict[str, float]:
-    """By the keys that a result has. Callers share the answer, and must not change it."""
+def squared_jumps(
+    texts: tuple[str, ...], qubit_count: int, counts_joint_flips: bool
+) -> dict[str, tuple[float, float]]:
+    """By the keys that a result has: the square of the jump in a unit (units.py), and that unit.
+
+    Callers share the answer, and must not change it.
+    """
     jumps = {}
     for name, terms in parse_observables(texts, qubit_count).items():
         sizes = [(abs(weight), string) for weight, string in terms if string and weight]
-        jumps[name] = math.fsum(4 * size**2 for size, _ in sizes)
+        unit = float(unit_of(max((size for size, _ in sizes), default=0.0)))
+        sizes = [(size / unit, string) for size, string in sizes]
+        square = math.fsum(4 * size**2 for size, _ in sizes)
         if counts_joint_flips and len(sizes) > 1:
-            jumps[name] = max(jumps[name], _of_worst_error(sizes))
+            square = max(square, _of_worst_error(sizes))
+        jumps[name] = square, unit
     return jumps
 
 

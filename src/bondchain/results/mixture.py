@@ -28,6 +28,7 @@ from bondchain.results.arithmetic import joined
 from bondchain.results.assembly import GATE_COUNTS, totals_of, truncation_warning
 from bondchain.results.flips import squared_jumps
 from bondchain.results.result import Floats, Result, Series
+from bondchain.results.units import unit_of
 
 Part = TypeVar("Part", Result, Series)
 
@@ -52,6 +53,18 @@ _TRUNCATION_FIELDS: dict[object, tuple[str, ...]] = {  # These are averaged too,
 }
 
 
+class _Unseen(NamedTuple):
+    """In the order of `_Branch.means`."""
+
+    squares: Floats  # They are 0 for what no draw can change.
+    units: Floats  # Each deviation is divided by its unit before it is squared: see units.py.
+
+    def beside(self, deviations: Floats) -> "_Unseen":
+        """In units that suit these too. The rounding of a constant term can far exceed a tiny weight."""
+        units = unit_of(np.maximum(self.units, deviations))
+        return _Unseen(self.squares * (self.units / units) ** 2, units)
+
+
 class _Branch(NamedTuple):
     """All the numbers of some shots' results, in flat arrays."""
 
@@ -70,8 +83,10 @@ class _Branch(NamedTuple):
         count = result.trajectory_count
         if count > 1 and result.dynamic_from is not None and not result.counts_joint_flips:
             # Release 0.2 had a smaller unseen part. To take off today's would take the shots' own scatter.
-            lacking = _unseen_squares(result) - _unseen_squares(result, counts_joint_flips=False)
-            errors = np.where(lacking, np.sqrt(errors * errors + lacking / (count * (count - 1))), errors)
+            squares, units = _unseen_part(result).beside(errors)
+            lacking = squares - _unseen_part(result, counts_joint_flips=False).beside(errors).squares
+            raised = np.sqrt((errors / units) ** 2 + lacking / (count * (count - 1))) * units
+            errors = np.where(lacking, raised, errors)
         return cls(
             count,
             means,
@@ -81,16 +96,18 @@ class _Branch(NamedTuple):
             result.dynamic_from is not None,
         )
 
-    def joined(self, later: "_Branch", unseen: Floats) -> "_Branch":
+    def joined(self, later: "_Branch", unseen: _Unseen) -> "_Branch":
         """By Chan's formula, which does not take a small variance as the difference of two large sums."""
         count, gap = self.shot_count + later.shot_count, later.means - self.means
         share = later.shot_count / count
-        squares = self._seen(unseen) + later._seen(unseen) + gap * gap * (self.shot_count * share)
+        unseen = unseen.beside(abs(gap) + self.errors + later.errors)
+        between = (gap / unseen.units) ** 2 * (self.shot_count * share)
+        squares = self._seen(unseen) + later._seen(unseen) + between
         has_unseen_part = self.has_unseen_part or later.has_unseen_part
         return _Branch(
             count,
             self.means + gap * share,
-            np.sqrt((squares + unseen * has_unseen_part) / (count * (count - 1))),
+            np.sqrt((squares + unseen.squares * has_unseen_part) / (count * (count - 1))) * unseen.units,
             self.truncation + (later.truncation - self.truncation) * share,
             np.maximum(self.bonds, later.bonds),
             has_unseen_part,
@@ -100,26 +117,27 @@ class _Branch(NamedTuple):
         count, means, errors, truncation, bonds, has_unseen_part = self
         return _Branch(count, means[rows], errors[rows], truncation[rows], bonds[rows], has_unseen_part)
 
-    def _seen(self, unseen: Floats) -> Floats:
+    def _seen(self, unseen: _Unseen) -> Floats:
         """The squared deviations of the shots themselves."""
-        squares = self.errors * self.errors * (self.shot_count * (self.shot_count - 1))
-        return np.maximum(squares - unseen * self.has_unseen_part, 0)
+        squares = (self.errors / unseen.units) ** 2 * (self.shot_count * (self.shot_count - 1))
+        return np.maximum(squares - unseen.squares * self.has_unseen_part, 0)
 
 
-def _unseen_squares(result: Result, counts_joint_flips: bool = True) -> Floats:
-    """In the order of `_Branch.means`. They are 0 for what no draw can change."""
+def _unseen_part(result: Result, counts_joint_flips: bool = True) -> _Unseen:
     jumps = squared_jumps(result.settings.request.observables, result.qubit_count, counts_joint_flips)
-    of_observables = [jumps[name] for name in result.observables]
+    of_observables, own_units = np.reshape([jumps[name] for name in result.observables], (-1, 2)).T
     of_tables = [
         4.0 * np.not_equal.outer(table.qubits, table.column_qubits).ravel()
         for table in result.plain_correlations.values()
     ]
     of_entropies = np.ones(len(result.plain_entropies))
-    parts = [np.array(of_observables), *of_tables, of_entropies]
+    parts = [of_observables, *of_tables, of_entropies]
+    units = [own_units, np.ones(sum(map(len, parts[1:])))]
     if series := result.plain_series:
         has_drawn = np.array(series.plain_layers) > (result.dynamic_from or 0)
         parts += [np.outer(has_drawn, each).ravel() for each in (*parts[0], *parts[1:])]
-    return np.concatenate(parts)
+        units += [np.repeat(each, len(has_drawn)) for each in units]
+    return _Unseen(np.concatenate(parts), np.concatenate(units))
 
 
 def average(results: Iterable[Result]) -> Result:
@@ -127,7 +145,7 @@ def average(results: Iterable[Result]) -> Result:
     remaining = iter(results)
     first = next(remaining)
     whole = _unmagnified(first)
-    branches, outcomes, unseen = [_Branch.of(whole)], Counter(first.outcomes), _unseen_squares(first)
+    branches, outcomes, unseen = [_Branch.of(whole)], Counter(first.outcomes), _unseen_part(first)
     samples, classical_bits = list(first.plain_samples), list(first.plain_classical_bits)
     along_the_way = [list(each) for each in first.plain_series.plain_samples] if first.plain_series else []
     for result in remaining:
@@ -171,7 +189,7 @@ def average_companies(companies: Iterable[tuple[list[int], Result]]) -> Result:
     if len(numbers) == 1:
         return first
 
-    order, unseen = np.argsort(numbers).tolist(), _unseen_squares(first)
+    order, unseen = np.argsort(numbers).tolist(), _unseen_part(first)
     samples, classical_bits = (
         [each[at] for at in order] if each else [] for each in (samples, classical_bits)
     )
@@ -188,7 +206,7 @@ def _for_shots(result: Result, count: int) -> Result:
     return replace(_unmagnified(result), state_digest=f"{digest:032x}", counts=counts)
 
 
-def _joined_by_levels(leaves: list[_Branch], rows: Any, unseen: Floats) -> list[_Branch]:
+def _joined_by_levels(leaves: list[_Branch], rows: Any, unseen: _Unseen) -> list[_Branch]:
     """The largest branches that consecutive shots make, if shot i is leaves[rows[i]].
 
     Here a `_Branch` stands for a whole level of the tree, with a row for each distinct branch in it.
@@ -205,7 +223,7 @@ def _joined_by_levels(leaves: list[_Branch], rows: Any, unseen: Floats) -> list[
 
 
 def _with_means(
-    whole: Result, first: Result, branches: list[_Branch], unseen: Floats, outcomes: Counter[str]
+    whole: Result, first: Result, branches: list[_Branch], unseen: _Unseen, outcomes: Counter[str]
 ) -> Result:
     """`whole` has the totals and the samples of all shots."""
     root = reduce(lambda later, earlier: earlier.joined(later, unseen), reversed(branches))
