@@ -167,4 +167,4 @@ That was not traced either. The same result was served before and afterwards. Ra
 [loads]: ../bugs/hangs-and-status/a-large-load-on-a-full-disk-was-called-running.md
 [blames]: ../bugs/notice/a-sound-node-was-blamed-while-last-copies-moved.md
 [waits]: ../bugs/clients/a-call-waited-on-a-half-closed-connection.md
-[repeat]: ../../tests/open_bugs/core/repeat_of_an_extended_submission_is_refused.py
+[repeat]: ../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md

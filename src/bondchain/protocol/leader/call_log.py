@@ -10,7 +10,14 @@ from collections.abc import Iterable
 
 from msgspec import Struct, msgpack
 
-from bondchain.protocol.leader.commands import Command, Subject, Submit, Ticket, subjects_and_rivals
+from bondchain.protocol.leader.commands import (
+    Command,
+    Subject,
+    Submit,
+    Ticket,
+    extends,
+    subjects_and_rivals,
+)
 from bondchain.protocol.ledger import Changes, Ledger, note_key
 from bondchain.schemas.refusals import Refused
 
@@ -33,8 +40,7 @@ def logged(command: Command, ticket: Ticket, changes: Changes, ledger: Ledger) -
     subjects, rivals = map(_digests, subjects_and_rivals(command, ledger))
     count, call = length(ledger), _digest(ticket.call)
     if (began := ticket.repeats_from) is not None:
-        raws = (ledger.notes.get(_key(number)) for number in range(max(began, count - KEPT_CALLS), count))
-        since = [msgpack.decode(raw, type=_LoggedCall) for raw in raws if raw]
+        since = _calls_since(began, ledger)
         is_overtaken = any(each.call != call and set(rivals).intersection(each.subjects) for each in since)
         if isinstance(command, Submit):
             was_done = any(each.call == call for each in since)
@@ -50,6 +56,27 @@ def logged(command: Command, ticket: Ticket, changes: Changes, ledger: Ledger) -
             )
     entry = msgpack.encode(_LoggedCall(call, subjects))
     return changes | {note_key(_key(count)): entry, note_key(_LENGTH): b"%d" % (count + 1)}
+
+
+def job_extended_since(command: Command, ticket: Ticket | None, ledger: Ledger) -> str | None:
+    """If an earlier try of this submission took effect, and its job has been asked for more since.
+
+    A new call with these settings would be refused for its key. A repeat only needs the job's id.
+    """
+    if not isinstance(command, Submit) or ticket is None or ticket.repeats_from is None:
+        return None
+    name = ledger.find(command.spec.owner, command.spec.key)
+    if not (name and extends(ledger.job(name).spec, command.spec)):
+        return None
+    calls = {each.call for each in _calls_since(ticket.repeats_from, ledger)}
+    return name if _digest(ticket.call) in calls else None
+
+
+def _calls_since(began: int, ledger: Ledger) -> list[_LoggedCall]:
+    """As far as they are still kept."""
+    count = length(ledger)
+    raws = (ledger.notes.get(_key(number)) for number in range(max(began, count - KEPT_CALLS), count))
+    return [msgpack.decode(raw, type=_LoggedCall) for raw in raws if raw]
 
 
 def _key(number: int) -> str:

@@ -572,3 +572,9 @@ def _asks_for_no_less(old: Spec, new: Spec) -> bool:
     """The same job may be asked for more: for further caps, or for a smaller tolerance or a larger limit."""
     before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (old, new))
     return now.covers(before)
+
+
+def extends(new: Spec, old: Spec) -> bool:
+    """Is it the same job, but asked for more?"""
+    is_more = _asks_for_no_less(old, new) and not _asks_for_no_less(new, old)
+    return is_more and _is_same_circuit_and_request(old, new)

@@ -274,6 +274,7 @@ class Term:
             if self._disks.must_wait(self.asks[0].command):
                 break
             ask = self.asks.popleft()
+            own: Changes
             answer: str | Exception
             try:
                 self.call_order.note(ask.command, ask.ticket, ledger)
@@ -286,9 +287,12 @@ class Term:
                     last_run = max(ledger.cluster.last_run, self._disks.highest_job_elsewhere())
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 is_answering, tag = self._roster.machines.is_listed, self._roster.tag
-                own, answer = carry_out(
-                    ask.command, ledger, self._clock.wall_s, is_answering, tag, self.tidier.tombstone_for
-                )
+                if extended := call_log.job_extended_since(ask.command, ask.ticket, ledger):
+                    own, answer = {}, extended
+                else:
+                    own, answer = carry_out(
+                        ask.command, ledger, self._clock.wall_s, is_answering, tag, self.tidier.tombstone_for
+                    )
                 if checked(own) and ask.ticket:
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                     own = call_log.logged(ask.command, ask.ticket, own, ledger)
