@@ -11,6 +11,7 @@ from qiskit_aer import noise as aer
 
 import bondchain
 from bondchain.circuit.dynamic.noise import as_json
+from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import QASM2, QASM3, compiled, state_of
 from tests.versions.marks import with_new_qiskit
@@ -245,6 +246,28 @@ def test_so_has_one_that_is_named_afterwards(form):
         return state(after_sx(gate.inverse() if "inverted" in form else gate), flips(["h"]))
 
     np.testing.assert_allclose(noisy("qft"), noisy("fourier"), atol=1e-12)
+
+
+@pytest.mark.xfail(
+    (2, 4) <= QISKIT_VERSION < (2, 6),
+    reason="these loaders make it just like Qiskit's own inverse, so it gets no noise",
+    raises=AssertionError,
+    strict=True,
+)
+def test_so_has_one_that_is_renamed_inverted_and_loaded_by_the_user_unless_it_is_refused():
+    def noisy(name):
+        body = QuantumCircuit(2)
+        body.h(1), body.cp(np.pi / 2, 1, 0), body.h(0), body.swap(0, 1)
+        (gate := body.to_gate()).name = name
+        return state(qpy.load(io.BytesIO(as_qpy(after_sx(gate.inverse()))))[0], flips(["h"]))
+
+    expected = noisy("fourier")
+    try:
+        found = noisy("qft")
+    except bondchain.BadInput as refusal:
+        assert "does not say whether" in str(refusal)
+    else:
+        np.testing.assert_allclose(found, expected, atol=1e-12)
 
 
 def test_a_block_with_the_name_of_such_an_inverse_is_opened():
