@@ -501,7 +501,6 @@ def test_an_estimate_counts_a_shared_loss_that_the_smaller_cap_masks():
     assert abs(result.values[0] - mean(Statevector(circuit), "Z", [2])) < 5 * result.estimated_errors[0]
 
 
-@pytest.mark.xfail(reason="it is off by 14 estimates", raises=AssertionError, strict=True)
 def test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state():
     circuit = QuantumCircuit(12)
     circuit.h(0), circuit.cx(range(11), range(1, 12))
@@ -511,3 +510,15 @@ def test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state():
             circuit.rx(0.024, pair), circuit.rz(0.016, pair), circuit.rzz(0.032, *pair)
     result = run(circuit, 32, "Z0", cutoff=1e-6, error_bars=True)
     assert abs(result.values[0]) < 5 * result.estimated_errors[0]
+
+
+@pytest.mark.parametrize(("first", "cutoff"), [(2, 1e-5), (8, 1e-6), (16, 1e-8)])
+def test_and_so_for_each_idle_qubit_near_the_stirring_or_far_from_it(first, cutoff):
+    circuit = QuantumCircuit(first + 12)
+    circuit.h(0), circuit.cx(range(first + 11), range(1, first + 12))
+    for layer in range(40):
+        for left in range(first + layer % 2, first + 11, 2):
+            pair = [left, left + 1]
+            circuit.rx(0.024, pair), circuit.rz(0.016, pair), circuit.rzz(0.032, *pair)
+    result = run(circuit, [8, 16], [f"Z{qubit}" for qubit in range(first)], cutoff=cutoff)
+    assert np.all(abs(result.values) < 2 * result.estimated_errors)

@@ -18,4 +18,15 @@ A circuit can still be tuned against all of this: `masked_turns` in `tests/resul
 **Cost.** With [the terms for weak links](estimates-behind-a-weak-link.md), the median estimate is about 1.4 times as wide. In a routed ring with a raised cutoff it is 30 times, and in a routed anneal 15 times.
 
 **What is left to try.** From reading, no small fix is. The masked turns leave the same totals as a plain quench, so a rule on those totals that covers them makes the estimate the bar ([shared losses](../../readout/shared-losses.md)).
-A fix needs new evidence from the run: a third cap, a second cutoff for the stirred cat state, or the overlap of successive cuts on a bond. Each needs a new calibration, and none has been tried.
+A fix needs new evidence from the run. We tried three kinds, and **the masked turns stay open.** The stirred cat state [had another cause, and is mended](estimate-missed-nearby-cuts-in-a-cat-state.md); the trial of a second cutoff is there.
+
+| A third cap | 100 masked turns: covered | Worst miss, in estimates | Circuits off by over 5 | 30 quenches: median estimate ÷ error |
+|---|---|---|---|---|
+| None | 95.1% | 25.4 | 8 | 15.6 |
+| Half the smaller, and the wider of the two estimates | 96.6% | 18.9 | 5 | 46.7 |
+| A quarter above the larger, and twice its step added in squares | 99.1% | 1.4 | 0 | 15.7 |
+
+Smaller caps share the loss: in the tuned circuit, caps 1 to 4 are all off by 0.020. Only a larger cap shows it. That run costs about twice the one that it checks, and has the better value, whose estimate can be fooled in turn. So it is no fix, only a longer ladder.
+
+We measured the overlap of successive cuts on a state vector, for the bond that lost most, as a mean weighted by amplitude. Its median is 1.00 in 20 masked turns, and 0.70 in 11 quenches (0.02 to 0.97).
+But it is 1.00 in each of 8 circuits of small steps too, whose estimates hold. So it does not tell the trap from an ordinary run, and would bring the estimates of fine steps near their bars.

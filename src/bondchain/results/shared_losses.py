@@ -11,7 +11,7 @@ import numpy as np
 from bondchain.mps.tensor import Array
 from bondchain.readout.point import Probes, unpack
 from bondchain.results.light_cones import LightCones
-from bondchain.results.losses import largest_between, site_total
+from bondchain.results.losses import Nearby, largest_between, site_total
 
 ALIKE_EXPONENT = 8  # Both caps have lost *alike* on a bond by this power of the ratio of their weights.
 CLIFF = 0.01  # Below this ratio, the step is due to quite other states than the larger cap has lost.
@@ -25,6 +25,7 @@ class SharedLosses:
         self._cones, self._is_unmoved = cones, is_unmoved
         probes, weights = cones.probes, cones.weights
         self._by_cutoff = np.minimum(cones.path, probes.layer * math.sqrt(cutoff))
+        self._weights_by_cutoff = np.minimum(weights, probes.layer * cutoff)  # At most.
         self._is_below_cap = weights <= probes.layer * cutoff
         self._ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + _NO_WEIGHT)
         # A swap, or nearly one, that crosses a bond can carry off a pair that was dropped there.
@@ -35,8 +36,14 @@ class SharedLosses:
         """Cuts add up as amplitudes only while the state stays much the same.
 
         That is about as long as an error takes to travel one site. Those stretches of time add in squares.
+
+        Where no gate leads from a cut to the string, the two may still be correlated, as in a cat state. The
+        cut then moves it by up to twice its weight. A lost branch (losses.py) counts only cuts far away.
         """
-        return np.asarray(self._by_cutoff / math.sqrt(max(1, self._cones.probes.travelled)))
+        cones = self._cones
+        through_gates = self._by_cutoff / math.sqrt(max(1, cones.probes.travelled))
+        nearby_weight = Nearby(self._weights_by_cutoff).of(cones.first, cones.last)
+        return np.asarray(np.maximum(through_gates, 2 * nearby_weight))
 
     def likely_inherited(self) -> Array:
         """Half the worst along one chain of gates, or all that swaps can have gathered."""
