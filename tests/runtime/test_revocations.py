@@ -2,6 +2,7 @@ import threading
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
@@ -108,3 +109,42 @@ def test_lines_outlast_a_torn_write_a_second_writer_and_a_disk_that_fails_for_a_
     eventually(lambda: set(path.read_text().split()) == {"torn", "a", "b"})
     later = LineFile(path)
     eventually(lambda: later.lines == {"torn", "a", "b"})
+
+
+@pytest.mark.parametrize("first", ["", "cd34"], ids=["unread", "stand-in"])
+def test_what_is_told_before_the_store_is_known_is_written_once_it_is(tmp_path, first):
+    m1 = Machine(tmp_path, "m1")
+    (m1.folder / store_mark_folder(STORE)).mkdir(parents=True)
+    coordinator = Follower(tmp_path / "notes", ["token/a"])
+    coordinator.known_ledger.store_id = first
+    eventually(lambda: not coordinator.hear(m1)._reports_that_lack(1))
+    assert not (m1.folder / FILE_NAME).exists()
+    coordinator.known_ledger.store_id = STORE
+    eventually((m1.folder / FILE_NAME).exists)
+
+
+def test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk(tmp_path):
+    m1 = Machine(tmp_path, "m1")
+    (m1.folder / store_mark_folder(STORE)).mkdir(parents=True)
+    for store_id, fact in (STORE, "token/a"), ("", "token/b"):
+        coordinator = Follower(tmp_path / fact[-1], [fact])
+        coordinator.known_ledger.store_id = store_id
+        eventually(lambda each=coordinator: each.revocations.facts)
+        coordinator.revocations._swap(m1.identity)
+    eventually((m1.folder / FILE_NAME).exists)
+    eventually(lambda: "token/b" in (m1.folder / FILE_NAME).read_text())
+
+
+def test_a_node_that_has_restarted_is_told_the_store_again(tmp_path):
+    m1 = Machine(tmp_path, "m1")
+    (m1.folder / store_mark_folder(STORE)).mkdir(parents=True)
+    informed, unread = Follower(tmp_path / "a", ["token/a"]), Follower(tmp_path / "b", ["token/a"])
+    unread.known_ledger.store_id = ""
+    eventually(lambda: not informed.hear(m1)._reports_that_lack(1))
+    eventually((m1.folder / FILE_NAME).exists)
+    (m1.folder / FILE_NAME).unlink()
+    m1 = Machine(tmp_path, "m1")
+    m1.identity = replace(m1.identity, incarnation=2)
+    eventually(lambda: not unread.hear(m1)._reports_that_lack(1))
+    informed.hear(m1)
+    eventually((m1.folder / FILE_NAME).exists)

@@ -9,6 +9,9 @@ lacks something, calls the node, and the two *swap* all that they have. Coordina
 the same way, through the nodes. The leader commits whatever its store lacks, and until then each coordinator
 already goes by what it has heard.
 
+A node writes its lines only once a swap has named the store that its folder belongs to. A coordinator may
+swap before it has read its store, so it also calls each node with lines that it has yet to tell today's id.
+
 A coordinator's own file may be as old as its store. So until it has heard most machines, no token may change
 tokens or machines. If its folder is plainly a copy, no token counts at all. The operator's key always does.
 """
@@ -141,7 +144,9 @@ class RevocationCarrier:
         if stream.peer.role != "coordinator":
             return
         stream.set_patience(SWAP_S)
-        self._store_id, lines = _decoded(stream, tuple[str, list[str]])
+        store_id, lines = _decoded(stream, tuple[str, list[str]])
+        if store_id:  # A coordinator that has not read its store names none.
+            self._store_id = store_id
         self.file.add(lines)
         self.file.wait_for_disk()
         stream.send(msgspec.msgpack.encode(self.file.lines))
@@ -187,6 +192,7 @@ class Revocations:
         self._lock = threading.Lock()
         # By the digest of each set of lines that we have seen: how many of our first facts it has.
         self._count_by_digest = {"": 0}
+        self._told: dict[str, tuple[int, str]] = {}  # By node: its life and our store's id, at the last swap.
         self._file_digest = UNREAD  # When we last took it in.
         self._listen_until_s, self._has_listened = math.inf, False
         self._heard: frozenset[str] = frozenset()  # The machines whose lines we have seen since our start.
@@ -290,8 +296,18 @@ class Revocations:
         ]
 
     def _reports_that_lack(self, count: int) -> list[Report]:
-        """Those whose lines we have not seen, or which lack any of our first `count` facts."""
-        return [each for each in self._reports() if self._count_by_digest.get(each.revocations, -1) < count]
+        """Those whose lines we have not seen, or which lack our store's id or any of our first facts."""
+        store_id = self._store_id()
+
+        def lacks(report: Report) -> bool:
+            digest, node = report.revocations, report.identity
+            lacks_id = bool(digest) and self._told.get(node.name) != (node.incarnation, store_id)
+            return lacks_id or self._count_by_digest.get(digest, -1) < count
+
+        return list(filter(lacks, self._reports()))
+
+    def _store_id(self) -> str:
+        return self._host.known_ledger.store_id or self._host.roster.machines.store_id
 
     def _covered_tokens(self) -> list[str]:
         """Those in our store whose holder was revoked under another, which did not know them."""
@@ -315,8 +331,7 @@ class Revocations:
             self._host.ask(Recall(tuple(sorted(facts, reverse=True)[:FACTS_PER_COMMIT])), None)
 
     def _swap(self, node: Identity) -> None:
-        own, host = self._lines, self._host
-        store_id = host.known_ledger.store_id or host.roster.machines.store_id
+        own, store_id = self._lines, self._store_id()
         with suppress(OSError):
             stream = call(self._trust, node.address, SERVICE, SWAP_S)
             with stream.socket:
@@ -324,6 +339,7 @@ class Revocations:
                 theirs = _decoded(stream, frozenset[str])
             self._learn(self._unsealed(theirs))
             self._count_by_digest[digest_of(theirs)] = len(own) if own <= theirs else 0
+            self._told[node.name] = node.incarnation, store_id
 
     def _take_in_own(self) -> None:
         """What our store and our file have. The lock holds only a leader's ledger still."""
