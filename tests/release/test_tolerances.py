@@ -9,7 +9,7 @@ from tests.release.test_migration import unpack
 VERDICTS = {"r1": False, "r2": True}
 
 
-def test_status_has_the_verdict_and_the_bars_of_the_result_whether_or_not_the_cluster_runs(tmp_path):
+def test_status_has_the_verdict_and_the_bars_of_the_result_before_and_after_a_start(tmp_path):
     unpack("7a6028b3-tolerances", tmp_path)
     cluster = OneHostCluster(BONDCHAIN, tmp_path)
 

@@ -1,6 +1,6 @@
 # A machine kept revocations only in its memory
 
-**How it showed.** `test_one_disk_that_remembers_is_enough[keys]` failed once in a full run of 545cd245, having passed in five before. After a store was put back, some machine had no file of revocations for 90 s. Revoked tokens were refused all the while, but a second old store and the loss of the coordinator's own file would have brought them back (P89).
+**How it showed.** `test_one_disk_that_remembers_is_enough[keys]` failed once in a full run of 545cd245, and had passed in the runs before. After a store was put back, some machine had no file of revocations for 90 s. The revoked token was refused, but a second old store and the loss of the coordinator's own file would have brought them back (P89).
 
 **Who found it.** The project's CI. With a pause of 2 s before the coordinator's first reading of its store, both cases of the test failed at the same line, and only the disk that had remembered had a file. That run of CI left no logs, so that it had this cause is inferred.
 
