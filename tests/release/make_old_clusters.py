@@ -10,10 +10,12 @@ import json
 import sys
 import tarfile
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 
 from tests.etcd_cluster import eventually
-from tests.release.clusters import CLUSTERS, AnyCluster
+from tests.open_bugs.circuit_files import brickwork, qasm
+from tests.release.clusters import CLUSTERS, AnyCluster, OneHostCluster
 
 DATA = Path(__file__).with_name("data")
 READINGS = ["--observe", "Z0", "--observe", "energy = 0.5 Z0 Z1 - X3", "--correlations", "ZZ", "--entropies"]
@@ -103,6 +105,17 @@ def pack(folder: Path, destination: Path) -> None:
     with tarfile.open(destination, "w:xz") as archive:
         for path in filter(is_wanted, paths):
             archive.add(path, path.relative_to(folder), recursive=False, filter=without_owner)
+
+
+def pack_finished_jobs(command: str, jobs: Iterable[str], depth: int, name: str) -> None:
+    """A one-host cluster of an old release, which has run these jobs on six qubits, one after another."""
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = OneHostCluster(str(Path(command).absolute()), Path(scratch))
+        qasm(cluster.folder / "circuit.qasm", 6, list(brickwork(6, depth, 0.7)))
+        with cluster:
+            for job in jobs:
+                cluster.operate("result", cluster.operate("submit", *job.split()), "--wait")
+        pack(cluster.folder, DATA / name)
 
 
 if __name__ == "__main__":

@@ -6,12 +6,8 @@ make_run_folders.py says how to get such a command. The keys in the archive open
 """
 
 import sys
-from pathlib import Path
-from tempfile import TemporaryDirectory
 
-from tests.open_bugs.circuit_files import brickwork, qasm
-from tests.release.clusters import OneHostCluster
-from tests.release.make_old_clusters import DATA, pack
+from tests.release.make_old_clusters import pack_finished_jobs
 
 JOBS = {
     "r1": "circuit.qasm --max-bond 8 --keep-state --key first",
@@ -19,10 +15,4 @@ JOBS = {
 }
 
 if __name__ == "__main__":
-    with TemporaryDirectory() as scratch:
-        cluster = OneHostCluster(str(Path(sys.argv[1]).absolute()), Path(scratch))
-        qasm(cluster.folder / "circuit.qasm", 6, list(brickwork(6, 3, 0.7)))
-        with cluster:
-            for job in JOBS.values():
-                cluster.operate("result", cluster.operate("submit", *job.split()), "--wait")
-        pack(cluster.folder, DATA / "7a6028b3-stages.tar.xz")
+    pack_finished_jobs(sys.argv[1], JOBS.values(), 3, "7a6028b3-stages.tar.xz")
