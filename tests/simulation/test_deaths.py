@@ -35,6 +35,15 @@ def test_a_run_goes_on_at_once_without_a_machine_that_was_killed(coordinator_cou
         assert cluster.store.term == term
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="between checkpoints, a site has one copy")
+def test_a_node_that_is_killed_and_back_within_the_grace_period_costs_no_rollback():
+    with scene(grace_s=GRACE_S) as cluster:
+        start_a_run(cluster, 1.0)
+        cluster.crash(cluster.processes["n2"], down_s=GRACE_S / 10)
+        cluster.world.run_for(2 * GRACE_S)
+        assert cluster.run.attempt == 1
+
+
 @pytest.mark.parametrize("sign", ["a firewall rejects", "it hangs up", "both, with a report between"])
 def test_half_a_sign_of_death_leaves_a_silent_node_its_grace_period(sign):
     with scene(grace_s=GRACE_S) as cluster:
