@@ -8,7 +8,7 @@ These ran after nearly all the fixes to 7a6028b3. They shared 32 cores with each
 | `make audit`, in two parts | 92fbefec | All 163 kinds of fault, once each: 112,126 calls, 1,961 results compared, 3,062 checkpoints and 223 restarts | [Nine breaches](#the-audit). Two came from one bug of status, which is fixed |
 | The fault campaign, seed 77100 | 92fbefec | 62 of 120 faults, on two clusters that shared six cores | Both gave up on [a starved leader](release-campaign.md). No job was read in stretches, so the load got one |
 | ... again | 0adbd454 | 102 faults, on two clusters that shared ten cores: 57,851 calls, 798 results and 789 checkpoints | One false alarm: a shard was said to be in one rack with no warning. Status had warned until a third copy lay in another rack, which the history does not record. The check was not changed |
-| [Racing clients](record-against-every-promise.md), seed 7711 | 0adbd454 | 48 faults of 16 kinds and 12,229 calls, with the load and checker of an independent test | One: [a repeat was refused](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md), which is a known issue |
+| [Racing clients](record-against-every-promise.md), seed 7711 | 0adbd454 | 48 faults of 16 kinds and 12,229 calls, with the load and checker of an independent test | One: [a repeat was refused](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md), which has since been fixed |
 | New seeds of the simulator | 92fbefec to 0adbd454 | 27,293, of which 7,790 at 0adbd454 | [15](#the-seeds) |
 | `make fuzz` | d6eedf42 | Ten minutes in eight processes: 2,150 cases in 36 targets | None |
 | `tests/fuzz/written.py` | 87b2e7e7 | 20,000 new files, from seed 7,700,000 on | None |
