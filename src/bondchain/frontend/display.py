@@ -3,11 +3,11 @@
 import math
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from importlib import import_module
 from itertools import pairwise
-from typing import Any, Self
+from typing import IO, Any, Self
 
 from rich.console import Console, RenderableType
 from rich.live import Live
@@ -29,11 +29,35 @@ QUIET_START_S = 3.0  # A new run that waits or lasts no longer than this is not 
 BARS = "▁▂▃▄▅▆▇█"
 
 
+class _LossyStream:
+    """Drops what cannot be written. A closed terminal or a full log must not cost a run its result."""
+
+    def __init__(self, stream: IO[str]) -> None:
+        self._stream = stream
+
+    def write(self, text: str) -> None:
+        with suppress(OSError):
+            self._stream.write(text)
+
+    def flush(self) -> None:
+        with suppress(OSError):
+            self._stream.flush()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+
+class _LossyConsole(Console):
+    @property  # type: ignore[misc]
+    def file(self) -> Any:
+        return _LossyStream(super().file)
+
+
 class Display:
     """Draws nothing until it has something to show."""
 
     def __init__(self, quiet: bool = False) -> None:
-        self._console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True, quiet=quiet)
+        self._console = _LossyConsole(stderr=True, highlight=False, markup=False, soft_wrap=True, quiet=quiet)
         self._live = Live(console=self._console, auto_refresh=False)
         self._cell: Any = None  # The notebook's output that is being redrawn.
         self._gate_rate = MovingRate(RATE_WINDOW_S)
