@@ -50,6 +50,25 @@ def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):
     assert all(again[key] == first[key] for key in ("settings", "state_digest", "series", "samples"))
 
 
+BONDS = [f"-1.0 Z{i % 5} Z{i % 5 + 1}" for i in range(40)]
+
+
+@pytest.mark.parametrize(
+    "observables",
+    [
+        {"energy": "\n".join(BONDS)},
+        {"energy": " ".join(BONDS), "# of ones": "n0 + n1"},
+        ["energy = " + " ".join(BONDS), "- Z0", " X1 +\n X2"],
+    ],
+)
+def test_the_command_repeats_observables_that_a_file_would_read_otherwise(tmp_path, observables):
+    first = package.run(workload("ising", tmp_path, 6, 4), 8, observables)
+    shown, *listed = map(html.unescape, re.findall("<pre>(.*?)</pre>", page(first, []), re.DOTALL))
+    (tmp_path / "observables.txt").write_text("".join(listed))
+    bondchain(*shlex.split(shown.replace("\\\n", ""))[1:], "--out", "again.json", cwd=tmp_path, check=True)
+    assert package.load(tmp_path / "again.json").observables == first.observables
+
+
 @pytest.mark.parametrize("shots", [0, 4])
 @pytest.mark.filterwarnings("ignore::UserWarning")
 def test_runs_of_a_dynamic_circuit_at_two_caps_each_have_their_command(shots, tmp_path):

@@ -33,8 +33,20 @@ def read_observables(path: Path) -> list[str]:
 
     Only a named sum may go on in further lines, which are indented and begin with a sign.
     """
+    return _observables(path, _lines(path, _content(path)))
+
+
+def can_be_listed(observables: Sequence[str]) -> bool:
+    """Would a file with one of these on each line be read as just these?"""
+    try:
+        return _observables(Path(), _lines(Path(), "\n".join(observables).encode())) == list(observables)
+    except BadInput:
+        return False
+
+
+def _observables(path: Path, lines: Iterator[tuple[int, str]]) -> list[str]:
     observables, indent = list[str](), 0
-    for number, line in _lines(path, _content(path)):
+    for number, line in lines:
         text = line.strip().rstrip(_SEPARATORS)  # A spreadsheet pads its rows, and may quote them.
         if re.fullmatch('"([^"]|"")*"', text):
             text = next(csv.reader([text]))[0].strip()

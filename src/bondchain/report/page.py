@@ -12,6 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import asdict
 
 from bondchain.frontend.options import JOB_OPTIONS, SPEED
+from bondchain.frontend.text_files import can_be_listed
 from bondchain.report.figures import Plate, group_observables
 from bondchain.results import tables
 from bondchain.results.ladder import choose_ladder
@@ -56,7 +57,7 @@ def page(result: Result, plates: Sequence[Plate]) -> str:
 
 
 def command(result: Result) -> list[str]:
-    """The words of a command that repeats the run. Many observables are left to OBSERVABLES_FILE."""
+    """The words of a command that repeats the run. Many observables go to OBSERVABLES_FILE if they can."""
     caps = ",".join(str(rung.max_bond) for rung in result.ladder or [result])
     if result.tolerance and _is_later_stage(result):
         caps = str(result.bond_limit or result.max_bond)
@@ -113,7 +114,8 @@ def _file_of(result: Result) -> str:
 
 def _needs_file(result: Result) -> bool:
     observables = result.settings.request.observables
-    return sum(len(f" --observe {text} ") for text in observables) > MOST_OBSERVE_CHARACTERS
+    are_many = sum(len(f" --observe {text} ") for text in observables) > MOST_OBSERVE_CHARACTERS
+    return are_many and can_be_listed(observables)
 
 
 def _headline(result: Result) -> str:
