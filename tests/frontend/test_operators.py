@@ -1,7 +1,13 @@
-import pytest
-from qiskit import QuantumCircuit
-from qiskit.quantum_info import SparseObservable, SparsePauliOp, Statevector, random_unitary
+import math
+from functools import partial
 
+import pytest
+from qiskit import QuantumCircuit, qasm2, qasm3, transpile
+from qiskit.circuit import Parameter
+from qiskit.quantum_info import SparseObservable, SparsePauliOp, Statevector, random_unitary
+from qiskit.transpiler import CouplingMap
+
+import bondchain
 from bondchain.errors import BadInput
 from bondchain.frontend.operators import observable_texts
 from bondchain.primitives import Estimator
@@ -48,3 +54,41 @@ def test_the_estimator_gives_the_chances_of_many_bit_strings():
     projectors = [SparseObservable(f"{number:012b}") for number in range(40)]
     (result,) = Estimator(8).run([(circuit, projectors)]).result()
     assert result.data.evs == pytest.approx(Statevector(circuit).probabilities()[:40], abs=1e-12)
+
+
+def moved_bell_pair(folder, dumps=qasm2.dumps):
+    circuit = QuantumCircuit(2)
+    circuit.h(0)
+    circuit.cx(0, 1)
+    circuit = transpile(circuit, coupling_map=CouplingMap.from_line(6), initial_layout=[2, 3])
+    (path := folder / "bell.qasm").write_text(dumps(circuit))
+    return path, circuit
+
+
+@pytest.mark.parametrize("dumps", [qasm2.dumps, qasm3.dumps])
+@pytest.mark.parametrize("light_cone", [False, True])
+@pytest.mark.parametrize("form", ["one", "files", "mixed"])
+def test_a_file_takes_an_operator_only_if_that_has_all_its_qubits(tmp_path, dumps, light_cone, form):
+    """OpenQASM 3 names the device's qubits, so its file ends at the last one that is used."""
+    path, circuit = moved_bell_pair(tmp_path, dumps)
+    given = {"one": path, "files": [path, path], "mixed": [path, circuit]}[form]
+    run = partial(bondchain.run, given, 4, light_cone=light_cone, progress=False)
+    moved = (operator := SparsePauliOp("XX")).apply_layout(circuit.layout)
+    result = run(iter([moved]))
+    assert [each.values[0] for each in result.members or [result]] == pytest.approx(
+        [1] * (1 + (form != "one"))
+    )
+    for observables in operator, {"a": moved, "b": operator}, iter(["Z0", operator]):
+        with pytest.raises(BadInput, match="on 2 qubits"):
+            run(observables)
+
+
+def test_nor_does_a_sweep_of_a_file_or_a_plan_take_a_narrower_one(tmp_path):
+    circuit = QuantumCircuit(3)
+    circuit.rx(Parameter("a"), 2)
+    (path := tmp_path / "turn.qasm").write_text(qasm3.dumps(circuit))
+    sweep = partial(bondchain.run, path, 2, parameters=[[0], [math.pi]], progress=False)
+    assert [each.values[0] for each in sweep(SparsePauliOp("ZII")).members] == pytest.approx([1, -1])
+    for call in sweep, partial(bondchain.plan, moved_bell_pair(tmp_path)[0], 2):
+        with pytest.raises(BadInput, match="on 1 qubits"):
+            call(SparsePauliOp("Z"))

@@ -17,6 +17,7 @@ from bondchain.circuit.options import CompileLimits, CompileOptions, Written
 from bondchain.circuit.sandbox.parent import compile_list, read_parameter_names, write_compiled_file
 from bondchain.client import Client
 from bondchain.errors import BadInput
+from bondchain.frontend.operators import other_width
 from bondchain.frontend.state import KeptState, State
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -71,6 +72,7 @@ class JobDescription:
     may_be_stored: bool = False  # In a folder. Its cluster then decides whether it may follow `earlier`.
     bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
+    operator_width: int | None = None  # Of the narrowest of Qiskit's operators among its observables.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -329,18 +331,25 @@ def _options_for(job: JobDescription) -> CompileOptions:
     )
 
 
+def _compile_file(job: JobDescription, source: Path, path: Path) -> Written:
+    """An operator may be wider than a file, as one that names a device's qubits ends at the last in use."""
+    written = write_compiled_file(source, path, _options_for(job), CompileLimits(), None, job.values)
+    if job.operator_width is not None and job.operator_width < written.header.qubit_count:
+        raise other_width(job.operator_width, written.header.qubit_count)
+    return written
+
+
 def _compile_circuit(job: JobDescription, path: Path) -> Written:
     """It also checks the rest of the job against the program."""
-    circuit, options = job.circuit, _options_for(job)
-    if isinstance(circuit, Path):
-        written = write_compiled_file(circuit, path, options, CompileLimits(), None, job.values)
+    if isinstance(circuit := job.circuit, Path):
+        written = _compile_file(job, circuit, path)
     else:
         from bondchain.circuit.compiler import refusals_named, write_compiled
         from bondchain.circuit.readers.sweep import bound
 
         with refusals_named(job.name):
             circuit = circuit if job.values is None else bound(circuit, job.values)
-        written = write_compiled(circuit, path, options)
+        written = write_compiled(circuit, path, _options_for(job))
 
     header = written.header
     with path.open("rb") as file:  # Making a reader checks the request against the program.
@@ -386,6 +395,9 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
             bra,
             job.weaves,
         )
+        with_operators = {each.circuit: each for each in job.members if each.operator_width is not None}
+        for source, member in with_operators.items():  # A list does not say how many qubits each file has.
+            _compile_file(member, source, scratch)
         return decode_list(list_path.read_bytes())
 
     def compiled() -> Iterator[ListedCircuit]:

@@ -24,14 +24,33 @@ _LIFT = 2.0**600  # It gives the least float a square above 0, and leaves any al
 
 def observable_texts(observables: Any, qubit_count: int | None) -> tuple[str, ...]:
     """From one observable, several, or a mapping from names to them."""
+    return _texts(_labelled(observables), qubit_count)
+
+
+def narrowest_width(observables: Any) -> int | None:
+    """None if all are strings, which have no width."""
+    return min(
+        (each.num_qubits for _, each in _labelled(observables) if not isinstance(each, str)), default=None
+    )
+
+
+def other_width(width: int, qubit_count: int) -> BadInput:
+    return BadInput(
+        f"an observable is on {width} qubits, but the circuit has {qubit_count}.",
+        "build it with SparsePauliOp.from_sparse_list(terms, circuit.num_qubits). "
+        "If the circuit was transpiled, use operator.apply_layout(circuit.layout).",
+    )
+
+
+def _labelled(observables: Any) -> list[tuple[str, Any]]:
     if observables is None:
-        return ()
+        return []
     if isinstance(observables, Mapping):
-        return _texts([(f"{name} = ", each) for name, each in observables.items()], qubit_count)
+        return [(f"{name} = ", each) for name, each in observables.items()]
     # Qiskit's operators can be iterated over too. They are known by a method, so as not to import Qiskit.
     is_one = isinstance(observables, str) or hasattr(observables, "apply_layout")
     listed = [observables] if is_one or not isinstance(observables, Iterable) else observables
-    return _texts([("", each) for each in listed], qubit_count)
+    return [("", each) for each in listed]
 
 
 def _texts(labelled: list[tuple[str, Any]], qubit_count: int | None) -> tuple[str, ...]:
@@ -55,12 +74,8 @@ def _text(operator: Any, qubit_count: int | None, keeps_projectors: bool) -> str
 
     if not isinstance(operator, Pauli | SparsePauliOp | SparseObservable):
         raise BadInput(f"a {type(operator).__name__} is not an observable.", _FIX)
-    if qubit_count not in (None, operator.num_qubits):
-        raise BadInput(
-            f"an observable is on {operator.num_qubits} qubits, but the circuit has {qubit_count}.",
-            "build it with SparsePauliOp.from_sparse_list(terms, circuit.num_qubits). "
-            "If the circuit was transpiled, use operator.apply_layout(circuit.layout).",
-        )
+    if qubit_count is not None and qubit_count != operator.num_qubits:
+        raise other_width(operator.num_qubits, qubit_count)
     try:
         observable = SparseObservable(operator)
         terms = _terms_of(observable, keeps_projectors)

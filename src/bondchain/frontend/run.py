@@ -19,7 +19,7 @@ from bondchain.frontend.circuit_files import one_by_one
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription, as_rows
-from bondchain.frontend.operators import observable_texts
+from bondchain.frontend.operators import narrowest_width, observable_texts
 from bondchain.frontend.options import JOB_OPTIONS, make_job, with_states_in_order
 from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.launch.one_host import HostOptions
@@ -141,11 +141,16 @@ def describe_job(
     sources = one_by_one(map(_circuit_or_path, given))
     is_list |= len(sources) > 1
     widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
+    observables = list(observables) if isinstance(observables, Iterator) else observables
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
     starts = _several_bit_strings(options.get("start_bits"))
     if starts:  # Each of their jobs goes through the options again.
         options = {name: list(each) if isinstance(each, Iterator) else each for name, each in options.items()}
-    job_from = partial(make_job, next(iter(sources), Path()), max_bond, texts, connect)
+
+    def job_from(**own: Any) -> JobDescription:
+        job = make_job(next(iter(sources), Path()), max_bond, texts, connect, **own)
+        return dataclasses.replace(job, operator_width=narrowest_width(observables))
+
     job = job_from(**options | {"start_bits": starts[0]} if starts else options)
     if not isinstance(keep_state, bool | np.bool_ | None):
         raise BadInput(
