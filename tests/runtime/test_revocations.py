@@ -30,6 +30,9 @@ class Machine:
         listener.start({SERVICE: self.carrier.serve})
         self.identity = Identity(f"{name}-0", 1, name, listener.address, "", 1, 1, "", guest=guest)
 
+    def has_written(self, fact):
+        return (path := self.folder / FILE_NAME).exists() and f" {fact}\n" in path.read_text()
+
 
 class Follower:
     """A coordinator whose store has these facts, and knows of the machines m1 and m2."""
@@ -55,8 +58,7 @@ def test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows(t
     monkeypatch.setattr(revocations, "LISTEN_S", 1e9)
     m1, m2, guest = Machine(tmp_path, "m1"), Machine(tmp_path, "m2"), Machine(tmp_path, "g", guest=True)
     Follower(tmp_path / "first", ["token/a"]).hear(m2, guest)
-    eventually((m2.folder / FILE_NAME).exists)
-    m2.carrier.file.wait_for_disk()
+    eventually(lambda: m2.has_written("token/a"))
     m2 = Machine(tmp_path, "m2")  # It has restarted.
 
     restored = Follower(tmp_path / "second")
@@ -126,13 +128,11 @@ def test_what_is_told_before_the_store_is_known_is_written_once_it_is(tmp_path, 
 def test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk(tmp_path):
     m1 = Machine(tmp_path, "m1")
     (m1.folder / store_mark_folder(STORE)).mkdir(parents=True)
-    for store_id, fact in (STORE, "token/a"), ("", "token/b"):
-        coordinator = Follower(tmp_path / fact[-1], [fact])
-        coordinator.known_ledger.store_id = store_id
-        eventually(lambda each=coordinator: each.revocations.facts)
-        coordinator.revocations._swap(m1.identity)
-    eventually((m1.folder / FILE_NAME).exists)
-    eventually(lambda: "token/b" in (m1.folder / FILE_NAME).read_text())
+    informed, unread = Follower(tmp_path / "a", ["token/a"]), Follower(tmp_path / "b", ["token/b"])
+    unread.known_ledger.store_id = ""
+    eventually(lambda: not informed.hear(m1)._reports_that_lack(1))
+    unread.hear(m1)
+    eventually(lambda: m1.has_written("token/a") and m1.has_written("token/b"))
 
 
 def test_a_node_that_has_restarted_is_told_the_store_again(tmp_path):
