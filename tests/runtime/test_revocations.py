@@ -1,5 +1,7 @@
+import errno
 import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +15,14 @@ from bondchain.protocol.revocations import noting
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime import revocations
 from bondchain.runtime.net.stream import StreamListener
-from bondchain.runtime.revocations import FILE_NAME, SERVICE, LineFile, RevocationCarrier, Revocations
+from bondchain.runtime.revocations import (
+    FILE_NAME,
+    SERVICE,
+    LineFile,
+    RevocationCarrier,
+    Revocations,
+    digest_of,
+)
 from bondchain.system.supervisor import start_thread
 from tests.etcd_cluster import eventually
 from tests.trusts import trust_of
@@ -24,7 +33,7 @@ HOST, STORE = "127.0.0.1", "ab12"
 class Machine:
     def __init__(self, folder, name, guest=False):
         self.folder = folder / name
-        self.folder.mkdir(exist_ok=True)
+        self.folder.mkdir(parents=True, exist_ok=True)
         listener = StreamListener(trust_of(name, "guest" if guest else "node"), HOST, HOST, 0)
         self.carrier = RevocationCarrier(self.folder)
         listener.start({SERVICE: self.carrier.serve})
@@ -142,9 +151,33 @@ def test_a_node_that_has_restarted_is_told_the_store_again(tmp_path):
     unread.known_ledger.store_id = ""
     eventually(lambda: not informed.hear(m1)._reports_that_lack(1))
     eventually((m1.folder / FILE_NAME).exists)
-    (m1.folder / FILE_NAME).unlink()
-    m1 = Machine(tmp_path, "m1")
+    m1 = Machine(tmp_path / "next life", "m1")
+    (m1.folder / store_mark_folder(STORE)).mkdir(parents=True)
     m1.identity = replace(m1.identity, incarnation=2)
     eventually(lambda: not unread.hear(m1)._reports_that_lack(1))
     informed.hear(m1)
     eventually((m1.folder / FILE_NAME).exists)
+
+
+@pytest.mark.parametrize("on_disk", [set(), {"old"}], ids=["no file", "file"])
+def test_a_disk_that_is_mounted_late_is_read_and_gets_what_it_hides(tmp_path, on_disk):
+    bare, disk, folder = tmp_path / "bare", tmp_path / "disk", tmp_path / "folder"
+    bare.mkdir(), disk.mkdir(), folder.symlink_to(bare)
+    for line in on_disk:
+        (disk / FILE_NAME).write_text(line)
+    file = LineFile(folder / FILE_NAME)
+    file.add(["new"])
+    eventually((bare / FILE_NAME).exists)
+    folder.unlink(), folder.symlink_to(disk)
+    eventually(lambda: file.digest == digest_of(on_disk | {"new"}))
+    eventually((disk / FILE_NAME).exists)
+    eventually(lambda: set((disk / FILE_NAME).read_text().split()) == on_disk | {"new"})
+
+
+def test_a_file_that_could_not_be_read_is_read_later(tmp_path, monkeypatch):
+    (tmp_path / FILE_NAME).write_text("old")
+    with monkeypatch.context() as patch:
+        patch.setattr(type(tmp_path), "read_bytes", Mock(side_effect=OSError(errno.EIO, "sick")))
+        file = LineFile(tmp_path / FILE_NAME)
+        eventually(lambda: file.digest == "")
+    eventually(lambda: file.lines == {"old"})

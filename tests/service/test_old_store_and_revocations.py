@@ -133,6 +133,17 @@ def test_a_revoked_token_gains_nothing_while_all_that_remember_are_off(tmp_path,
         assert eve.get("/runs").status_code == 401
 
 
+def test_a_disk_that_remembers_counts_though_it_is_mounted_after_its_node_has_started(tmp_path):
+    with host_put_back(tmp_path / "cluster", is_snapshot=True) as (cluster, eve, _):
+        folder = cluster.folder / "machines" / "m1"
+        disk = folder.rename(tmp_path / "disk")
+        (tmp_path / "bare").mkdir(), folder.symlink_to(tmp_path / "bare")
+        cluster.start("m1", "node", "--machine", "m1")
+        eventually(lambda: any(each.name == "m1" and each.reachable for each in cluster.operator.machines()))
+        (tmp_path / "mount").symlink_to(disk), (tmp_path / "mount").replace(folder)
+        eventually(lambda: eve.get("/runs").status_code == 401)
+
+
 @pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
 def test_nor_can_it_reach_runs_after_a_snapshot(tmp_path):
     with host_put_back(tmp_path / "cluster", is_snapshot=True) as (_, eve, _):

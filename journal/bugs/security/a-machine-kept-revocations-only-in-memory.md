@@ -14,6 +14,6 @@
 | Report the digest of what is on the disk | A machine with a sick disk would be called ten times a second, and would never count as heard |
 | Take the id from the leader's orders | Only a machine's file keeper gets it, and nothing would be written while nobody leads |
 
-**Test.** The last three tests of `tests/runtime/test_revocations.py`, whose four cases fail on the old code. The test that showed it is unchanged, and now passes with the pause too.
+**Test.** The three tests of the store's id in `tests/runtime/test_revocations.py`, whose four cases fail on the old code. The test that showed it is unchanged, and now passes with the pause too.
 
 **Cost.** In a cluster that has revoked anything, each coordinator makes one or two more swaps with each node after either starts. If it hears a node but cannot call it, its first term may wait the 3 s that it would for a silent one.

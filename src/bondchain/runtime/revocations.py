@@ -50,6 +50,7 @@ SERVICE, FILE_NAME = b"revocations", "revocations"
 LISTEN_S = 3.0  # After its start, a coordinator waits so long for a machine that does not report.
 SPREAD_S = 2.0  # A command waits so long for the disks of those that do.
 WRITE_S = 1.0  # For one disk. One that is slower or fails holds up nobody, and is written to when it can be.
+READ_EVERY_S = 1.0  # If the file has changed.
 SWAP_S = 3.0
 LOOK_EVERY_S, LOOK_SOON_S = 0.1, 0.005  # The second is for when somebody waits.
 PARALLEL_SWAPS = 8
@@ -67,13 +68,17 @@ def digest_of(lines: Collection[str]) -> str:
 
 
 class LineFile:
-    """A set of lines that only grows. Its file is only appended to, so several processes may share it."""
+    """A set of lines that only grows. Its file is only appended to, so several processes may share it.
+
+    A disk may be mounted late, and hide what was written. So the file is read again whenever it has changed.
+    """
 
     def __init__(self, path: Path, may_write: Callable[[], bool] = lambda: True) -> None:
         self.lines: frozenset[str] = frozenset()
         self.digest = UNREAD
         self._path, self._may_write = path, may_write
         self._written: frozenset[str] = frozenset()
+        self._read_version: tuple[int, ...] | None = None  # Of the file. None if it must be read in any case.
         self._changed, self._has_warned = threading.Condition(), False
         start_thread("revocations", self._keep_writing)
 
@@ -89,28 +94,39 @@ class LineFile:
             self._changed.wait_for(lambda: self.digest != UNREAD and self.lines <= self._written, WRITE_S)
 
     def _keep_writing(self) -> None:
-        self._written = self._read()
+        found = self._read_if_changed() or frozenset()
         with self._changed:
-            self.digest = ""
-            self.add(self._written)
+            self._written, self.lines = found, self.lines | found
+            self.digest = digest_of(self.lines)
+            self._changed.notify_all()
         while True:
             with self._changed:
-                new = self._changed.wait_for(lambda: self.lines - self._written)
-            if self._append(new):
+                new = self._changed.wait_for(lambda: self.lines - self._written, READ_EVERY_S)
+            if new and self._append(new):
                 with self._changed:
-                    self._written |= new
+                    self._written, self._read_version = self._written | new, None
                     self._changed.notify_all()
-            else:
+            elif new:
                 time.sleep(WRITE_S)
+            if (now_there := self._read_if_changed()) is not None:
+                with self._changed:
+                    self._written &= now_there  # Whatever else is there may never have been synced.
+                    self.add(now_there)
 
-    def _read(self) -> frozenset[str]:
+    def _read_if_changed(self) -> frozenset[str] | None:
+        """None if it has not, or cannot be read just now."""
         try:
-            return frozenset(filter(None, self._path.read_bytes().decode(errors="replace").split("\n")))
+            found = self._path.stat()
+            if (version := (found.st_dev, found.st_ino, found.st_size)) == self._read_version:
+                return None
+            text = self._path.read_bytes().decode(errors="replace")
         except FileNotFoundError:
-            pass
+            version, text = None, ""
         except OSError as error:
             self._warn(error)
-        return frozenset()
+            return None
+        self._read_version = version
+        return frozenset(filter(None, text.split("\n")))
 
     def _append(self, lines: Collection[str]) -> bool:
         try:
