@@ -113,5 +113,4 @@ From the tests of the last fixes:
 - A leader that is frozen through the undoing of a restore may send orders of a higher term when it wakes. From reading.
 - `reports_on` ignores a plan's attempt and tag, so a stale node's batch that leaves out shots might be saved. That node must have run on through a restore, with such a batch unsaved, and the new leader's first orders to it end that report. From reading.
 - An untagged job's lineage leaves out `--update`. Two jobs would have to share their id, owner, key, files and cap, and differ in that alone. From reading.
-- After a cut of 200 s between two workers, a run that needs both waited over 150 s for its next try.
 - 40 projectors along X on 12 qubits are refused as too long a request. A NaN bar would raise in the tables, but no run is known to make one.
