@@ -47,7 +47,6 @@ From reading the code:
 Seen once:
 
 - After a restore, a drain stopped at `a file that was saved on it is missing`, though all results were served after a later restore. The cause was not found.
-- With etcd changed to SQLite on a revoked coordinator, `machine serve` for it succeeded, but no result was served in the next 30 s.
 - A finished `run --dir` whose circuit is missing from its disk waits, although the command has just sent that circuit.
 - The warning of a result of 0.1 calls its fidelity estimate the pessimistic fidelity. An unfinished run of 0.1 went on to one of 0.11, for 0.087.
 
