@@ -1225,3 +1225,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works`, and `highest` in `test_obeyed_terms.py` | The first runs for each staged job. The second calls `note_own` | A stage is refused in other words, and the method has a new name | Stricter, as the former job is one of its cases, and as strict. Read by a model that did not write the change |
 | `test_nor_before_the_owner_has_allowed_an_earlier_releases_work` | Its job's id has a tag | [Only such a job adopts an earlier release's work](../bugs/backups/a-run-adopted-a-namesakes-result.md) | As strict for a job with a tag: the steps and assertions are the same. Without a tag the work is no longer adopted, which `test_adoption.py` checks. Read by a model that did not write the change |
 | `test_nor_do_most_of_the_disks_of_etcd_say_drained_at_once`, and `test_nor_is_another_name_for_its_host_drained` | The first is no longer an expected failure, and has a fifth machine. The second also runs with three members | [The bug is fixed](../bugs/operating/most-of-etcds-disks-said-drained.md) | Stricter: the first now says which disks have the file, and the second keeps its old case. Read by a model that did not write the change |
+| `test_an_endless_shot_shows_its_progress_is_saved_and_stops` | It waits up to 90 s for one worker with a limit on its memory, where it looked once | [The worker is replaced at about that time](tests-that-fail-by-chance.md#a-worker-that-was-just-being-replaced) | As strict about the limit: with none set, it still fails. Less strict about the count: with an outgrown worker left running, the old test failed twice in two runs, and the new one passed both. Asserting at each look that there is at most one worker closes that gap: it then failed twice with the leak, and passed three times without. Read by a model that did not write the change |
