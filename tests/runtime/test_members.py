@@ -88,7 +88,8 @@ def has_one_limited_worker(node):
     """A shot that outgrows its memory gets a new worker, which has no limit until its first turn."""
     with suppress(psutil.NoSuchProcess):
         limits = [each.rlimit(resource.RLIMIT_AS)[0] for each in workers_of(node.pid)]
-        return len(limits) == 1 and limits[0] != resource.RLIM_INFINITY
+        assert len(limits) <= 1
+        return bool(limits) and limits[0] != resource.RLIM_INFINITY
     return False
 
 
