@@ -1228,3 +1228,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk`, and `test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows` | The first lets its coordinators swap by themselves, and the second waits for the line on the disk | The first swapped only once, perhaps before its line was sealed: with a pause there, it failed. The second gave the disk 1 s | As strict: the first still fails if a swap without an id undoes the node's. Not read by a second model |
 | `test_a_node_that_has_restarted_is_told_the_store_again` | The node's next life has a folder of its own | [A file that vanishes is written again](../bugs/security/revocations-on-a-late-disk-were-never-read.md), which its first life would do | As strict: it still fails if a coordinator ignores a node's life. Not read by a second model |
 | `test_an_endless_shot_shows_its_progress_is_saved_and_stops` | It waits up to 90 s for one worker with a limit on its memory, where it looked once | [The worker is replaced at about that time](tests-that-fail-by-chance.md#a-worker-that-was-just-being-replaced) | As strict about the limit: with none set, it still fails. Less strict about the count: with an outgrown worker left running, the old test failed twice in two runs, and the new one passed both. It now asserts at each look that there is at most one worker, which closes that gap: so it failed twice with the leak, and passed three times without. Read by a model that did not write the change |
+| The fixture `one_host`, and the two tests named `test_a_later_leader_does_not_compile_...` | The fixture waits for its nodes. The tests wait until the second leader knows where the job's files are | [They took a cluster that had just started for a settled one](races-in-the-tests-of-the-service.md) | As strict: no assertion or limit changed, and compiling at all still fails those two. Not read by a second model |
+| `host_put_back`, `test_what_a_machine_makes_up_revokes_nobody_and_lets_nobody_in`, and `test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent` | The first two wait for a machine's folder and for its line before they stop the cluster. The last claims its port | The same, and a port that was given back could be taken | As strict: only their preparation changed. Not read by a second model |

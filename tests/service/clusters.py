@@ -60,6 +60,10 @@ class Cluster:
         (pid,) = [each.pid for each in local.processes(self.folder) if each.role == "coordinator"]
         return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024
 
+    def wait_for_files(self) -> None:
+        """A new leader does not know where the runs' files are until the machines have listed them."""
+        eventually(lambda: not self.operator.out_of_reach())
+
     def connect(self, request: str = "") -> socket.socket:
         """A bare connection to the first coordinator, on which this much has been sent."""
         link = socket.create_connection(("127.0.0.1", self.config.coordinators[0].api_port), timeout=50)
@@ -88,6 +92,7 @@ def one_host(folder: Path, nodes: int = 2, machines: int = 2, **limits: Any) -> 
     with local.HostCluster(options) as started:
         cluster = Cluster(folder, started.config)
         cluster.operator.queue()
+        started.wait_for_nodes()  # The coordinator may answer before a node has so much as begun.
         yield cluster
 
 

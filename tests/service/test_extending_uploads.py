@@ -19,6 +19,7 @@ def test_a_later_leader_does_not_compile_a_confirmed_extension_again(tmp_path):
         for asked in ladder(2, 4), ladder(2, 4, 8):
             client.wait(run := client.submit(bell(tmp_path), asked))
     with one_host(tmp_path / "cluster", compile_s=1e-9) as second:
+        second.wait_for_files()
         assert second.user("ada").client.submit(bell(tmp_path), ladder(2, 4, 8)) == run
 
 

@@ -92,6 +92,7 @@ def host_put_back(folder, is_snapshot):
     """The coordinator is up, from before eve was revoked. The machines that remember that are off."""
     with running(folder) as cluster:
         eve, olga = cluster.user("eve", operator=True), cluster.user("olga", operator=True)
+        eventually((folder / "machines/m0").exists)  # Its node makes it, once it has had orders.
     copy = shutil.copytree(folder, folder.with_name("copy"))
     with running(folder) as cluster:
         cluster.operator.revoke("eve")
@@ -191,7 +192,8 @@ def test_what_a_machine_makes_up_revokes_nobody_and_lets_nobody_in(tmp_path):
         ada, bob = cluster.user("ada"), cluster.user("bob")
         bob.client.wait(bob.client.submit(bell(tmp_path), submission()))
         cluster.operator.declare("m3", "revoked")
-    (own,) = [path for path in memories(folder) if path.parent.name == "m1"]
+        (own,) = eventually(lambda: [path for path in memories(folder) if path.parent.name == "m1"])
+        eventually(own.read_text)  # The command waits only for machines that have reported, and not long.
     seal, fact = own.read_text().split()
     made_up = f"token/{digest_of(ada.token)}", fact.replace("m3", "m2"), fact.replace("machine", "undone")
     own.write_bytes("".join(f"{seal} {each}\n" for each in made_up).encode() + b"\xff torn")

@@ -1,6 +1,5 @@
 """The revocation of a machine or a token holds everywhere, or is refused with the reason."""
 
-import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +27,7 @@ from bondchain.runtime.net.peers import SERVICE, Peers, receive_messages
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.schemas.refusals import Refused
 from bondchain.service.queries import Queries
+from bondchain.system.ports import PortClaims
 from tests.command import BONDCHAIN, workload
 from tests.etcd_cluster import eventually
 from tests.service.clusters import BELL, one_host, submission
@@ -79,10 +79,15 @@ def test_so_is_one_of_that_group_that_has_made_a_certificate_in_its_own_name(tmp
         assert "job1.guests" not in listed_after_reports_of()
 
 
-def test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent(tmp_path):
+@pytest.fixture
+def port():
+    """No other test is given it, as might happen to one that the system has chosen and has got back."""
+    with PortClaims() as claims:
+        yield claims.take()
+
+
+def test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent(tmp_path, port):
     config = local.configure(tmp_path, local.HostOptions(nodes=1))
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
     machine = replace(config.machines[0], first_node_port=port)
     keys.generate(config := replace(config, machines=(machine,)))
     path = tmp_path / "lone.toml"

@@ -383,6 +383,7 @@ def test_a_later_leader_does_not_compile_a_confirmed_upload_again(tmp_path):
     with one_host(tmp_path / "cluster") as first:
         receipt = first.user("ada").http.post("/runs", files=files).json()
     with one_host(tmp_path / "cluster", compile_s=1e-9) as second:
+        second.wait_for_files()
         assert second.user("ada").http.post("/runs", files=files).json() == receipt
 
 
