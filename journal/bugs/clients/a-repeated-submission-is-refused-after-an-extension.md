@@ -7,7 +7,9 @@
 **Cause.** `carry_out` raised before the log of calls was asked whether this call had been carried out.
 
 **Fix.** The leader first asks `job_extended_since` in `protocol/leader/call_log.py`. If the log has the call, and the job with its key has the same circuit and request but asks for more, the repeat gets that id and changes nothing.
-Each such repeat used to be refused, so no other call gets another answer.
+No new call gets another answer.
+
+The first fix compared only caps and tolerances. An independent test of it, by a model, had another client take a climb from `--trust estimate` to the bars. Once those had decided, the repeat was still refused. So trusting the bars counts as asking for more.
 
 **What we did not take.** To answer with whichever job has the key would be unsound, as the job may have been deleted and the key given to another circuit.
 We first thought that the log must therefore record each call's job, which would change what the store holds. But comparing the jobs is enough.

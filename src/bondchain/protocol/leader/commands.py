@@ -575,6 +575,6 @@ def _asks_for_no_less(old: Spec, new: Spec) -> bool:
 
 
 def extends(new: Spec, old: Spec) -> bool:
-    """Is it the same job, but asked for more?"""
-    is_more = _asks_for_no_less(old, new) and not _asks_for_no_less(new, old)
-    return is_more and _is_same_circuit_and_request(old, new)
+    """Is it the same job, but asked for more? The bars ask for more than the estimates."""
+    is_more = not _asks_for_no_less(new, old) or (new.trusts_bars and not old.trusts_bars)
+    return is_more and _asks_for_no_less(old, new) and _is_same_circuit_and_request(old, new)
