@@ -89,3 +89,9 @@ def test_a_qiskit_operator_keeps_its_tiny_weights(kind, constant):
     operator = kind.from_list([("Z", 1e-200), ("I", constant), ("Z", 2e-200)])
     (text,) = observable_texts(operator, 1)
     assert f"{1e-200 + 2e-200} Z0" in text and (f"{constant} I" in text) == bool(constant)
+
+
+@pytest.mark.parametrize(("letters", "string"), [("IZ", "Z0"), ("II", "I")])
+def test_also_if_they_are_all_that_is_left_of_it(letters, string):
+    operator = SparsePauliOp.from_list([("XI", 1), (letters, 1e-200), ("XI", -1)])
+    assert observable_texts(operator, 2) == (f"1e-200 {string}",)

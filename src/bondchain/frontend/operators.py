@@ -93,10 +93,11 @@ def _terms_of(observable: Any, keeps_projectors: bool) -> list[tuple[str, list[i
 
 def collected(observable: Any) -> Any:
     """A `SparseObservable` with its equal terms added up, however small their weights are."""
-    sizes, is_constant = np.abs(observable.coeffs[:]), np.diff(observable.boundaries[:]) == 0
-    if 0 < sizes[~is_constant].max(initial=0) < _TINY:
+    plain, sizes = observable.simplify(0), np.abs(observable.coeffs[:])
+    left, is_constant = np.abs(plain.coeffs[:]), np.diff(plain.boundaries[:]) == 0
+    if left[~is_constant].max(initial=0) < _TINY and ((sizes > 0) & (sizes < _TINY)).any():
         return (observable * _LIFT).simplify(0) * (1 / _LIFT)
-    return observable.simplify(0)
+    return plain
 
 
 def _written_out_count(terms: Any, kept: str) -> int:
