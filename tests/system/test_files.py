@@ -1,6 +1,8 @@
 """Other logins can read nothing of a cluster's, and cannot plant anything in its folder."""
 
 import os
+import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -137,3 +139,18 @@ def test_two_writers_never_mix_their_files(tmp_path, name):
         with filled_whole(tmp_path / name) as quick:
             (quick / "b").touch()
     assert [each.name for each in (tmp_path / name).iterdir()] == ["b"]
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+@pytest.mark.parametrize("stream", ["stdout", "stderr"])
+def test_an_output_to_a_redirected_stream_takes_its_place_in_it(tmp_path, stream, mode):
+    program = (
+        "import sys, pathlib; from bondchain.system.files import write_output\n"
+        f"print('before', file=sys.{stream})\n"
+        f"write_output(pathlib.Path('/dev/{stream}'), b'the result\\n')\n"
+        f"print('after', file=sys.{stream})"
+    )
+    (log := tmp_path / "log").write_text("earlier\n")
+    with log.open(mode) as file:
+        subprocess.run([sys.executable, "-c", program], check=True, **{stream: file})
+    assert log.read_text() == "earlier\n" * (mode == "a") + "before\nthe result\nafter\n"

@@ -10,6 +10,7 @@ import fcntl
 import os
 import shutil
 import stat
+import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -71,6 +72,11 @@ def write_output(path: Path, content: bytes) -> None:
     A pipe or a device is written to as it is, and so is a file that cannot be replaced by another.
     """
     try:
+        if stream := _redirected_stream(path):
+            stream.flush()
+            with open(stream.fileno(), "wb", closefd=False) as file:
+                file.write(content)
+            return
         target = path.resolve()
         is_replaceable = target.is_file() and os.access(target.parent, os.W_OK) and not _is_a_stream(path)
         if path.exists() and not is_replaceable:
@@ -96,6 +102,15 @@ def write_output(path: Path, content: bytes) -> None:
 def _is_a_stream(path: Path) -> bool:
     """Such a name may lead to a regular file, which the shell has opened for us."""
     return str(path).startswith(("/dev/std", "/dev/fd/", "/proc/"))
+
+
+def _redirected_stream(path: Path) -> IO[str] | None:
+    """Stdout or stderr, if the name leads to its file. Opening that anew would empty it."""
+    if _is_a_stream(path) and path.is_file():
+        for stream in filter(None, (sys.__stdout__, sys.__stderr__)):
+            if not stream.closed and os.path.samestat(path.stat(), os.fstat(stream.fileno())):
+                return stream
+    return None
 
 
 def make_folder(path: Path, mode: int = 0o777) -> None:

@@ -1,0 +1,13 @@
+# An output to stdout emptied its file
+
+**How it showed.** With `--out /dev/stdout > file`, the printed table overwrote the start of the JSON. With `>> log`, all that the log had held was erased too.
+
+**Who found it.** An independent test of the clients, by a model. Commit 7a6028b3 has it too.
+
+**Cause.** On Linux, opening that name opens the file anew. That empties it, and gives it a second offset.
+
+**Fix.** If such a name leads to the regular file of stdout or stderr, `write_output` writes through that descriptor. The file then gets what a pipe would: the JSON, and then the table.
+
+**Test.** `test_an_output_to_a_redirected_stream_takes_its_place_in_it` in `tests/system/test_files.py`. All 4 cases failed before.
+
+**Cost.** None. The file of another descriptor, such as `/dev/fd/3`, is still replaced, as that of any name is.
