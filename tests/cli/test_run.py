@@ -173,3 +173,12 @@ def test_a_terminal_shows_a_series_once(settings, tmp_path):
             screen += chunk
     os.close(reader)
     assert screen.count(b"  layer  ") == 1 and b"state digest" in screen
+
+
+@pytest.mark.parametrize("observable", ["\u03c3 = Z0", " + ".join(["0.125 Z0 Z1"] * 20)])
+def test_a_name_that_stdout_cannot_encode_costs_no_result(observable, tmp_path):
+    """A series has a long name cut, with an ellipsis."""
+    options = "--max-bond", 4, "--every-layers", 2, "--observe", observable
+    latin = {"env": os.environ | {"PYTHONIOENCODING": "latin-1"}, "encoding": "latin-1"}
+    done = bondchain("run", workload("ising", tmp_path, 4, 4), *options, **latin)
+    assert done.returncode == 0 and "\\u" in done.stdout and "state digest" in done.stdout

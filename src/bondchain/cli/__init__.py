@@ -20,6 +20,7 @@ It may import every other folder, and none may import it.
 
 import errno
 import gc
+import io
 import os
 import signal
 import sys
@@ -37,6 +38,8 @@ _LIKELY_CHILDREN = {
 def main() -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Before NumPy loads: gates never use BLAS's threads.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
+        sys.stdout.reconfigure(errors="backslashreplace")  # As on stderr: a name must not cost a result.
     word = sys.argv[1] if len(sys.argv) > 1 else ""
     if children.usable_cores() > 2:
         for module in _LIKELY_CHILDREN.get(word, ()):
