@@ -13,7 +13,7 @@ from bondchain.report.page import command
 from bondchain.results.result import Origin
 from tests.circuits import ghz
 from tests.command import bondchain as call
-from tests.command import shared_cluster
+from tests.command import shared_cluster, workload
 from tests.stages import kicks, run
 
 
@@ -61,3 +61,19 @@ def test_the_command_to_repeat_a_stage_gives_its_whole_series(before, now, tmp_p
     assert (again.plain_series, again.tolerance) == (second.plain_series, second.tolerance)
     for unnamed in second.with_origin(Origin()), replace(second, origin=Origin(), follows_gates=None):
         assert "--after EARLIER_RESULT" in " ".join(command(unnamed))
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize(
+    ("qubits", "options"), [(6, {}), (12, {"trust": "estimate"}), (12, {"max_bond": 20})]
+)
+def test_the_command_to_repeat_a_climb_gives_its_bars_and_its_verdict(qubits, options, tmp_path):
+    circuit = workload("lab", tmp_path, qubits, 60)
+    first = bondchain.run(circuit, observables="Z5", tolerance=0.01, progress=False, **options)
+    call(*command(first)[1:], "--out", "again.json", cwd=tmp_path, check=True)
+    again = bondchain.load(tmp_path / "again.json")
+    for field in "state_digest", "error_bars", "rungs", "tolerance_met", "trust":
+        assert getattr(again, field) == getattr(first, field)
+    side_by_side = as_ladder([bondchain.run(circuit, 2, "Z5", progress=False), first])
+    for of_given_caps in side_by_side, replace(first, tolerance_met=None):
+        assert "--tolerance" not in command(of_given_caps)

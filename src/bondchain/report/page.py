@@ -15,7 +15,7 @@ from bondchain.frontend.options import JOB_OPTIONS, SPEED
 from bondchain.frontend.text_files import can_be_listed
 from bondchain.report.figures import Plate, group_observables
 from bondchain.results import tables
-from bondchain.results.ladder import choose_ladder
+from bondchain.results.ladder import Climb, choose_ladder
 from bondchain.results.result import Result
 from bondchain.results.tables import TextTable
 
@@ -59,7 +59,7 @@ def page(result: Result, plates: Sequence[Plate]) -> str:
 def command(result: Result) -> list[str]:
     """The words of a command that repeats the run. Many observables go to OBSERVABLES_FILE if they can."""
     caps = ",".join(str(rung.max_bond) for rung in result.ladder or [result])
-    if result.tolerance and _is_later_stage(result):
+    if repeats_climb := bool(result.tolerance) and (_is_later_stage(result) or _is_ended_climb(result)):
         caps = str(result.bond_limit or result.max_bond)
     circuit = _file_of(result)
     words = ["bondchain", "run", f"./{circuit}" if circuit.startswith("-") else circuit, "--max-bond", caps]
@@ -69,6 +69,8 @@ def command(result: Result) -> list[str]:
         words += [word for text in result.settings.request.observables for word in ("--observe", text)]
     words += [] if result.origin.point is None else ["--parameters", PARAMETERS_FILE]
     given = asdict(result.settings) | asdict(result.settings.request)
+    if repeats_climb:
+        given |= {"tolerance": result.tolerance, "trust": result.trust}
     if _is_later_stage(result):
         given |= _options_of_stage(result)
     else:
@@ -94,6 +96,13 @@ def _is_later_stage(result: Result) -> bool:
     return result.follows_gates is not None or max(gate_indices, default=0) > result.gate_count
 
 
+def _is_ended_climb(result: Result) -> bool:
+    """Only the caps repeat a climb that is under way, or one that was put beside other runs."""
+    caps = [rung.max_bond for rung in result.ladder or [result]]
+    is_own_ladder = caps == Climb(result.rungs).whole_caps
+    return is_own_ladder and result.tolerance_met is not None and result.bond_limit is not None
+
+
 def _options_of_stage(result: Result) -> dict[str, object]:
     """It names its own kind of ladder, or it would take over the earlier run's."""
     caps = [rung.max_bond for rung in result.ladder]
@@ -101,8 +110,6 @@ def _options_of_stage(result: Result) -> dict[str, object]:
     return {
         "after": result.origin.after or ANY_EARLIER,
         "start_state": result.origin.start_state or None,
-        "tolerance": result.tolerance,
-        "trust": result.trust if result.tolerance else None,
         "error_bars": has_bars and not result.tolerance,
     }
 
