@@ -90,7 +90,7 @@ Seen once:
 - Under tight memory, a notice's checkpoint failed with "had not been retained".
 - A list goes back to machines that cannot confine its parser after each quarantine.
 - After `guests` is revoked, `slurm add --certificate new.guests` succeeds, but its guests get no work. Guests of a revoked group are listed as `serving`.
-- Marked steps of two sweeps along the chain were refused at their documented count of layers. Unmarked steps under a ramp gave an unexpected number of points.
+- Marked steps of two sweeps along the chain were refused at their documented count of layers.
 
 ## From the last tests before the release
 
@@ -115,3 +115,5 @@ From the tests of the last fixes:
 - An untagged job's lineage leaves out `--update`. Two jobs would have to share their id, owner, key, files and cap, and differ in that alone. From reading.
 - After a cut of 200 s between two workers, a run that needs both waited over 150 s for its next try.
 - 40 projectors along X on 12 qubits are refused as too long a request. A NaN bar would raise in the tables, but no run is known to make one.
+- With stdout closed (`>&-`), `run` ends in an `AttributeError` after it has saved its result.
+- A list of 40 small files took 2.0 s with a Qiskit operator and 0.4 s with a string, on one core, as each file is compiled again for its width. That grows with the list.
