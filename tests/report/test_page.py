@@ -52,7 +52,7 @@ def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):
 
 @pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
 def test_the_command_takes_a_name_that_looks_like_an_observable_and_a_comma(tmp_path):
-    first = package.run(workload("ising", tmp_path, 4, 2), 4, {"Z0, late": "Z0"})
+    first = package.run(workload("ising", tmp_path, 4, 2), 4, {"Z0, turned": "X0"})
     assert bondchain(*command(first)[1:], cwd=tmp_path).returncode == 0
 
 
