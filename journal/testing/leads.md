@@ -89,7 +89,7 @@ Seen once:
 - Under tight memory, a notice's checkpoint failed with "had not been retained".
 - A list goes back to machines that cannot confine its parser after each quarantine.
 - After `guests` is revoked, `slurm add --certificate new.guests` succeeds, but its guests get no work. Guests of a revoked group are listed as `serving`.
-- Marked steps of two sweeps along the chain were refused at their documented count of layers. Unmarked steps under a ramp gave an unexpected number of points.
+- Marked steps of two sweeps along the chain were refused at their documented count of layers.
 
 ## From the last tests before the release
 
@@ -113,3 +113,5 @@ From the tests of the last fixes:
 - `reports_on` ignores a plan's attempt and tag, so a stale node's batch that leaves out shots might be saved. That node must have run on through a restore, with such a batch unsaved, and the new leader's first orders to it end that report. From reading.
 - An untagged job's lineage leaves out `--update`. Two jobs would have to share their id, owner, key, files and cap, and differ in that alone. From reading.
 - 40 projectors along X on 12 qubits are refused as too long a request. A NaN bar would raise in the tables, but no run is known to make one.
+- With stdout closed (`>&-`), `run` ends in an `AttributeError` after it has saved its result.
+- A list of 40 small files took 2.0 s with a Qiskit operator and 0.4 s with a string, on one core, as each file is compiled again for its width. That grows with the list.
