@@ -22,4 +22,4 @@ If a majority has the file from before, as after a change of coordinators, each 
 `test_machines_that_are_given_notice_together_take_no_file_along` in `tests/cli/test_machines.py` drains three coordinators on real processes, and now checks that only the first says `DRAINED`.
 
 **Cost.** Only one of three coordinators, or two of five, can be listed as `drained`. One that was drained and replaced counts until `machine serve`.
-A drain does not ask whether the other members are healthy, so the operator must still look at `store status` before wiping one.
+Members that are down or gone [were counted later](a-drained-coordinator-was-needed-once-another-was-gone.md).

@@ -142,3 +142,42 @@ def test_a_member_that_failed_to_write_the_file_holds_up_no_other_once_it_is_rep
         declare(cluster, "serving", "m1")
         cluster.world.run_for(5)
         assert drain(cluster, "m2").drained and saying_drained(cluster) == {"m2"}
+
+
+@pytest.mark.parametrize("word", [None, "gone", "revoked"])
+def test_a_member_is_not_drained_while_the_store_lacks_another(word):
+    with scene(machine_count=5) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2")
+        switch_off(cluster, ["m2"])
+        if word:
+            cluster.world.run_for(5)
+            declare(cluster, word, "m2")
+        assert drain(cluster, "m1").why_not_drained == HOLDS_THE_STORE and not says_drained(cluster, "m1")
+        switch_on(cluster, ["m2"])
+        if word == "revoked":
+            declare(cluster, "serving", "m2")
+        cluster.until(lambda: listed(cluster, "m1").drained)
+
+
+def test_a_drained_member_loses_the_file_once_another_is_gone_but_not_while_that_is_only_off():
+    with scene(machine_count=5) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2")
+        assert drain(cluster, "m1").drained
+        switch_off(cluster, ["m2"])
+        assert_it_stays_so(cluster)
+        declare(cluster, "gone", "m2")
+        cluster.until(lambda: not says_drained(cluster, "m1"))
+        assert_it_stays_so(cluster)
+
+
+def test_of_five_members_one_is_drained_while_another_is_gone():
+    with scene(machine_count=7) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2", "m3", "m4")
+        switch_off(cluster, ["m4"])
+        cluster.world.run_for(5)
+        declare(cluster, "gone", "m4")
+        assert drain(cluster, "m1").drained
+        assert drain(cluster, "m2").why_not_drained == HOLDS_THE_STORE

@@ -20,10 +20,11 @@ disk that is put back later is still drained.
 A drain does not move the store. So a disk whose loss would be the store's stops short of the third step, and
 loses the file if it has one from before it got the store. All disks with the file may be wiped together, so
 that goes for any of etcd's disks that would make a majority with those. The ledger's ids tell which they are,
-also to a new leader, and also while they are off.
+also to a new leader, and also while they are off. A member that is written off counts as wiped already. One
+that is only out of sight may be so too: it holds up the writing of the file, but has none removed.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -98,10 +99,11 @@ class Drain:
 
     @property
     def holds_the_store(self) -> bool:
-        """The SQLite file, or a member of etcd that would make a majority with those that may be wiped.
+        """The SQLite file, or a member of etcd that would make a majority with those that may be wiped."""
+        return self._would_lose_the_store_with(())
 
-        A guest's disk is never said to be free for wiping.
-        """
+    def _would_lose_the_store_with(self, absent: Collection[str]) -> bool:
+        """If these members had lost their disks too. A guest's disk is never said to be free for wiping."""
         machines, holders = self._roster.machines, self._roster.store_machines
 
         def is_with(name: str, holder: str) -> bool:
@@ -115,7 +117,8 @@ class Drain:
             return False
         if self._name not in holders:
             return True  # Once it is off, a new leader could not tell that its file frees a member's disk.
-        return 2 * count_on({self._name} | self._may_be_wiped()) > len(holders)
+        gone = set(holders).intersection(self._ledger.cluster.written_off)
+        return 2 * count_on({self._name, *absent, *gone, *self._may_be_wiped()}) > len(holders)
 
     @property
     def why_it_may_hide_files(self) -> str:
@@ -196,6 +199,10 @@ class Drain:
             return LACKS_A_FILE if is_lacking else ""
         if self.holds_the_store:
             return HOLDS_THE_STORE
+        absent = [each for each in roster.store_machines if not roster.machines.is_listed(each)]
+        if self._would_lose_the_store_with(absent):
+            down = [each for each in absent if roster.machines.unlisted_s(each) >= roster.grace_s]
+            return HOLDS_THE_STORE if self._would_lose_the_store_with(down) else ""
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
 
