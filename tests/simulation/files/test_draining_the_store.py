@@ -144,6 +144,28 @@ def test_a_member_that_failed_to_write_the_file_holds_up_no_other_once_it_is_rep
         assert drain(cluster, "m2").drained and saying_drained(cluster) == {"m2"}
 
 
+@pytest.mark.parametrize("ending", ["restart", "death"])
+def test_nor_does_it_if_another_process_keeps_its_files_now(ending):
+    with scene(machine_count=5, coordinator_count=1) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2")
+        machine, roster = cluster.machines["m1"], cluster.leader().core.roster
+        cluster.add_node(machine)
+        machine.volume.full = True
+        assert "fails to write DRAINED" in drain(cluster, "m1").why_not_drained
+        told = cluster.processes[roster.machines["m1"].keeper.name]
+        if ending == "death":
+            cluster.network.closed_ports.add(told.core.identity.address)
+            cluster.hang_up(told)
+        cluster.crash(told, down_s=10 if ending == "restart" else 1000)
+        cluster.world.run_for(0.1)
+        declare(cluster, "serving", "m1")
+        cluster.world.run_for(15)
+        machine.volume.full = False
+        assert roster.machines["m1"].keeper.name != told.name
+        assert drain(cluster, "m2").drained and saying_drained(cluster) == {"m2"}
+
+
 @pytest.mark.parametrize("word", [None, "gone", "revoked"])
 def test_a_member_is_not_drained_while_the_store_lacks_another(word):
     with scene(machine_count=5) as cluster:

@@ -238,7 +238,7 @@ class Drains:
         self._roster, self._ledger, self._term_name, self._notes = roster, ledger, term_name, notes
         self.by_machine: dict[str, Drain] = {}
         self._count = 0
-        # By machine, the file keeper that was told to write DRAINED, until it lists that or has restarted.
+        # By machine, the file keeper that was told to write DRAINED, until that is listed or it has ended.
         self._may_be_writing: dict[str, Identity | None] = {}
 
     def tick(self) -> None:
@@ -249,9 +249,8 @@ class Drains:
         count = max(1, sum(drain.evacuation is not None for drain in self.by_machine.values()))
         for name, machine in machines.items():
             machine.drain_to_record = machine.drain_to_end = ""
-            told, keeper = self._may_be_writing.get(name), machine.keeper
-            has_restarted = told and keeper and told.name == keeper.name and told != keeper
-            if machine.drain_id or has_restarted:
+            told = self._may_be_writing.get(name)
+            if machine.drain_id or (told and told != machine.keeper and self._has_ended(told)):
                 self._may_be_writing.pop(name, None)
         for name, drain in self.by_machine.items():
             drain.tick(count)
@@ -302,6 +301,11 @@ class Drains:
         is_done = says_drained and is_idle and not left
         is_drained = is_done and not (drain.why_it_may_hide_files or drain.holds_the_store)
         return replace(status, copy_count=left, drained=is_drained, why_not_drained=drain.obstacle)
+
+    def _has_ended(self, process: Identity) -> bool:
+        """One that is only silent may wake up, and carry out its last orders."""
+        node = self._roster.nodes.get(process.name)
+        return node is None or node.is_dead or node.identity != process
 
     def _is_spent(self, name: str) -> bool:
         machine = self._roster.machines.get(name)
