@@ -6,8 +6,8 @@ the upload (protocol/leader/upkeep.py). The job keeps its phase, so only the dis
 
 import time
 
-from bondchain.protocol.cluster.losses import is_deleted_since_backup, missing_inputs
-from bondchain.protocol.cluster.reach import work_out_of_reach
+from bondchain.protocol.cluster.losses import missing_inputs, missing_readings_of_backup
+from bondchain.protocol.cluster.reach import erased_since_backup
 from bondchain.protocol.leader.commands import Retune, Ticket
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Spec
@@ -27,7 +27,7 @@ class Mending:
         with self._process.leading() as term:
             return job in term.ledger.runs and bool(
                 missing_inputs(self._roster, term.ledger, job)
-                or is_deleted_since_backup(self._roster, term.ledger, job)
+                or missing_readings_of_backup(self._roster, term.ledger, job)
             )
 
     def missing_inputs(self, spec: Spec) -> list[str]:
@@ -46,10 +46,9 @@ class Mending:
                 )
             time.sleep(LOOK_EVERY_S)
         with self._process.leading() as term:
-            if not (job in term.ledger.runs and is_deleted_since_backup(self._roster, term.ledger, job)):
-                return
-            erased = work_out_of_reach(self._roster, term.ledger, job)
-        self._process.ask(Retune(job, without=erased), ticket)
+            erased = erased_since_backup(self._roster, term.ledger, job) if job in term.ledger.runs else None
+        if erased:
+            self._process.ask(Retune(job, without=erased), ticket)
 
     def _are_safe(self, job: str, names: list[str]) -> bool:
         """A file that is neither missing nor in any place has holders that have turned out to be off."""

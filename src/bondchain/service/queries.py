@@ -16,8 +16,7 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
-from bondchain.protocol.cluster.losses import is_deleted_since_backup
-from bondchain.protocol.cluster.reach import out_of_reach, work_out_of_reach
+from bondchain.protocol.cluster.reach import erased_since_backup, out_of_reach, work_out_of_reach
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune, Ticket
 from bondchain.protocol.leader.status import (
@@ -237,7 +236,7 @@ class Queries:
         with self._process.leading() as term:
             jobs = map(term.ledger.job, term.ledger.jobs_of(caller.user))
             found = (job.id for job in jobs if job.spec.command_digest == digest and job.phase != "staging")
-            kept = (job for job in found if not is_deleted_since_backup(roster, term.ledger, job))
+            kept = (job for job in found if not erased_since_backup(roster, term.ledger, job))
             return [_summarise(term.ledger, job, roster, term.controllers) for job in kept]
 
     def out_of_reach(self) -> list[OutOfReach]:

@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DAMAGED, UNREADABLE, input_name, is_input, run_of
-from bondchain.protocol.ledger import Job, Ledger, Saved
+from bondchain.protocol.ledger import Copies, Job, Ledger, Saved
 from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import is_from_a_backup, last_restoration
 from bondchain.schemas.shards import content_of
@@ -44,7 +44,10 @@ def is_lost(roster: Roster, name: str, holders: Collection[str]) -> bool:
 
 
 def missing_inputs(roster: Roster, ledger: Ledger, job: str) -> list[str]:
-    """Those that a repeated submission can replace. Only holders that are all off are taken on trust."""
+    """Those that a repeated submission can replace.
+
+    Holders that are all off are taken on trust, unless other disks suggest that the job was deleted.
+    """
     machines, copies, entry = roster.machines, ledger.saved[job].copies, ledger.job(job)
     not_at_hand = {
         content
@@ -56,27 +59,47 @@ def missing_inputs(roster: Roster, ledger: Ledger, job: str) -> list[str]:
         return not (roster.is_term_young or machines.is_listed(machine) or machines.is_listing(machine))
 
     at_hand = (name for name in entry.input_names if name in copies and content_of(name) not in not_at_hand)
-    return [name for name in at_hand if not (machines.places(name) or all(map(is_off, copies[name])))]
+    missing = [name for name in at_hand if not machines.places(name)]
+    if missing and may_be_deleted_since_backup(roster, ledger, job):
+        return missing
+    return [name for name in missing if not all(map(is_off, copies[name]))]
 
 
-def is_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
-    """So it seems, if a backup has the job as done, and its holders answer and have none of its readings.
+def missing_readings_of_backup(roster: Roster, ledger: Ledger, job: str) -> Copies:
+    """Empty unless a backup has the job as done, and none of its readings is in any place.
 
     It may have been extended since, so the rungs that have ended after the restore do not count.
     """
-    machines, entry, restored = roster.machines, ledger.job(job), last_restoration(ledger)
+    entry, restored = ledger.job(job), last_restoration(ledger)
     is_being_extended = isinstance(entry, Job) and entry.phase == "active" and entry.is_being_extended
     if not (restored and is_from_a_backup(restored, job) and (entry.phase == "done" or is_being_extended)):
-        return False
+        return {}
     runs = ledger.runs_in(job)
     older = [run for run in runs if run.ended_at is not None and run.ended_at < restored.restored_at]
     saved = [ledger.saved[run.id] for run in older or runs]
     readings = {name: each.copies[name] for each in saved for name in each.point_files}
-    return bool(readings) and all(
-        not machines.places(name)
-        and all(machines.has(each, name) is False or machines.is_written_off(each) for each in holders)
-        for name, holders in readings.items()
-    )
+    return {} if any(map(roster.machines.places, readings)) else readings
+
+
+def known_to_lack(roster: Roster, missing: Copies) -> list[bool]:
+    """For each holder of each of these files: has it answered without its copy, or been written off?"""
+    machines = roster.machines
+    return [
+        machines.has(each, name) is False or machines.is_written_off(each)
+        for name, holders in missing.items()
+        for each in holders
+    ]
+
+
+def is_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
+    """So it seems, if a backup has the job as done, and its holders answer and have none of its readings."""
+    readings = missing_readings_of_backup(roster, ledger, job)
+    return bool(readings) and all(known_to_lack(roster, readings))
+
+
+def may_be_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
+    """Likewise, but one holder's answer is enough, since the others may be off for long."""
+    return any(known_to_lack(roster, missing_readings_of_backup(roster, ledger, job)))
 
 
 def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) -> str:

@@ -1,5 +1,6 @@
 """Which saved files cannot be fetched just now. Only the leader knows: their disks may be sound, but off."""
 
+from bondchain.protocol.cluster.losses import may_be_deleted_since_backup, missing_readings_of_backup
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import is_input
 from bondchain.protocol.ledger import Copies, Ledger, files_of
@@ -23,6 +24,19 @@ def work_out_of_reach(roster: Roster, ledger: Ledger, name: str) -> frozenset[st
     runs = (ledger.saved[run.id] for run in ledger.runs_in(name))
     work = {file: holders for saved in runs for file, holders in saved.copies.items() if not is_input(file)}
     return frozenset(_missing(roster, work))
+
+
+def erased_since_backup(roster: Roster, ledger: Ledger, name: str) -> frozenset[str]:
+    """What a repeated submission has computed again. Raises NotLeader while there is no telling."""
+    if may_be_deleted_since_backup(roster, ledger, name):
+        return work_out_of_reach(roster, ledger, name)
+    if readings := missing_readings_of_backup(roster, ledger, name):
+        holders = ", ".join(sorted({machine for own in readings.values() for machine in own}))
+        raise NotLeader(
+            f"run {name} may have been deleted since the backup, and only {holders} can tell. Bring one of "
+            "them back or, if it is lost for good, say so with `bondchain machine gone NAME`"
+        )
+    return frozenset()
 
 
 def _missing(roster: Roster, copies: Copies) -> Copies:

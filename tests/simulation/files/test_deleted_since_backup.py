@@ -1,0 +1,94 @@
+"""A restore brings back a job that was deleted since. A repeat is confirmed only if the result will come."""
+
+from contextlib import nullcontext
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import pytest
+
+from bondchain.protocol.cluster.losses import missing_inputs
+from bondchain.protocol.leader.commands import Declare
+from bondchain.schemas.refusals import NotLeader
+from bondchain.service.mending import Mending
+from tests.simulation.files.test_absent_disks import command
+from tests.simulation.files.test_adoption import Swaps
+from tests.simulation.files.test_recomputing import take_away
+from tests.simulation.harness.scripted import scene
+from tests.simulation.test_saving import switch_off, switch_on
+
+
+def repeat(cluster, job):
+    """What the service does once the upload has been copied."""
+    core = cluster.leader().core
+    process = SimpleNamespace(
+        roster=core.roster, leading=lambda: nullcontext(core.term), ask=lambda what, _: command(cluster, what)
+    )
+    if (mending := Mending(process)).is_needed(job):
+        mending.finish(job, [], None, 0)
+
+
+def restore(told):
+    told.put_back(told.back_up())
+    told.cluster.world.run_for(20)
+
+
+@pytest.fixture
+def told():
+    with scene(machine_count=6) as cluster:
+        (told := Swaps(cluster)).submit("a plain run")
+        told.finish()
+        restore(told)
+        yield told
+
+
+def holders_of_readings(told):
+    """The coordinator's machine is drained first, so that all of them can be switched off."""
+    command(told.cluster, Declare("m0", "draining"))
+    told.cluster.world.run_for(60)
+    [holders] = {own for name, own in told.ledger.saved[told.id].copies.items() if "/points/" in name}
+    assert "m0" not in holders
+    for machine, name in told.cluster.files("/points/"):
+        if machine.name not in holders:
+            machine.volume.take_away(name)
+    return holders
+
+
+def test_it_is_computed_again_although_a_holder_of_its_readings_is_off(told):
+    cluster, holders = told.cluster, holders_of_readings(told)
+    take_away(cluster, "/points/")
+    switch_off(cluster, holders[:1])
+    cluster.world.run_for(20)
+    repeat(cluster, told.id)
+    assert told.ledger.job(told.id).phase == "active"
+    told.finish()
+    assert cluster.files("/points/")
+
+
+@pytest.mark.parametrize("is_deleted", [True, False])
+def test_a_repeat_waits_while_all_its_holders_are_off(told, is_deleted):
+    cluster, holders = told.cluster, holders_of_readings(told)
+    if is_deleted:
+        take_away(cluster, "/points/")
+    switch_off(cluster, holders)
+    cluster.world.run_for(20)
+    with pytest.raises(NotLeader, match=f"only {', '.join(sorted(holders))} can tell"):
+        repeat(cluster, told.id)
+    assert told.ledger.job(told.id).phase == "done"
+    switch_on(cluster, holders[:1])
+    cluster.world.run_for(20)
+    repeat(cluster, told.id)
+    assert told.ledger.job(told.id).phase == ("active" if is_deleted else "done")
+
+
+def test_the_circuit_of_such_a_job_is_not_taken_on_trust(told):
+    cluster, core = told.cluster, told.cluster.leader().core
+    program = told.ledger.job(told.id).input_names[0]
+    take_away(cluster, "/input/")
+    cluster.world.run_for(20)
+    copies = core.term.ledger.saved[told.id].copies
+    with patch.dict(copies, {program: ("off", "off too")}):
+        assert program not in missing_inputs(core.roster, core.term.ledger, told.id)
+    take_away(cluster, "/points/")
+    cluster.world.run_for(20)
+    with patch.dict(copies, {program: ("off", "off too")}):
+        assert program in missing_inputs(core.roster, core.term.ledger, told.id)
