@@ -7,7 +7,7 @@ the upload (protocol/leader/upkeep.py). The job keeps its phase, so only the dis
 import time
 
 from bondchain.protocol.cluster.losses import missing_inputs, missing_readings_of_backup
-from bondchain.protocol.cluster.reach import erased_since_backup
+from bondchain.protocol.cluster.reach import erased_since_backup, programs_to_compile_again
 from bondchain.protocol.leader.commands import Retune, Ticket
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Spec
@@ -28,6 +28,7 @@ class Mending:
             return job in term.ledger.runs and bool(
                 missing_inputs(self._roster, term.ledger, job)
                 or missing_readings_of_backup(self._roster, term.ledger, job)
+                or programs_to_compile_again(self._roster, term.ledger, job)
             )
 
     def missing_inputs(self, spec: Spec) -> list[str]:

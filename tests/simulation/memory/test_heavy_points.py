@@ -16,6 +16,8 @@ from bondchain.results.members import ListOutline, ShotApart, decode_list
 from bondchain.runtime.members import pool
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_adoption import JOBS, Swaps
+from tests.simulation.files.test_deleted_since_backup import repeat, restore
+from tests.simulation.files.test_recomputing import recompute, take_away
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import (
@@ -126,6 +128,28 @@ def test_a_restored_sweep_adopts_points_that_had_become_runs_in_another_order(cl
     told.put_back(backup)
     told.finish()
     assert results() == before and all(map(before.get, HEAVY_POINTS))
+
+
+@pytest.mark.parametrize("mend", [repeat, recompute])
+@pytest.mark.parametrize("phase", ["active", "done"])
+def test_a_sweep_that_was_deleted_since_the_backup_gets_its_programs_back(cluster, monkeypatch, phase, mend):
+    members, told = members_with(None), Swaps(cluster)
+    monkeypatch.setitem(JOBS, "a sweep", lambda: sweep_of(members))
+    told.submit("a sweep")
+    cluster.until(lambda: len(cluster.run.point_programs) == len(HEAVY_POINTS))
+    told.finish() if phase == "done" else told.suspend()
+    restore(told)
+    assert told.ledger.job(told.id).phase == phase
+    programs = told.ledger.job(told.id).point_programs.values()
+    for part in [*programs, "/points/"] if phase == "done" else programs:
+        take_away(cluster, part)
+    cluster.world.run_for(20)
+    mend(cluster, told.id)
+    told.finish()
+    assert all(len(cluster.files(name)) >= 2 for name in programs)
+    assert [each.state_digest for each in assembled(cluster)] == [
+        each.result.state_digest for each in members
+    ]
 
 
 def test_a_lost_program_is_not_replaced_by_another(cluster, monkeypatch):

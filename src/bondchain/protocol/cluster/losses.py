@@ -102,6 +102,16 @@ def may_be_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> boo
     return any(known_to_lack(roster, missing_readings_of_backup(roster, ledger, job)))
 
 
+def erased_point_programs(roster: Roster, ledger: Ledger, job: str) -> Copies:
+    """Unlike other inputs, the leader can compile these again: see leader/point_programs.py.
+
+    It is not worth that while all holders are merely off, since a new release may compile them differently.
+    """
+    copies, names = ledger.saved[job].copies, ledger.job(job).point_programs.values()
+    missing = {name: copies[name] for name in names if name in copies and not roster.machines.places(name)}
+    return {name: holders for name, holders in missing.items() if any(known_to_lack(roster, {name: holders}))}
+
+
 def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) -> str:
     """How a message about these files goes on, after it has named holders that answer."""
     is_unreadable = any(

@@ -1,10 +1,15 @@
 """Which saved files cannot be fetched just now. Only the leader knows: their disks may be sound, but off."""
 
-from bondchain.protocol.cluster.losses import may_be_deleted_since_backup, missing_readings_of_backup
+from bondchain.protocol.cluster.losses import (
+    erased_point_programs,
+    may_be_deleted_since_backup,
+    missing_readings_of_backup,
+)
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import is_input
 from bondchain.protocol.ledger import Copies, Ledger, files_of
 from bondchain.protocol.names import short_id
+from bondchain.protocol.restoration import is_from_a_backup, last_restoration
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import OutOfReach, SavedPart
 
@@ -23,7 +28,7 @@ def work_out_of_reach(roster: Roster, ledger: Ledger, name: str) -> frozenset[st
     """Those files of a job that it could compute again. Raises NotLeader as `out_of_reach` does."""
     runs = (ledger.saved[run.id] for run in ledger.runs_in(name))
     work = {file: holders for saved in runs for file, holders in saved.copies.items() if not is_input(file)}
-    return frozenset(_missing(roster, work))
+    return frozenset(_missing(roster, work | erased_point_programs(roster, ledger, name)))
 
 
 def erased_since_backup(roster: Roster, ledger: Ledger, name: str) -> frozenset[str]:
@@ -36,7 +41,13 @@ def erased_since_backup(roster: Roster, ledger: Ledger, name: str) -> frozenset[
             f"run {name} may have been deleted since the backup, and only {holders} can tell. Bring one of "
             "them back or, if it is lost for good, say so with `bondchain machine gone NAME`"
         )
-    return frozenset()
+    return frozenset(_missing(roster, programs_to_compile_again(roster, ledger, name)))
+
+
+def programs_to_compile_again(roster: Roster, ledger: Ledger, name: str) -> Copies:
+    """Of a sweep from a backup that is under way, and may have been deleted since."""
+    is_under_way = ledger.job(name).phase == "active" and is_from_a_backup(last_restoration(ledger), name)
+    return erased_point_programs(roster, ledger, name) if is_under_way else {}
 
 
 def _missing(roster: Roster, copies: Copies) -> Copies:
