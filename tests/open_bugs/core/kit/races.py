@@ -203,7 +203,7 @@ def faults_of(c, rng, note):
 
     def order():
         """The coordinators, most often with the leader first."""
-        names, leader = rng.sample(c.coordinators, 3), c.leader()
+        names, leader = rng.sample(c.coordinators, len(c.coordinators)), c.leader()
         return sorted(names, key=lambda each: each != leader) if rng.random() < 0.6 else names
 
     def anyone():
@@ -213,7 +213,7 @@ def faults_of(c, rng, note):
         return [each for each in c.processes(name) if each.name() == "etcd"]
 
     def isolate(name, only=""):
-        rest = [each for each in rng.choice([c.hosts, c.coordinators]) if each != name]
+        rest = [each for each in rng.choice([c.hosts, c.coordinators]) if each != name] or c.workers
         mends = [
             c.cut(*way, only) for way in rng.sample([([name], rest), (rest, [name])], rng.choice([1, 2, 2]))
         ]
@@ -356,14 +356,12 @@ def faults_of(c, rng, note):
     ]
 
 
-def campaign(folder, seed, seconds, only):
+def campaign(folder, seed, seconds, only, coordinators=3, desk_type=Desk, faults_of=faults_of):
     folder.mkdir(parents=True)
     write_circuits(folder)
     out, lock, over = (folder / "record").open("a", buffering=1), threading.Lock(), threading.Event()
-    c, rng = (
-        BarrenCluster(folder, {f"m{i}": (1, 1) for i in range(4)}, ext4="power_cut" in only, disk_mb=700),
-        random.Random(seed),
-    )
+    workers, rng = {f"m{i}": (1, 1) for i in range(4)}, random.Random(seed)
+    c = BarrenCluster(folder, workers, coordinators, ext4="power_cut" in only, disk_mb=1000)
 
     def note(kind, **fields):
         line = json.dumps({"kind": kind, "time": time.time(), **fields}) + "\n"
@@ -379,14 +377,13 @@ def campaign(folder, seed, seconds, only):
 
     def is_whole():
         members = [each["store"] for each in c.get("/coordinators")]
-        return members == ["serving"] * 3 and sum(each["reachable"] for each in c.get("/machines")) == len(
-            c.hosts
-        )
+        reached = sum(each["reachable"] for each in c.get("/machines"))
+        return (coordinators == 1 or members == ["serving"] * coordinators) and reached == len(c.hosts)
 
     faults, due = [each for each in faults_of(c, rng, note) if not only or each.__name__ in only], []
     try:
         c.allow_sick_disks(), sh(f"cc -shared -fPIC -x c - -o {folder}/barren.so", text=BARREN), c.up()
-        desks = [Desk(c, f"u{i}", note) for i in range(4)]
+        desks = [desk_type(c, f"u{i}", note) for i in range(4)]
         users = [
             threading.Thread(target=guarded, args=(each.work, seed, over, guarded), daemon=True)
             for each in desks

@@ -9,6 +9,7 @@ import time
 from collections import Counter
 
 from common import brick, head, need, play, text, wait_for
+from eras import back_up, restore
 from race_check import differences
 
 from bondchain.config.cluster import Config
@@ -123,31 +124,36 @@ def impatience(c, _):
 
 
 def heavy_points(c, _):
-    """P23c: points of a sweep outgrow their nodes, and a fault follows whenever one is set apart."""
-    rng, lines = random.Random(), 'OPENQASM 3;\ninclude "stdgates.inc";\ninput float t;\nqubit[300] q;\n'
-    lines += "gate zz(t) a, b { cx a, b; rz(t) b; cx a, b; }\n"
-    lines += "gate xx(t) a, b { h a; h b; zz(t) a, b; h a; h b; }\n"
+    """P23c: points of a sweep outgrow their nodes, and a fault follows whenever one is set apart.
+
+    In the end a backup from its beginning is restored, which must adopt the same result.
+    """
+    rng, lines = random.Random(), 'OPENQASM 3;\ninclude "stdgates.inc";\ninput float t;\nqubit[340] q;\n'
+    zz = "cx {0}, {1}; rz(t) {1}; cx {0}, {1};"  # In a definition, it would have all points compiled at once.
     for layer in range(8):
         lines += f"U({1.1 + layer / 10}, 0.4, 0.9) q;\n"
-        lines += "".join(
-            f"{g}(t) q[{i}], q[{i + 1}];\n" for i in range(layer % 2, 299, 2) for g in ("xx", "zz")
-        )
+        for at in range(layer % 2, 339, 2):
+            lines += f"h {{0}}; h {{1}}; {zz} h {{0}}; h {{1}}; {zz}\n".format(f"q[{at}]", f"q[{at + 1}]")
     (circuit := c.folder / "a.qasm").write_text(lines)
     (points := c.folder / "points").write_text("\n".join(["0.01", "0.9", "0.02", "1.1", "1.15", *["0"] * 27]))
     job = circuit, f"--parameters={points}", "--max-bond=128", "--observe=Z0", "--observe=X150", "--seed=1"
     job, small, faults = (*job, "--precision=double"), ["--memory=384M"], []
     c.start(*c.workers, options=small)
     run = c.up().submit(*job)
+    older = back_up(c, "older")
 
     def event_count():
         return sum(each["event"] in ("member_started", "checkpoint") for each in c.history(run))
 
-    for how in "leader", "notice", "everything", "suspension", "worker", "leader":
+    for how in "leader", "restore", "notice", "everything", "suspension", "worker", "leader":
         before = event_count()
         if not wait_for(lambda before=before: event_count() > before, 60):
             break
         faults.append(how)
-        names = {"leader": [c.leader()], "everything": list(c.hosts)}.get(how, [rng.choice(c.workers)])
+        names = {"leader": [c.leader()], "everything": list(c.hosts), "restore": list(c.hosts)}
+        names = names.get(how, [rng.choice(c.workers)])
+        if how == "restore":
+            c.kill(*names), restore(c, older)
         if how == "notice":
             c.running[names[0]].terminate(), c.running[names[0]].wait(70)
         if how == "suspension":
@@ -155,11 +161,13 @@ def heavy_points(c, _):
         else:
             c.kill(*names), c.start(*set(names) - set(c.coordinators), options=small), c.start(*names)
     got = result_of(c, run)
+    c.kill(*c.hosts), restore(c, older), c.start(*c.workers, options=small), c.up()
+    adopted = result_of(c, run)
     events = Counter(each["event"] for each in c.history(run))
     subprocess.run(
         ["bondchain", "reference", *job, f"--out={c.folder}/right"], check=True, capture_output=True
     )
-    wrong = differences(got, json.loads((c.folder / "right").read_text()))
+    wrong = differences(got, json.loads((c.folder / "right").read_text())) | differences(got, adopted)
     return f"{'BUG' if wrong else 'ok'}: after {faults}, with {dict(events)}, the differences are {wrong}"
 
 
