@@ -14,6 +14,7 @@ from bondchain.reference.members import MemberRunner
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListOutline, ShotApart, decode_list
 from bondchain.runtime.members import pool
+from bondchain.schemas.shards import content_of
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_adoption import JOBS, Swaps
 from tests.simulation.files.test_deleted_since_backup import repeat, restore
@@ -141,7 +142,7 @@ def test_a_sweep_that_was_deleted_since_the_backup_gets_its_programs_back(cluste
     restore(told)
     assert told.ledger.job(told.id).phase == phase
     programs = told.ledger.job(told.id).point_programs.values()
-    for part in [*programs, "/points/"] if phase == "done" else programs:
+    for part in [*map(content_of, programs), *["/points/"] * (phase == "done")]:
         take_away(cluster, part)
     cluster.world.run_for(20)
     mend(cluster, told.id)
