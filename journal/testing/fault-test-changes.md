@@ -1225,5 +1225,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works`, and `highest` in `test_obeyed_terms.py` | The first runs for each staged job. The second calls `note_own` | A stage is refused in other words, and the method has a new name | Stricter, as the former job is one of its cases, and as strict. Read by a model that did not write the change |
 | `test_nor_before_the_owner_has_allowed_an_earlier_releases_work` | Its job's id has a tag | [Only such a job adopts an earlier release's work](../bugs/backups/a-run-adopted-a-namesakes-result.md) | As strict for a job with a tag: the steps and assertions are the same. Without a tag the work is no longer adopted, which `test_adoption.py` checks. Read by a model that did not write the change |
 | `test_nor_do_most_of_the_disks_of_etcd_say_drained_at_once`, and `test_nor_is_another_name_for_its_host_drained` | The first is no longer an expected failure, and has a fifth machine. The second also runs with three members | [The bug is fixed](../bugs/operating/most-of-etcds-disks-said-drained.md) | Stricter: the first now says which disks have the file, and the second keeps its old case. Read by a model that did not write the change |
-| `test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk`, and `test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows` | The first lets its coordinators swap by themselves, and the second waits for the line on the disk | The first swapped only once, perhaps before its line was sealed: with a pause there, it failed. The second gave the disk 1 s | As strict: the first still fails if a swap without an id undoes the node's. Not read by a second model |
-| `test_a_node_that_has_restarted_is_told_the_store_again` | The node's next life has a folder of its own | [A file that vanishes is written again](../bugs/security/revocations-on-a-late-disk-were-never-read.md), which its first life would do | As strict: it still fails if a coordinator ignores a node's life. Not read by a second model |
+| `test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk`, and `test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows` | The first lets its coordinators swap by themselves, and the second waits for the line on the disk | The first swapped only once, perhaps before its line was sealed: with a pause there, it failed. The second gave the disk 1 s | As strict: the first still fails if a swap without an id undoes the node's, and the second if a node does not read its file (3 of 3 runs each). Read by a model that did not write the change |
+| `test_a_node_that_has_restarted_is_told_the_store_again` | The node's next life has a folder of its own | [A file that vanishes is written again](../bugs/security/revocations-on-a-late-disk-were-never-read.md), which its first life would do | As strict: it still fails if a coordinator ignores a node's life (3 of 3 runs). Read by a model that did not write the change |
