@@ -66,3 +66,10 @@ it gave the call up. It now also asks before the probe. That this caused the one
 `test_an_endless_shot_shows_its_progress_is_saved_and_stops` failed once on a crowded host, just after its second checkpoint. It then looked, once, for the node's one worker and its limit on memory, and found no worker.
 But the node replaces that worker when the shot outgrows its memory, which is at about that time. In each of three runs, quick looks met a new worker that had no limit yet, and in one no worker at all.
 The test now waits for one worker with a limit. A worker that never gets one still fails it.
+
+## A file of revocations that was never written
+
+CI refused 545cd245 for `test_one_disk_that_remembers_is_enough`. The test was right: [the bug was the product's](../bugs/security/a-machine-kept-revocations-only-in-memory.md).
+
+The threads that `tests/runtime/test_revocations.py` starts never end, and look at their files each second. A later test that patches `Path.exists` or `os.fsync` could have met them.
+That is from reading, and was not seen. They now rest when their test has ended.

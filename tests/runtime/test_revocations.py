@@ -30,6 +30,21 @@ from tests.trusts import trust_of
 HOST, STORE = "127.0.0.1", "ab12"
 
 
+@pytest.fixture(autouse=True)
+def files_rest_afterwards(monkeypatch):
+    """Their threads never end, and would meet the file system that a later test has patched."""
+    files = []
+
+    def start(name, keep_writing):
+        files.append(keep_writing.__self__)
+        start_thread(name, keep_writing)
+
+    monkeypatch.setattr(revocations, "start_thread", start)
+    yield
+    for each in files:
+        each._append = each._read_if_changed = lambda *_: threading.Event().wait()
+
+
 class Machine:
     def __init__(self, folder, name, guest=False):
         self.folder = folder / name
@@ -174,10 +189,11 @@ def test_a_disk_that_is_mounted_late_is_read_and_gets_what_it_hides(tmp_path, on
     eventually(lambda: set((disk / FILE_NAME).read_text().split()) == on_disk | {"new"})
 
 
-def test_a_file_that_could_not_be_read_is_read_later(tmp_path, monkeypatch):
+def test_a_file_that_could_not_be_read_is_read_later(tmp_path):
     (tmp_path / FILE_NAME).write_text("old")
-    with monkeypatch.context() as patch:
-        patch.setattr(type(tmp_path), "read_bytes", Mock(side_effect=OSError(errno.EIO, "sick")))
-        file = LineFile(tmp_path / FILE_NAME)
-        eventually(lambda: file.digest == "")
+    path = Mock(wraps=tmp_path / FILE_NAME)
+    path.read_bytes.side_effect = OSError(errno.EIO, "sick")
+    file = LineFile(path)
+    eventually(lambda: file.digest == "")
+    path.read_bytes.side_effect = None
     eventually(lambda: file.lines == {"old"})

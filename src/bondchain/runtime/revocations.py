@@ -48,7 +48,7 @@ from bondchain.system.supervisor import crash_on_error, start_thread
 
 SERVICE, FILE_NAME = b"revocations", "revocations"
 LISTEN_S = 3.0  # After its start, a coordinator waits so long for a machine that does not report.
-SPREAD_S = 2.0  # A command waits so long for the disks of those that do.
+SPREAD_S = 2.0  # A command waits so long for those that do.
 WRITE_S = 1.0  # For one disk. One that is slower or fails holds up nobody, and is written to when it can be.
 READ_EVERY_S = 1.0  # If the file has changed.
 SWAP_S = 3.0
@@ -267,7 +267,7 @@ class Revocations:
             time.sleep(LOOK_SOON_S)
 
     def spread(self) -> None:
-        """Wait until what the store has is on our disk, and on those of the machines that are in reach."""
+        """Wait until what the store has is on our disk, and known to the machines that are in reach."""
         self._take_in_own()
         until_s, count = time.monotonic() + SPREAD_S, len(self.facts)
         self._file.wait_for_disk()
