@@ -191,9 +191,11 @@ def test_a_disk_that_is_mounted_late_is_read_and_gets_what_it_hides(tmp_path, on
 
 def test_a_file_that_could_not_be_read_is_read_later(tmp_path):
     (tmp_path / FILE_NAME).write_text("old")
-    path = Mock(wraps=tmp_path / FILE_NAME)
-    path.read_bytes.side_effect = OSError(errno.EIO, "sick")
-    file = LineFile(path)
+
+    class SickPath(type(tmp_path)):
+        read_bytes = Mock(side_effect=OSError(errno.EIO, "sick"))
+
+    file = LineFile(SickPath(tmp_path / FILE_NAME))
     eventually(lambda: file.digest == "")
-    path.read_bytes.side_effect = None
+    del SickPath.read_bytes
     eventually(lambda: file.lines == {"old"})
