@@ -192,6 +192,7 @@ Release 0.3 added these:
 | [fixes-of-release-0.2.md](testing/fixes-of-release-0.2.md) | The full list of what release 0.2 fixed, added and sped up |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [record-against-every-promise.md](testing/record-against-every-promise.md) | For each promise, what a record of clients' calls under faults showed |
+| [record-with-restores.md](testing/record-with-restores.md) | The same at a later commit, with restores and drains of coordinators under load |
 | [other-versions.md](testing/other-versions.md) | The quick tests at the lowest versions, and on the newest Python |
 | [leads.md](testing/leads.md) | What independent tests suspected, and had no time to show |
 | [earlier-checks.md](testing/earlier-checks.md) | What the other checks counted up to release 0.2, what each kind of fault cost, and the trials on separate machines |
