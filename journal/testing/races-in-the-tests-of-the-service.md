@@ -17,6 +17,7 @@ Delays at chosen places did. A `.pth` file put them into every Python process, a
 | Random pauses between lines | Those with threads in the test's own process, ten times each | 2,490 | 6, see the last section |
 | Every node starts 1.5 s late | Those with a cluster | 465 | 0 after the fixes |
 | Every scan of a disk takes 1 s longer | The service | 353 | 0 after the fixes |
+| The random delays, and processes that stand still | The service, with all fixes | 376 | 0 |
 
 ## What was found
 | Cause | Tests | It fails at will with | Change |
