@@ -74,4 +74,4 @@ Seed 1501 had five. None was traced or run again. Its three cores were so full t
 
 [repeat]: ../../tests/open_bugs/operating/repeat_of_a_deleted_job_is_confirmed_but_never_computed.py
 [sweep]: ../../tests/open_bugs/operating/deleted_sweep_never_gets_its_points_programs_back.py
-[link]: ../../tests/open_bugs/faults/run_waits_long_after_a_link_is_mended.py
+[link]: ../bugs/links/a-run-waits-long-after-a-cut-is-mended.md

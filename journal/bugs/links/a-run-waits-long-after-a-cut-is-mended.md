@@ -1,8 +1,8 @@
 # A run waits long after a cut is mended
 
-**It is still open.** No answer is wrong, and nothing that was saved is lost.
+**It is fixed for two workers, and open for more.** No answer is wrong, and nothing that was saved is lost.
 
-**Found by** a model, in an independent test of [a fix for short cuts](a-run-stayed-queued-after-a-short-cut.md). Another model repeated it on real processes.
+**Found by** a model, in an independent test of [a fix for short cuts](a-run-stayed-queued-after-a-short-cut.md). Two other models repeated it on real processes. For one of them, 7a6028b3 went on after 18 and 25 s where ours took over 130 s, so with two workers this was probably a regression. It was not traced to a commit.
 
 **How it shows.** A run needs the memory of both of a cluster's workers, and the link between them is cut. Once it is mended, the run stays paused, "waiting to try again", where P36 allows 30 s. Without a cut, the run takes 3 s on real processes.
 
@@ -24,4 +24,10 @@ The run then runs out of memory on the other machine, and waits for the avoided 
 | End the avoidance when a run waits for that machine | Not built. It would hand a machine that is still cut off to every other run too |
 | Give avoided nodes only to runs that are short of memory, as slow nodes are given | Not built, but the likeliest fix. The scheduler, the prospects and the present owners must all agree on it |
 
-**Test.** `test_a_run_that_needs_both_workers_goes_on_soon_after_their_link_is_mended` in `tests/simulation/memory/test_full_nodes.py`, which is expected to fail.
+**Fix for two workers.** While their link is known to be broken, neither is avoided. A run that fits one machine keeps to one anyway, and the attempts of another are all that tries the link.
+That alone mended cuts of up to 200 s in the simulator. After one of 600 s the run still waited for over 699 s, as the link had been forgotten during a long patience. So giving an attempt up now renews the note of its broken links.
+After cuts of 45, 200, 600 and 900 s, the run is then done in 2 s. With three workers and one broken link, it takes 30, 9, 375 and 75 s.
+
+**Test.** `test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended` in `tests/simulation/memory/test_full_nodes.py`. Its case with three workers is expected to fail.
+
+**Cost.** During the cut, such a run holds memory on both machines, where it used to wait with none. A broken link is remembered for longer, by as long as the attempt was waited for.

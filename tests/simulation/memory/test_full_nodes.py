@@ -92,7 +92,7 @@ def test_a_run_gets_the_memory_of_several_workers_though_they_still_count_as_apa
 
 
 def test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link():
-    with small_nodes(2.6, machine_count=3) as cluster:
+    with small_nodes(2.0, machine_count=4) as cluster:
         cluster.world.run_for(3)
         cluster.only_keep_files("n0")
         cluster.network.cut({"m1"}, {"m2"})
@@ -102,19 +102,27 @@ def test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_l
         assert "machine gone" not in cluster.status().reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tries an avoided machine's link")
-def test_a_run_that_needs_both_workers_goes_on_soon_after_their_link_is_mended():
-    with small_nodes(2.6, machine_count=3, grace_s=10.0) as cluster:
+UNTRIED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing tries an avoided machine's link"
+)
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "states", "cut_s"),
+    [(2, 2.6, 45), (2, 2.6, 600), pytest.param(3, 2.0, 600, marks=UNTRIED)],
+)
+def test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended(worker_count, states, cut_s):
+    with small_nodes(states, machine_count=1 + worker_count, grace_s=10.0) as cluster:
         cluster.world.run_for(3)
         cluster.only_keep_files("n0")
         cuts = ({"m1"}, {"m2"}), ({"m2"}, {"m1"})
         for cut in cuts:
             cluster.network.cut(*cut)
         cluster.submit_workload(workload(entropies=True), Tuning(checkpoint_every_s=1000))
-        cluster.world.run_for(45)
+        cluster.world.run_for(cut_s)
         for cut in cuts:
             cluster.network.mend(*cut)
-        cluster.until(lambda: cluster.run.plan or cluster.run.phase == "done", within_s=30)
+        cluster.until(lambda: cluster.run.phase == "done", within_s=30)
 
 
 def let_m1_seem_slow(monkeypatch, when):

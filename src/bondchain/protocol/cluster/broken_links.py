@@ -26,8 +26,10 @@ class BrokenLinks:
 
     @property
     def are_workers_apart(self) -> bool:
-        if self._are_most_links_broken:
-            return True
+        return self._are_most_links_broken or self.is_the_only_link_broken
+
+    @property
+    def is_the_only_link_broken(self) -> bool:
         return bool(links := self._links()) and self._working_machines() in links
 
     @property
