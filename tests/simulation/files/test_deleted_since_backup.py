@@ -92,3 +92,16 @@ def test_the_circuit_of_such_a_job_is_not_taken_on_trust(told):
     cluster.world.run_for(20)
     with patch.dict(copies, {program: ("off", "off too")}):
         assert program in missing_inputs(core.roster, core.term.ledger, told.id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only missing readings suggest a deletion")
+def test_nor_is_that_of_an_unfinished_job():
+    with scene(machine_count=6) as cluster:
+        (told := Swaps(cluster)).submit("a plain run")
+        told.suspend()
+        restore(told)
+        core, program = cluster.leader().core, told.ledger.job(told.id).input_names[0]
+        take_away(cluster, f"{told.id}/")
+        cluster.world.run_for(20)
+        with patch.dict(core.term.ledger.saved[told.id].copies, {program: ("off", "off too")}):
+            assert program in missing_inputs(core.roster, core.term.ledger, told.id)
