@@ -1,8 +1,6 @@
 """The procedures of docs/operating/, on real processes with etcd. Each machine has a loopback address."""
 
 import json
-import os
-import random
 import shutil
 import signal
 import subprocess
@@ -14,6 +12,7 @@ import pytest
 from bondchain.cli import machines
 from bondchain.config.cluster import Config
 from bondchain.schemas.status import HOLDS_THE_STORE
+from tests.addresses import own_subnet
 from tests.cli.long_run import LongRun
 from tests.command import BONDCHAIN, bondchain
 from tests.etcd_cluster import eventually
@@ -28,7 +27,7 @@ class Site(LongRun):
     def __init__(self, folder: Path, heads: tuple[str, ...] = HEADS) -> None:
         self.heads = heads
         self.folder, self.config = folder, folder / "cluster.toml"
-        self.subnet = f"127.{random.SystemRandom().randrange(1, 255)}.{os.getpid() % 255}"
+        self.subnet = own_subnet()
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         super().__init__(folder, ("--config", self.config))
 

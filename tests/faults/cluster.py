@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import signal
 import subprocess
 import time
@@ -22,6 +21,7 @@ from bondchain.protocol.names import job_of
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.store import StoreError
+from tests.addresses import own_subnet
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
 from tests.faults.record import ATTACKER, Line, Record
@@ -50,8 +50,8 @@ def countdown(within_s: float) -> Callable[[], float]:
 
 def loopback_hosts(names: Sequence[str]) -> dict[str, str]:
     """Addresses of their own, so that clusters side by side can all use the same ports."""
-    a, b = (random.SystemRandom().randrange(1, 255) for _ in range(2))
-    return {name: f"127.{a}.{b}.{k + 1}" for k, name in enumerate(names)}
+    subnet = own_subnet()
+    return {name: f"{subnet}.{k + 1}" for k, name in enumerate(names)}
 
 
 class Cluster:
