@@ -9,7 +9,7 @@ from tests.faults.cluster import wait_for
 from tests.faults.harm.write_offs import WriteOffs, waits_rightly
 from tests.faults.record import Line
 from tests.faults.scene import IMPATIENT_S, JOB, WORKERS, Scene, scene
-from tests.faults.witness import is_intact
+from tests.faults.witness import checkpoint_files, is_intact
 
 
 def holders(shard: Line) -> list[str]:
@@ -48,8 +48,10 @@ def test_a_newer_checkpoint_of_the_right_half_only_is_never_loaded(tmp_path: Pat
         s.allow(42)
 
         def has_newer(machine: str) -> bool:
-            shards = s.cluster.files(machine).glob("*/checkpoint-*/*.npz")
-            return any(int(path.parent.name.split("-")[1]) > serial for path in shards)
+            shards = map(Path, checkpoint_files(s.cluster.files(machine)))
+            return any(
+                path.suffix == ".npz" and int(path.parent.name.split("-")[1]) > serial for path in shards
+            )
 
         wait_for("the right half to be written", lambda: has_newer("m2") and has_newer("m3"))
         s.cluster.kill(*s.cluster.hosts)

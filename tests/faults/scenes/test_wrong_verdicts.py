@@ -6,6 +6,7 @@ from tests.command import bondchain
 from tests.faults.cluster import wait_for
 from tests.faults.scene import IMPATIENT_S, WORKERS, Scene, scene
 from tests.faults.scenes.test_disks import holders, on_workers_only
+from tests.service.clusters import files_in
 
 
 def finish_unfetched(s: Scene) -> None:
@@ -21,8 +22,7 @@ def finish_unfetched(s: Scene) -> None:
 
 
 def files_of_run(s: Scene, kind: str) -> list[Path]:
-    folders = (s.cluster.files(machine) / s.run / kind for machine in s.cluster.hosts)
-    return [path for folder in folders for path in folder.glob("*")]
+    return [path for name in s.cluster.hosts for path in files_in(s.cluster.files(name) / s.run / kind)]
 
 
 def test_a_checkpoint_is_taken_back_when_its_holders_return_after_they_were_said_gone(tmp_path: Path) -> None:
