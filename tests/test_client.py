@@ -3,14 +3,16 @@
 import json
 import math
 import os
+import random
 import signal
 import socket
+import struct
 import subprocess
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import chain, repeat
 from types import SimpleNamespace
@@ -25,7 +27,9 @@ from bondchain.errors import BadInput, Unreachable
 from bondchain.frontend import remote
 from bondchain.frontend.job import JobDescription
 from bondchain.launch.inspection import connect_to_folder
+from bondchain.runtime.store.etcd.database import records
 from bondchain.schemas.submission import Tuning
+from bondchain.system.ports import PortClaims
 from tests.command import BONDCHAIN, bondchain, result_of, workload
 from tests.etcd_cluster import etcd_config, eventually
 from tests.service.clusters import bell, one_host, separate_machines, submission
@@ -106,8 +110,14 @@ def test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status(c
     cluster.operator.revoke("former")
     cluster.operator.wait(run := cluster.operator.submit(bell(tmp_path), submission()))
     leader = cluster.leader()
-    database = cluster.config.coordinator(leader).data_dir / "etcd/member/snap/db"
-    eventually(lambda: run.encode() in database.read_bytes())  # It lags etcd's log by a moment.
+
+    def is_in_the_database():
+        """That lags etcd's log by a moment. The file has the bytes before their transaction counts."""
+        with suppress(ValueError, OverflowError, struct.error):  # etcd has written over what we were reading.
+            found = records(cluster.config.coordinator(leader).data_dir / "etcd")
+            return any(run.encode() in record for _, record, _ in found)
+
+    eventually(is_in_the_database)
     for name in "c0", "c1", "c2":
         cluster.signal(name, signal.SIGKILL)
         cluster.groups[name].wait()
@@ -119,9 +129,18 @@ def test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status(c
     assert revoked.http.get(f"{url}/runs/{run}", params={"stale": True}).is_error
 
 
-def test_beyond_loopback_there_is_tls_and_the_client_checks_it(tmp_path):
+@pytest.fixture
+def ports_on_all_addresses():
+    """Claimed against clusters on one host, and above those that `etcd_config` draws and does not claim."""
+    with PortClaims() as claims:
+        yield {
+            name: claims.take(random.SystemRandom().randrange(31000, 32000)) for name in ("port", "api_port")
+        }
+
+
+def test_beyond_loopback_there_is_tls_and_the_client_checks_it(tmp_path, ports_on_all_addresses):
     config = replace(etcd_config(tmp_path), store="sqlite", listen="0.0.0.0")
-    config = replace(config, coordinators=config.coordinators[:1])
+    config = replace(config, coordinators=(replace(config.coordinators[0], **ports_on_all_addresses),))
     stranger = etcd_config(tmp_path / "stranger").keys_dir / "ca.crt"
     with separate_machines(tmp_path, config) as cluster:
         user, (url,) = cluster.user(), cluster.urls
