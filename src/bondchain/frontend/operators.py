@@ -5,6 +5,8 @@ from collections.abc import Iterable, Mapping
 from itertools import product
 from typing import Any
 
+import numpy as np
+
 from bondchain.errors import BadInput
 from bondchain.readout.request import LEAST_IMAGINARY_SHARE, MAX_TERMS, MAX_TEXT
 from bondchain.readout.run_together import check_each_is_one
@@ -16,18 +18,39 @@ _AS_PAULIS = {
     for projector, letter, sign in (("+", "X", 1), ("-", "X", -1), ("r", "Y", 1), ("l", "Y", -1))
 }
 ROUNDING = 4e-16  # Of the largest weight, a constant's too. Any other may be off by as much.
+_TINY = 1e-140  # Qiskit drops a weight below 1e-162, whose square is 0. Beside this, that is only rounding.
+_LIFT = 2.0**600  # It gives the least float a square above 0, and leaves any allowed weight finite.
 
 
 def observable_texts(observables: Any, qubit_count: int | None) -> tuple[str, ...]:
     """From one observable, several, or a mapping from names to them."""
+    return _texts(_labelled(observables), qubit_count)
+
+
+def narrowest_width(observables: Any) -> int | None:
+    """None if all are strings, which have no width."""
+    return min(
+        (each.num_qubits for _, each in _labelled(observables) if not isinstance(each, str)), default=None
+    )
+
+
+def other_width(width: int, qubit_count: int) -> BadInput:
+    return BadInput(
+        f"an observable is on {width} qubits, but the circuit has {qubit_count}.",
+        "build it with SparsePauliOp.from_sparse_list(terms, circuit.num_qubits). "
+        "If the circuit was transpiled, use operator.apply_layout(circuit.layout).",
+    )
+
+
+def _labelled(observables: Any) -> list[tuple[str, Any]]:
     if observables is None:
-        return ()
+        return []
     if isinstance(observables, Mapping):
-        return _texts([(f"{name} = ", each) for name, each in observables.items()], qubit_count)
+        return [(f"{name} = ", each) for name, each in observables.items()]
     # Qiskit's operators can be iterated over too. They are known by a method, so as not to import Qiskit.
     is_one = isinstance(observables, str) or hasattr(observables, "apply_layout")
     listed = [observables] if is_one or not isinstance(observables, Iterable) else observables
-    return _texts([("", each) for each in listed], qubit_count)
+    return [("", each) for each in listed]
 
 
 def _texts(labelled: list[tuple[str, Any]], qubit_count: int | None) -> tuple[str, ...]:
@@ -51,12 +74,8 @@ def _text(operator: Any, qubit_count: int | None, keeps_projectors: bool) -> str
 
     if not isinstance(operator, Pauli | SparsePauliOp | SparseObservable):
         raise BadInput(f"a {type(operator).__name__} is not an observable.", _FIX)
-    if qubit_count not in (None, operator.num_qubits):
-        raise BadInput(
-            f"an observable is on {operator.num_qubits} qubits, but the circuit has {qubit_count}.",
-            "build it with SparsePauliOp.from_sparse_list(terms, circuit.num_qubits). "
-            "If the circuit was transpiled, use operator.apply_layout(circuit.layout).",
-        )
+    if qubit_count is not None and qubit_count != operator.num_qubits:
+        raise other_width(operator.num_qubits, qubit_count)
     try:
         observable = SparseObservable(operator)
         terms = _terms_of(observable, keeps_projectors)
@@ -73,7 +92,7 @@ def _terms_of(observable: Any, keeps_projectors: bool) -> list[tuple[str, list[i
     terms = observable.to_sparse_list()
     keeps_any = keeps_projectors and any(set(letters) & _AS_LADDERS.keys() for letters, _, _ in terms)
     if not keeps_any and _written_out_count(terms, kept="XYZ") <= max(MAX_TERMS, len(terms)):
-        return list(observable.as_paulis().simplify(0).to_sparse_list())
+        return list(collected(observable.as_paulis()).to_sparse_list())
     if _written_out_count(terms, kept="XYZ01") > MAX_TERMS:
         raise BadInput(
             f"an observable's projectors along X and Y stand for more than {MAX_TERMS:,} Pauli strings.",
@@ -85,6 +104,14 @@ def _terms_of(observable: Any, keeps_projectors: bool) -> list[tuple[str, list[i
             left = {qubit: letter for qubit, (letter, _) in zip(qubits, parts, strict=True) if letter}
             found.append(("".join(left.values()), list(left), weight * math.prod(each for _, each in parts)))
     return found
+
+
+def collected(observable: Any) -> Any:
+    """A `SparseObservable` with its equal terms added up, however small their weights are."""
+    sizes, is_constant = np.abs(observable.coeffs[:]), np.diff(observable.boundaries[:]) == 0
+    if 0 < sizes[~is_constant].max(initial=0) < _TINY:
+        return (observable * _LIFT).simplify(0) * (1 / _LIFT)
+    return observable.simplify(0)
 
 
 def _written_out_count(terms: Any, kept: str) -> int:

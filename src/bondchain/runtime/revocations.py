@@ -9,6 +9,9 @@ lacks something, calls the node, and the two *swap* all that they have. Coordina
 the same way, through the nodes. The leader commits whatever its store lacks, and until then each coordinator
 already goes by what it has heard.
 
+A node writes its lines only once a swap has named the store that its folder belongs to. A coordinator may
+swap before it has read its store, so it also calls each node with lines that it has yet to tell today's id.
+
 A coordinator's own file may be as old as its store. So until it has heard most machines, no token may change
 tokens or machines. If its folder is plainly a copy, no token counts at all. The operator's key always does.
 """
@@ -47,6 +50,7 @@ SERVICE, FILE_NAME = b"revocations", "revocations"
 LISTEN_S = 3.0  # After its start, a coordinator waits so long for a machine that does not report.
 SPREAD_S = 2.0  # A command waits so long for the disks of those that do.
 WRITE_S = 1.0  # For one disk. One that is slower or fails holds up nobody, and is written to when it can be.
+READ_EVERY_S = 1.0  # If the file has changed.
 SWAP_S = 3.0
 LOOK_EVERY_S, LOOK_SOON_S = 0.1, 0.005  # The second is for when somebody waits.
 PARALLEL_SWAPS = 8
@@ -64,13 +68,17 @@ def digest_of(lines: Collection[str]) -> str:
 
 
 class LineFile:
-    """A set of lines that only grows. Its file is only appended to, so several processes may share it."""
+    """A set of lines that only grows. Its file is only appended to, so several processes may share it.
+
+    A disk may be mounted late, and hide what was written. So the file is read again whenever it has changed.
+    """
 
     def __init__(self, path: Path, may_write: Callable[[], bool] = lambda: True) -> None:
         self.lines: frozenset[str] = frozenset()
         self.digest = UNREAD
         self._path, self._may_write = path, may_write
         self._written: frozenset[str] = frozenset()
+        self._read_version: tuple[int, ...] | None = None  # Of the file. None if it must be read in any case.
         self._changed, self._has_warned = threading.Condition(), False
         start_thread("revocations", self._keep_writing)
 
@@ -86,28 +94,39 @@ class LineFile:
             self._changed.wait_for(lambda: self.digest != UNREAD and self.lines <= self._written, WRITE_S)
 
     def _keep_writing(self) -> None:
-        self._written = self._read()
+        found = self._read_if_changed() or frozenset()
         with self._changed:
-            self.digest = ""
-            self.add(self._written)
+            self._written, self.lines = found, self.lines | found
+            self.digest = digest_of(self.lines)
+            self._changed.notify_all()
         while True:
             with self._changed:
-                new = self._changed.wait_for(lambda: self.lines - self._written)
-            if self._append(new):
+                new = self._changed.wait_for(lambda: self.lines - self._written, READ_EVERY_S)
+            if new and self._append(new):
                 with self._changed:
-                    self._written |= new
+                    self._written, self._read_version = self._written | new, None
                     self._changed.notify_all()
-            else:
+            elif new:
                 time.sleep(WRITE_S)
+            if (now_there := self._read_if_changed()) is not None:
+                with self._changed:
+                    self._written &= now_there  # Whatever else is there may never have been synced.
+                    self.add(now_there)
 
-    def _read(self) -> frozenset[str]:
+    def _read_if_changed(self) -> frozenset[str] | None:
+        """None if it has not, or cannot be read just now."""
         try:
-            return frozenset(filter(None, self._path.read_bytes().decode(errors="replace").split("\n")))
+            found = self._path.stat()
+            if (version := (found.st_dev, found.st_ino, found.st_size)) == self._read_version:
+                return None
+            text = self._path.read_bytes().decode(errors="replace")
         except FileNotFoundError:
-            pass
+            version, text = None, ""
         except OSError as error:
             self._warn(error)
-        return frozenset()
+            return None
+        self._read_version = version
+        return frozenset(filter(None, text.split("\n")))
 
     def _append(self, lines: Collection[str]) -> bool:
         try:
@@ -141,7 +160,9 @@ class RevocationCarrier:
         if stream.peer.role != "coordinator":
             return
         stream.set_patience(SWAP_S)
-        self._store_id, lines = _decoded(stream, tuple[str, list[str]])
+        store_id, lines = _decoded(stream, tuple[str, list[str]])
+        if store_id:  # A coordinator that has not read its store names none.
+            self._store_id = store_id
         self.file.add(lines)
         self.file.wait_for_disk()
         stream.send(msgspec.msgpack.encode(self.file.lines))
@@ -187,6 +208,7 @@ class Revocations:
         self._lock = threading.Lock()
         # By the digest of each set of lines that we have seen: how many of our first facts it has.
         self._count_by_digest = {"": 0}
+        self._told: dict[str, tuple[int, str]] = {}  # By node: its life and our store's id, at the last swap.
         self._file_digest = UNREAD  # When we last took it in.
         self._listen_until_s, self._has_listened = math.inf, False
         self._heard: frozenset[str] = frozenset()  # The machines whose lines we have seen since our start.
@@ -290,8 +312,18 @@ class Revocations:
         ]
 
     def _reports_that_lack(self, count: int) -> list[Report]:
-        """Those whose lines we have not seen, or which lack any of our first `count` facts."""
-        return [each for each in self._reports() if self._count_by_digest.get(each.revocations, -1) < count]
+        """Those whose lines we have not seen, or which lack our store's id or any of our first facts."""
+        store_id = self._store_id()
+
+        def lacks(report: Report) -> bool:
+            digest, node = report.revocations, report.identity
+            lacks_id = bool(digest) and self._told.get(node.name) != (node.incarnation, store_id)
+            return lacks_id or self._count_by_digest.get(digest, -1) < count
+
+        return list(filter(lacks, self._reports()))
+
+    def _store_id(self) -> str:
+        return self._host.known_ledger.store_id or self._host.roster.machines.store_id
 
     def _covered_tokens(self) -> list[str]:
         """Those in our store whose holder was revoked under another, which did not know them."""
@@ -315,8 +347,7 @@ class Revocations:
             self._host.ask(Recall(tuple(sorted(facts, reverse=True)[:FACTS_PER_COMMIT])), None)
 
     def _swap(self, node: Identity) -> None:
-        own, host = self._lines, self._host
-        store_id = host.known_ledger.store_id or host.roster.machines.store_id
+        own, store_id = self._lines, self._store_id()
         with suppress(OSError):
             stream = call(self._trust, node.address, SERVICE, SWAP_S)
             with stream.socket:
@@ -324,6 +355,7 @@ class Revocations:
                 theirs = _decoded(stream, frozenset[str])
             self._learn(self._unsealed(theirs))
             self._count_by_digest[digest_of(theirs)] = len(own) if own <= theirs else 0
+            self._told[node.name] = node.incarnation, store_id
 
     def _take_in_own(self) -> None:
         """What our store and our file have. The lock holds only a leader's ledger still."""
