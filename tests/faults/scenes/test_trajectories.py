@@ -27,13 +27,19 @@ def test_nodes_die_in_the_middle_of_both_staircases(tmp_path: Path, are_tasks_la
     with scene(tmp_path, job=JOB) as s:
         if are_tasks_late:
             s.traps.put("late tasks")
-        for attempt, (layer, ahead) in enumerate([(rightward, "^m2-0 .*site=14,"), (leftward, "^m0-0 ")], 2):
+        blows = (rightward, "^m2-0 .*site=14,", (13, 14)), (leftward, "^m0-0 ", range(5))
+        for attempt, (layer, ahead, victims_bonds) in enumerate(blows, 2):
             saved = s.save_at(layer)  # The staircase stands on m1, and is about to reach the victim.
             s.traps.arm("gate", "kill", where=ahead)
             s.allow(layer + 8)
             s.traps.wait("gate")
             restart = s.wait_for_event("restart", lambda event, wanted=attempt: event["attempt"] == wanted)
-            assert restart["gate_index"] == saved["gate_index"]
+            # A checkpoint may still be made of the layers before the staircase has reached the victim.
+            newest = [each for each in s.events("checkpoint") if each["attempt"] < attempt][-1]
+            assert restart["gate_index"] == newest["gate_index"] >= saved["gate_index"]
+            assert newest["layer"] <= min(
+                at for at, bond, *_ in gates if at >= layer and bond in victims_bonds
+            )
         moves = len(s.events("layout"))
         s.traps.put("shuffle")
         s.traps.put("sizes")
