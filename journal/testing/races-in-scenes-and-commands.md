@@ -18,6 +18,7 @@ With *lag*, half of a supervisor's children also began up to 1.5 s late, 15% of 
 | The new ones again, with the short scenes and the client | 168 | Yes | 1, the staircase below |
 | The strict scripts of open bugs | 10 | Yes | 0 |
 | The coordinator that restarts without a quorum | 30 | No | 0 |
+| The scene of the staircases, once it was changed | 48 | Yes | 0 |
 
 The scripts of open bugs that are not strict were not run, as their outcome cannot fail the suite. Nor was `tests/fuzz`.
 A search for shots without a seed found no assertion that is likely to fail by the draw.
@@ -47,6 +48,6 @@ With the removal forced at that moment, `glob` raises and those do not.
 
 Both took seconds of starvation, and in neither was an answer wrong.
 
-- `test_growing_draining_and_rebooting_cost_no_work` looks once for "drained" after `machine drain --wait`. etcd lost its leader four times in that test, and the look met a new coordinator in the lead, which had not yet heard all machines.
+- `test_growing_draining_and_rebooting_cost_no_work` looks once for "drained" after `machine drain --wait`. One member of etcd lost its leader four times in that test, and the look met a new coordinator in the lead, which had not yet heard all machines.
   Killing the leader at that moment did not repeat it, in two tries.
 - In `test_jobs_that_are_killed_take_nothing_along`, Slurm's `munged` gave up waiting for a caller, and `squeue` died of `SIGPIPE`. `slurm up` stops waiting at the first failure of `squeue`, and says so.
