@@ -182,3 +182,19 @@ def test_a_name_that_stdout_cannot_encode_costs_no_result(observable, tmp_path):
     latin = {"env": os.environ | {"PYTHONIOENCODING": "latin-1"}, "encoding": "latin-1"}
     done = bondchain("run", workload("ising", tmp_path, 4, 4), *options, **latin)
     assert done.returncode == 0 and "\\u" in done.stdout and "state digest" in done.stdout
+
+
+@pytest.mark.parametrize("name", ["\u00e9", "\U0001d70e"])
+def test_json_stays_json_if_stdout_cannot_encode_a_name(name, tmp_path):
+    options = "--max-bond", 4, "--observe", f"{name} = Z0", "--out", "/dev/full"
+    plain = os.environ | {"PYTHONIOENCODING": "ascii"}
+    printed = bondchain("run", workload("ising", tmp_path, 4, 4), *options, env=plain).stdout
+    assert list(json.loads(printed[printed.index("{") :])["observables"]) == [name]
+
+
+def test_in_the_c_locale_a_name_costs_no_result_and_a_path_keeps_its_bytes(tmp_path):
+    options = "--max-bond", 4, "--every-layers", 2, "--observe", " + ".join(["0.125 Z0 Z1"] * 20)
+    plain = {"env": os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0"}, "cwd": tmp_path}
+    done = bondchain("run", workload("ising", tmp_path, 4, 4), *options, "--out", "a.json", **plain)
+    assert done.returncode == 0 and "\\u2026" in done.stdout
+    assert bondchain("report", "a.json", "--out", "\u00e9.html", **plain).stdout == "\u00e9.html\n"

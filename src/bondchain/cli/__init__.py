@@ -18,6 +18,7 @@
 It may import every other folder, and none may import it.
 """
 
+import codecs
 import errno
 import gc
 import io
@@ -35,11 +36,23 @@ _LIKELY_CHILDREN = {
 }
 
 
+def _escape(error: UnicodeError) -> tuple[str | bytes, int]:
+    """For a character that stdout lacks. The escape is JSON's, as Python's own would spoil `--json`."""
+    assert isinstance(error, UnicodeEncodeError)
+    character, end = error.object[error.start], error.start + 1
+    if "\udc80" <= character <= "\udcff":  # It stands for a byte of a file's name.
+        return character.encode(errors="surrogateescape"), end
+    import json
+
+    return json.dumps(character)[1:-1], end
+
+
 def main() -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Before NumPy loads: gates never use BLAS's threads.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
-        sys.stdout.reconfigure(errors="backslashreplace")  # As on stderr: a name must not cost a result.
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors in ("strict", "surrogateescape"):
+        codecs.register_error("bondchain", _escape)
+        sys.stdout.reconfigure(errors="bondchain")  # A name must not cost a result.
     word = sys.argv[1] if len(sys.argv) > 1 else ""
     if children.usable_cores() > 2:
         for module in _LIKELY_CHILDREN.get(word, ()):
