@@ -141,13 +141,15 @@ def test_two_writers_never_mix_their_files(tmp_path, name):
     assert [each.name for each in (tmp_path / name).iterdir()] == ["b"]
 
 
+@pytest.mark.parametrize("is_linked", [False, True])
 @pytest.mark.parametrize("mode", ["w", "a"])
 @pytest.mark.parametrize("stream", ["stdout", "stderr"])
-def test_an_output_to_a_redirected_stream_takes_its_place_in_it(tmp_path, stream, mode):
+def test_an_output_to_a_redirected_stream_takes_its_place_in_it(tmp_path, stream, mode, is_linked):
+    (link := tmp_path / "link").symlink_to(f"/dev/{stream}")
     program = (
         "import sys, pathlib; from bondchain.system.files import write_output\n"
         f"print('before', file=sys.{stream})\n"
-        f"write_output(pathlib.Path('/dev/{stream}'), b'the result\\n')\n"
+        f"write_output(pathlib.Path('{link if is_linked else link.readlink()}'), b'the result\\n')\n"
         f"print('after', file=sys.{stream})"
     )
     (log := tmp_path / "log").write_text("earlier\n")

@@ -6,8 +6,8 @@
 
 **Cause.** On Linux, opening that name opens the file anew. That empties it, and gives it a second offset.
 
-**Fix.** If such a name leads to the regular file of stdout or stderr, `write_output` writes through that descriptor. The file then gets what a pipe would: the JSON, and then the table.
+**Fix.** If such a name leads to the regular file of stdout or stderr, `write_output` writes through that descriptor. The file then gets what a pipe would: the JSON, and then the table. An independent test of the fix, by a model, found that a symbolic link to `/dev/stdout` still erased the log, so links are followed.
 
-**Test.** `test_an_output_to_a_redirected_stream_takes_its_place_in_it` in `tests/system/test_files.py`. All 4 cases failed before.
+**Test.** `test_an_output_to_a_redirected_stream_takes_its_place_in_it` in `tests/system/test_files.py`. All 8 cases failed before.
 
 **Cost.** None. The file of another descriptor, such as `/dev/fd/3`, is still replaced, as that of any name is.

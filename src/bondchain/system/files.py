@@ -101,12 +101,14 @@ def write_output(path: Path, content: bytes) -> None:
 
 def _is_a_stream(path: Path) -> bool:
     """Such a name may lead to a regular file, which the shell has opened for us."""
-    return str(path).startswith(("/dev/std", "/dev/fd/", "/proc/"))
+    if str(path).startswith(("/dev/std", "/dev/fd/", "/proc/")):
+        return True
+    return path.is_symlink() and _is_a_stream(path.parent / path.readlink())
 
 
 def _redirected_stream(path: Path) -> IO[str] | None:
     """Stdout or stderr, if the name leads to its file. Opening that anew would empty it."""
-    if _is_a_stream(path) and path.is_file():
+    if path.is_file() and _is_a_stream(path):
         for stream in filter(None, (sys.__stdout__, sys.__stderr__)):
             if not stream.closed and os.path.samestat(path.stat(), os.fstat(stream.fileno())):
                 return stream
