@@ -77,3 +77,12 @@ def test_the_command_to_repeat_a_climb_gives_its_bars_and_its_verdict(qubits, op
     side_by_side = as_ladder([bondchain.run(circuit, 2, "Z5", progress=False), first])
     for of_given_caps in side_by_side, replace(first, tolerance_met=None):
         assert "--tolerance" not in command(of_given_caps)
+
+
+def test_so_it_does_for_one_whole_rung_of_a_release_that_kept_no_limit(tmp_path):
+    circuit = workload("lab", tmp_path, 6, 60)
+    first = replace(bondchain.run(circuit, observables="Z5", tolerance=0.01, progress=False), bond_limit=None)
+    call(*command(first)[1:], "--out", "again.json", cwd=tmp_path, check=True)
+    again = bondchain.load(tmp_path / "again.json")
+    assert not first.ladder and again.tolerance_met
+    assert again.observables["Z5"] == pytest.approx(first.observables["Z5"], abs=again.error_bars["Z5"])

@@ -8,6 +8,8 @@
 
 **Fix.** The command of a climb that has ended has its tolerance, trust and limit. A climb that is under way, or that stands beside other runs, keeps its list of caps.
 
-**Test.** `test_the_command_to_repeat_a_climb_gives_its_bars_and_its_verdict` in `tests/report/test_origins.py`. All 3 cases failed before.
+An independent test of the fix, by a model, found that a result file of an earlier release still got a command without bars, as it has no limit. If it has one whole rung, that cap now serves as the limit. With several it keeps its list, which gives bars but no verdict: under a lower limit than it had, a climb may take other caps.
+
+**Test.** `test_the_command_to_repeat_a_climb_gives_its_bars_and_its_verdict` in `tests/report/test_origins.py`. All 3 cases failed before, and so did the test after it.
 
 **Cost.** Another release may climb by other caps. The page still shows those that the run had.

@@ -97,10 +97,14 @@ def _is_later_stage(result: Result) -> bool:
 
 
 def _is_ended_climb(result: Result) -> bool:
-    """Only the caps repeat a climb that is under way, or one that was put beside other runs."""
+    """Only the caps repeat a climb that is under way, or one that was put beside other runs.
+
+    An earlier release did not keep the limit. Its caps are the better guide, unless one alone gives no bars.
+    """
     caps = [rung.max_bond for rung in result.ladder or [result]]
     is_own_ladder = caps == Climb(result.rungs).whole_caps
-    return is_own_ladder and result.tolerance_met is not None and result.bond_limit is not None
+    has_limit = result.bond_limit is not None
+    return is_own_ladder and result.tolerance_met is not None and (has_limit or not result.ladder)
 
 
 def _options_of_stage(result: Result) -> dict[str, object]:
