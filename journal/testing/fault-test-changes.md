@@ -1231,3 +1231,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `errors_of_tiny_weights_underflow.py` | It became tests in `test_units.py` | [It is fixed](../bugs/error-bars/errors-of-tiny-weights-underflowed.md) | Stricter: errors must scale to within 11%, not a half, at more weights, and in sums and series too. Read by a model that did not write the change |
 | `test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state` | It must pass | [It is fixed](../bugs/error-bars/estimate-missed-nearby-cuts-in-a-cat-state.md) | Stricter: its circuit and limit are the same. Read by a model that did not write the change |
 | `repeat_of_an_extended_submission_is_refused.py` | It became tests in `test_call_log.py` | [It is fixed](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md) | Stricter in its cases, but it drives only the leader, so it would pass if the service refused the repeat. Read by a model that did not write the change, which also got the id over HTTP, under the same leader and a new one |
+| `last_answer` in `test_call_log.py`, and the expected failure for a name with a comma in `test_page.py` | The first can let the bars decide before the repeat, and confirms a commit only if there is one. The second names another observable | [A repeat changes nothing](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md). The former name was not refused | As strict: each call must still be answered, and the second now shows its bug. Read by a model that did not write the change, which also got the id over HTTP for 32 pairs of climbs, before and after a kill of the coordinator |
