@@ -1225,10 +1225,11 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works`, and `highest` in `test_obeyed_terms.py` | The first runs for each staged job. The second calls `note_own` | A stage is refused in other words, and the method has a new name | Stricter, as the former job is one of its cases, and as strict. Read by a model that did not write the change |
 | `test_nor_before_the_owner_has_allowed_an_earlier_releases_work` | Its job's id has a tag | [Only such a job adopts an earlier release's work](../bugs/backups/a-run-adopted-a-namesakes-result.md) | As strict for a job with a tag: the steps and assertions are the same. Without a tag the work is no longer adopted, which `test_adoption.py` checks. Read by a model that did not write the change |
 | `test_nor_do_most_of_the_disks_of_etcd_say_drained_at_once`, and `test_nor_is_another_name_for_its_host_drained` | The first is no longer an expected failure, and has a fifth machine. The second also runs with three members | [The bug is fixed](../bugs/operating/most-of-etcds-disks-said-drained.md) | Stricter: the first now says which disks have the file, and the second keeps its old case. Read by a model that did not write the change |
-| `test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk`, and `test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows` | The first lets its coordinators swap by themselves, and the second waits for the line on the disk | The first swapped only once, perhaps before its line was sealed: with a pause there, it failed. The second gave the disk 1 s | As strict: the first still fails if a swap without an id undoes the node's. Not read by a second model |
-| `test_a_node_that_has_restarted_is_told_the_store_again` | The node's next life has a folder of its own | [A file that vanishes is written again](../bugs/security/revocations-on-a-late-disk-were-never-read.md), which its first life would do | As strict: it still fails if a coordinator ignores a node's life. Not read by a second model |
+| `test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk`, and `test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows` | The first lets its coordinators swap by themselves, and the second waits for the line on the disk | The first swapped only once, perhaps before its line was sealed: with a pause there, it failed. The second gave the disk 1 s | As strict: the first still fails if a swap without an id undoes the node's, and the second if a node does not read its file (3 of 3 runs each). Read by a model that did not write the change |
+| `test_a_node_that_has_restarted_is_told_the_store_again` | The node's next life has a folder of its own | [A file that vanishes is written again](../bugs/security/revocations-on-a-late-disk-were-never-read.md), which its first life would do | As strict: it still fails if a coordinator ignores a node's life (3 of 3 runs). Read by a model that did not write the change |
 | `test_an_endless_shot_shows_its_progress_is_saved_and_stops` | It waits up to 90 s for one worker with a limit on its memory, where it looked once | [The worker is replaced at about that time](tests-that-fail-by-chance.md#a-worker-that-was-just-being-replaced) | As strict about the limit: with none set, it still fails. Less strict about the count: with an outgrown worker left running, the old test failed twice in two runs, and the new one passed both. It now asserts at each look that there is at most one worker, which closes that gap: so it failed twice with the leak, and passed three times without. Read by a model that did not write the change |
 | `errors_of_tiny_weights_underflow.py` | It became tests in `test_units.py` | [It is fixed](../bugs/error-bars/errors-of-tiny-weights-underflowed.md) | Stricter: errors must scale to within 11%, not a half, at more weights, and in sums and series too. Read by a model that did not write the change |
 | `test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state` | It must pass | [It is fixed](../bugs/error-bars/estimate-missed-nearby-cuts-in-a-cat-state.md) | Stricter: its circuit and limit are the same. Read by a model that did not write the change |
 | `repeat_of_an_extended_submission_is_refused.py` | It became tests in `test_call_log.py` | [It is fixed](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md) | Stricter in its cases, but it drives only the leader, so it would pass if the service refused the repeat. Read by a model that did not write the change, which also got the id over HTTP, under the same leader and a new one |
 | `last_answer` in `test_call_log.py`, and the expected failure for a name with a comma in `test_page.py` | The first can let the bars decide before the repeat, and confirms a commit only if there is one. The second names another observable | [A repeat changes nothing](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md). The former name was not refused | As strict: each call must still be answered, and the second now shows its bug. Read by a model that did not write the change, which also got the id over HTTP for 32 pairs of climbs, before and after a kill of the coordinator |
+| `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It has three workers, for two | [Of two, none is avoided any more](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md), so the old scene never comes to that reason | Not read by a second model |
