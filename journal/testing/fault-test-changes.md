@@ -1237,3 +1237,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It has three workers, for two | [Of two, none is avoided any more](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md), so the old scene never comes to that reason | Not read by a second model |
 | `test_nodes_die_in_the_middle_of_both_staircases` | The restart must use the newest checkpoint, which must lie before the victim's gates and no earlier than the one that the test waited for | [One more may be saved in between](races-in-scenes-and-commands.md#what-was-changed) | Not yet read |
 | `loopback_hosts`, `Site`, `has_newer` in `test_disks.py`, `files_of_run`, and two tests in `test_client.py` | Addresses and ports are claimed, listings bear with a folder that goes, and a wait reads etcd's records and not its bytes | [Each had a race](races-in-scenes-and-commands.md#what-was-changed). No assertion, limit, workload or seed changed | Not yet read |
+| `test_an_output_to_a_redirected_stream_takes_its_place_in_it` | It also writes through a link | [A link still erased the log](../bugs/clients/an-output-to-stdout-emptied-its-file.md) | Stricter: its four cases and its assertion are the same, and four are added. Read by a model that did not write the change |

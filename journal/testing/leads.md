@@ -113,5 +113,5 @@ From the tests of the last fixes:
 - `reports_on` ignores a plan's attempt and tag, so a stale node's batch that leaves out shots might be saved. That node must have run on through a restore, with such a batch unsaved, and the new leader's first orders to it end that report. From reading.
 - An untagged job's lineage leaves out `--update`. Two jobs would have to share their id, owner, key, files and cap, and differ in that alone. From reading.
 - 40 projectors along X on 12 qubits are refused as too long a request. A NaN bar would raise in the tables, but no run is known to make one.
-- With stdout closed (`>&-`), `run` ends in an `AttributeError` after it has saved its result.
+- Only a link in the last part of an output's name is followed to stdout. After `ln -s /dev/fd fd`, `--out fd/1 >> log` still replaces the log, as in commit 7a6028b3.
 - A list of 40 small files took 2.0 s with a Qiskit operator and 0.4 s with a string, on one core, as each file is compiled again for its width. That grows with the list.
