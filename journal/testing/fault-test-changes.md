@@ -1228,11 +1228,14 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_coordinator_that_has_not_read_the_store_keeps_nothing_off_a_disk`, and `test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows` | The first lets its coordinators swap by themselves, and the second waits for the line on the disk | The first swapped only once, perhaps before its line was sealed: with a pause there, it failed. The second gave the disk 1 s | As strict: the first still fails if a swap without an id undoes the node's, and the second if a node does not read its file (3 of 3 runs each). Read by a model that did not write the change |
 | `test_a_node_that_has_restarted_is_told_the_store_again` | The node's next life has a folder of its own | [A file that vanishes is written again](../bugs/security/revocations-on-a-late-disk-were-never-read.md), which its first life would do | As strict: it still fails if a coordinator ignores a node's life (3 of 3 runs). Read by a model that did not write the change |
 | `test_an_endless_shot_shows_its_progress_is_saved_and_stops` | It waits up to 90 s for one worker with a limit on its memory, where it looked once | [The worker is replaced at about that time](tests-that-fail-by-chance.md#a-worker-that-was-just-being-replaced) | As strict about the limit: with none set, it still fails. Less strict about the count: with an outgrown worker left running, the old test failed twice in two runs, and the new one passed both. It now asserts at each look that there is at most one worker, which closes that gap: so it failed twice with the leak, and passed three times without. Read by a model that did not write the change |
-| The fixture `one_host`, and the two tests named `test_a_later_leader_does_not_compile_...` | The fixture waits for its nodes. The tests wait until the second leader knows where the job's files are | [They took a cluster that had just started for a settled one](races-in-the-tests-of-the-service.md) | As strict: no assertion or limit changed, and compiling at all still fails those two. Not read by a second model |
-| `host_put_back`, `test_what_a_machine_makes_up_revokes_nobody_and_lets_nobody_in`, and `test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent` | The first two wait for a machine's folder and for its line before they stop the cluster. The last claims its port | The same, and a port that was given back could be taken | As strict: only their preparation changed. Not read by a second model |
+| The fixture `one_host`, and the two tests named `test_a_later_leader_does_not_compile_...` | The fixture waits for its nodes. The tests wait until the second leader knows where the job's files are | [They took a cluster that had just started for a settled one](races-in-the-tests-of-the-service.md) | The fixture is as strict. **The two tests were weakened**: they had failed rightly, and their wait hides [a breach of P54](../bugs/clients/a-new-leader-compiles-a-repeat-again.md). A new test has that moment, as an expected failure. A leader that always compiles still fails both. Read by a model that did not write the change |
+| `host_put_back`, `test_what_a_machine_makes_up_revokes_nobody_and_lets_nobody_in`, and `test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent` | The first two wait for a machine's folder and for its line before they stop the cluster. The last claims its port | The same, and a port that was given back could be taken | As strict: only their preparation changed, and the new waits have limits. Read by a model that did not write the change |
 | `errors_of_tiny_weights_underflow.py` | It became tests in `test_units.py` | [It is fixed](../bugs/error-bars/errors-of-tiny-weights-underflowed.md) | Stricter: errors must scale to within 11%, not a half, at more weights, and in sums and series too. Read by a model that did not write the change |
 | `test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state` | It must pass | [It is fixed](../bugs/error-bars/estimate-missed-nearby-cuts-in-a-cat-state.md) | Stricter: its circuit and limit are the same. Read by a model that did not write the change |
 | `repeat_of_an_extended_submission_is_refused.py` | It became tests in `test_call_log.py` | [It is fixed](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md) | Stricter in its cases, but it drives only the leader, so it would pass if the service refused the repeat. Read by a model that did not write the change, which also got the id over HTTP, under the same leader and a new one |
 | `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It has three workers, for two | [Of two, none is avoided any more](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md), so the old scene never comes to that reason | Not read by a second model |
-| `test_nodes_die_in_the_middle_of_both_staircases` | The restart must use the newest checkpoint, which must lie before the victim's gates and no earlier than the one that the test waited for | [One more may be saved in between](races-in-scenes-and-commands.md#what-was-changed) | Not yet read |
-| `loopback_hosts`, `Site`, `has_newer` in `test_disks.py`, `files_of_run`, and two tests in `test_client.py` | Addresses and ports are claimed, listings bear with a folder that goes, and a wait reads etcd's records and not its bytes | [Each had a race](races-in-scenes-and-commands.md#what-was-changed). No assertion, limit, workload or seed changed | Not yet read |
+| `test_nodes_die_in_the_middle_of_both_staircases` | The restart must use the newest checkpoint, which must lie before the victim's gates and no earlier than the one that the test waited for | [One more may be saved in between](races-in-scenes-and-commands.md#what-was-changed) | As strict, and the old test was wrong: P3 asks for the newest checkpoint. Both fail, in 2 of 2 runs, if a restart takes the one before. With a further checkpoint forced before each blow, the old test fails on sound code, while the new one passes, and still catches that bug. Each checkpoint that it allows lies in the middle of the staircase. It passed 26 of 26 runs. Read by a model that did not write the change |
+| `loopback_hosts`, `Site`, `has_newer` in `test_disks.py`, `files_of_run`, and two tests in `test_client.py` | Addresses and ports are claimed, listings bear with a folder that goes, and a wait reads etcd's records and not its bytes | [Each had a race](races-in-scenes-and-commands.md#what-was-changed). No assertion, limit, workload or seed changed | As strict: the listings name the same files, and the wait asks for more than before. `etcd_config` and the scripts of open bugs still draw addresses without a claim, but draw their ports too. Read by a model that did not write the change |
+| The fixture `files_rest_afterwards` in `test_revocations.py` | It stops the threads of a test's files once the test is over | They would meet a later test's patches | As strict: nothing changes while a test runs. Read by a model that did not write the change |
+| The loads `races.py` and `rare.py` in `tests/open_bugs/core/kit` | The first takes other clients and one coordinator, and has disks of 1,000 MB, for 700. The heavy sweep has 340 qubits, for 300, no gate definitions, and two restores | [A record with restores](record-with-restores.md) | No check was dropped, and the sweep has one more. The suite runs neither. Read by a model that did not write the change, which did not run them |
+| `make_joined_series.py`, `make_staged_jobs.py`, and the test in `test_tolerances.py` | The first two share a function, and the test has another name | Less code, and a shorter name | As strict: the jobs, depths, archives and assertions are the same. Read by a model that did not write the change |

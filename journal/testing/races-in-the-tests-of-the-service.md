@@ -1,7 +1,7 @@
 # Races in the tests of the service and the runtime
 
 Before release 0.3, about every third run of the whole suite had one failure by chance. A model searched `tests/service`, `tests/runtime` and `tests/system`
-for more, by reading them and by running them under stress. It found four causes. All were in the tests, so the product is unchanged.
+for more, by reading them and by running them under stress. It found four causes, and left the product unchanged. Three were in the tests, and one is [a bug](../bugs/clients/a-new-leader-compiles-a-repeat-again.md).
 
 ## What was run
 All runs were on six cores, in a random order, with up to 23 workers at once. [Holding processes up with `SCHED_IDLE`](tests-that-fail-by-chance.md) alone found nothing.
@@ -23,7 +23,7 @@ Delays at chosen places did. A `.pth` file put them into every Python process, a
 | Cause | Tests | It fails at will with | Change |
 |---|---|---|---|
 | The fixture `one_host` gave its cluster as soon as the coordinator answered, when a node might not have begun | `test_endings.py` and `test_guest_packets.py` looked once for the node's process | Nodes that start 1.5 s late | The fixture also waits for the nodes, as a job on one host does |
-| A new leader compiles a repeated upload again until a machine has listed the job's files, since it may have to replace them | The two tests named `test_a_later_leader_does_not_compile_...` | Scans that take 1 s longer | They wait until the leader knows where the files are. Compiling again costs a user only time, so the product stays as it is |
+| A new leader compiles a repeated upload again until a machine has listed the job's files, since it may have to replace them | The two tests named `test_a_later_leader_does_not_compile_...` | Scans that take 1 s longer | They wait until the leader knows where the files are. We thought that no bug, as it costs only time, but it breaks P54 |
 | A cluster was stopped before a node had made its folder, or had written a revocation | The four cases that use `host_put_back`, and `test_what_a_machine_makes_up_revokes_nobody_and_lets_nobody_in` | Nodes that start 1.5 s late, and for the last one a node that is 6 s late | They wait for the folder, and for the line |
 | A port was chosen by the system, given back, and bound seconds later | `test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent` | It was found by reading, and never seen to fail | It claims its port, as a cluster on one host does |
 

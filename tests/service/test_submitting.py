@@ -1,8 +1,10 @@
 """Submissions: limits, quotas, retries, and that nobody waits for another's upload or circuit."""
 
 import io
+import os
 import socket
 import struct
+import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
@@ -385,6 +387,34 @@ def test_a_later_leader_does_not_compile_a_confirmed_upload_again(tmp_path):
     with one_host(tmp_path / "cluster", compile_s=1e-9) as second:
         second.wait_for_files()
         assert second.user("ada").http.post("/runs", files=files).json() == receipt
+
+
+SLOW_SCAN = """
+import os, time
+from bondchain.runtime.disk import Disk
+def scan(disk, known, scan=Disk.scan):
+    while os.path.exists({hold!r}):
+        time.sleep(0.05)
+    return scan(disk, known)
+Disk.scan = scan
+"""
+
+
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=False)
+def test_nor_does_it_while_the_machines_are_still_listing_their_files(tmp_path, monkeypatch):
+    """On a crowded host they may start so late that they count as off, and then this passes."""
+    files = {"submission": msgspec.json.encode(submission()), "circuit": BELL}
+    with one_host(tmp_path / "cluster") as first:
+        receipt = first.user("ada").http.post("/runs", files=files).json()
+    (hold := tmp_path / "hold").touch()
+    (tmp_path / "sitecustomize.py").write_text(SLOW_SCAN.format(hold=str(hold)))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with one_host(tmp_path / "cluster", compile_s=1e-9) as second:
+        ada = second.user("ada")
+        (release := threading.Timer(20, hold.unlink)).start()  # It may answer at once, or wait for the lists.
+        answer = ada.http.post("/runs", files=files).json()
+        release.cancel(), hold.unlink(missing_ok=True)
+        assert answer == receipt
 
 
 def test_millions_of_values_in_the_settings_take_none_of_the_coordinators_memory(cluster):
