@@ -1,6 +1,8 @@
 """What a command prints and saves, if a name or a stream is odd."""
 
+import json
 import os
+import shutil
 import subprocess
 import sys
 from functools import partial
@@ -19,16 +21,25 @@ def run(tmp_path):
     return "run", workload("ising", tmp_path, 4, 4), "--max-bond", 4
 
 
-def test_a_name_that_is_no_utf_8_is_printed_as_it_came(run):
-    done = bondchain(*run, "--observe", f"{NO_UTF_8} = Z0", **IN_UTF_8)
-    assert done.returncode == 0 and NO_UTF_8 in done.stdout
+@pytest.mark.parametrize("where", [(), ("--nodes", 2)])
+def test_an_observable_that_is_no_utf_8_is_refused_before_the_run(run, where):
+    done = bondchain(*run, "--observe", f"{NO_UTF_8} = Z0", *where, **IN_UTF_8)
+    assert done.returncode == 2 and "not UTF-8" in done.stderr
 
 
-@open_bug(reason="the file's name is in the result, and JSON cannot hold it")
-def test_the_result_of_a_file_whose_name_is_no_utf_8_is_saved(tmp_path):
-    circuit = workload("ising", tmp_path, 4, 4).rename(tmp_path / f"{NO_UTF_8}.qasm")
-    bondchain("run", circuit, "--max-bond", 4, "--out", out := tmp_path / "a.json", **IN_UTF_8)
-    assert out.exists()
+@pytest.mark.parametrize("where", [(), ("--nodes", 2)])
+def test_files_whose_names_are_no_utf_8_give_the_same_result(run, tmp_path, where):
+    circuit = shutil.copy(run[1], tmp_path / f"{NO_UTF_8}.qasm")
+
+    def two_stages(circuit, name):
+        state, first, second = (tmp_path / f"{name}{suffix}" for suffix in ("", ".json", "-2.json"))
+        command = partial(bondchain, "run", circuit, "--max-bond", 4, *where, check=True, **IN_UTF_8)
+        command("--save-state", state, "--out", first)
+        command("--after", first, "--start-state", state, "--bra", state, "--out", second)
+        return json.loads(second.read_text())
+
+    plain, odd = two_stages(run[1], "plain"), two_stages(circuit, NO_UTF_8)
+    assert (odd["state_digest"], odd["origin"]["circuit"]) == (plain["state_digest"], "?.qasm")
 
 
 @open_bug(sys.version_info < (3, 13), reason="Path.resolve raises RuntimeError for it")

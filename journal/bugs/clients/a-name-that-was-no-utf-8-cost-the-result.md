@@ -1,13 +1,14 @@
 # A name that was no UTF-8 cost the result
 
-**How it showed.** A run in the command's own process ended in a `UnicodeEncodeError` after its last gate, if the command line named an observable in Latin-1. So did any name beyond ASCII with `LC_ALL=C PYTHONUTF8=0`. Commit 7a6028b3 printed the table.
+**How it showed.** A run in the command's own process ended in a `UnicodeEncodeError` after its last gate, if the command line named an observable in Latin-1. So did any name beyond ASCII with `LC_ALL=C PYTHONUTF8=0`. Commit 7a6028b3 printed the table. But there too, `--out` failed after the run, as it did if the name of the circuit's file was not UTF-8.
 
 **Who found it.** An independent test of [another fix](a-name-that-stdout-could-not-encode.md), by a model.
 
 **Cause.** Each such run now ends with a digest of its observables, for a later stage to check. That digest is of JSON, which cannot hold Python's stand-ins for such bytes.
 
-**Fix.** Where JSON fails, the digest is of the sorted entries, with escapes. No other digest changes. Refusing the name would have turned away a command that used to work.
+**Fix.** Such an observable is refused before the run. In the names of files and folders that a result records, each such byte becomes `?`.
+A first fix took the digest of escapes where JSON failed. That kept the table, but left `--out`, lists and clusters to fail, so it was taken back.
 
-**Test.** `test_a_name_that_is_no_utf_8_is_printed_as_it_came` in `tests/cli/test_outputs.py`. It failed before.
+**Test.** The first two tests of `tests/cli/test_outputs.py`, whose four cases failed before.
 
-**Cost.** None. As in commit 7a6028b3, such a name still fails with `--out`, in a list or on a cluster.
+**Cost.** A command that only printed its table under such a name is now refused. A result cannot find a state that was saved under such a path, so `--after` then needs `--start-state` too.

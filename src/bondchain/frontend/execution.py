@@ -25,7 +25,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
-from bondchain.frontend.job import JobDescription, compile_job
+from bondchain.frontend.job import JobDescription, compile_job, storable
 from bondchain.frontend.state import KeptState, SavedState, State
 from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
 from bondchain.launch.copies import wait_for_second_copies
@@ -711,12 +711,12 @@ class Execution:
         start_state = job.start_state.name if job.start_state else ""
         origin = Origin(
             job.name,
-            start_state,
+            storable(start_state),
             library_versions(),
             bool(job.noise),
-            final_state,
-            job.bra.name if job.bra else "",
-            after=job.earlier_name,
+            storable(final_state),
+            storable(job.bra.name) if job.bra else "",
+            after=storable(job.earlier_name),
         )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)

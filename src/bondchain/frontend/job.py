@@ -50,6 +50,11 @@ LARGE_FILE_BYTES = 200_000  # Each is about 10,000 two-site gates.
 LARGE_INSTRUCTION_COUNT = 30_000
 
 
+def storable(name: str) -> str:
+    """With "?" for each byte of a path or an argument that is no UTF-8, as no result could hold that."""
+    return name.encode(errors="replace").decode()
+
+
 @dataclass(frozen=True, eq=False)
 class JobDescription:
     circuit: "Path | QuantumCircuit"
@@ -138,7 +143,7 @@ class JobDescription:
     @property
     def name(self) -> str:
         others = f" and {len(self.members) - 1:,} more" if len(self.members) > 1 else ""
-        return (str(self.circuit.name) or "circuit") + others
+        return storable(str(self.circuit.name) or "circuit") + others
 
     @property
     def wants_state(self) -> bool:

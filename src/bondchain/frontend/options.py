@@ -19,7 +19,7 @@ from bondchain.circuit.dynamic.noise import FIX_OF_MODELS, as_json
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend import going_on
-from bondchain.frontend.job import JobDescription, is_dynamic
+from bondchain.frontend.job import JobDescription, is_dynamic, storable
 from bondchain.frontend.overlap import in_order_of_run
 from bondchain.frontend.state import Connect, KeptState, State, state_named
 from bondchain.mps.gate import Truncation
@@ -198,6 +198,10 @@ def make_job(
         name: each for name, each in of_request.items() if each or getattr(Request(), name) is not UNSET
     }
     request = Request(tuple(observables), **of_request)
+    if odd := next((text for text in request.observables if storable(text) != text), None):
+        raise BadInput(
+            f"the observable {storable(odd[:60])!r} is not UTF-8 text.", "rename it, or use a UTF-8 locale."
+        )
     trust: Any = "bars" if values["trust"] is None else values["trust"]
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}

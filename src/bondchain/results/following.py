@@ -113,12 +113,8 @@ def not_its_state(run: str) -> BadInput:
     )
 
 
-def _digest(value: Any) -> str:
-    try:
-        encoded = json.encode(value, order="deterministic")
-    except UnicodeEncodeError:  # A name on the command line has bytes that are no UTF-8.
-        encoded = ascii(sorted(value.items() if isinstance(value, dict) else value)).encode()
-    return blake3(encoded).hexdigest(16)
+def _digest(value: object) -> str:
+    return blake3(json.encode(value, order="deterministic")).hexdigest(16)
 
 
 def _readings(request: Request, qubit_count: int) -> dict[str, str]:
