@@ -1231,3 +1231,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `errors_of_tiny_weights_underflow.py` | It became tests in `test_units.py` | [It is fixed](../bugs/error-bars/errors-of-tiny-weights-underflowed.md) | Stricter: errors must scale to within 11%, not a half, at more weights, and in sums and series too. Read by a model that did not write the change |
 | `test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state` | It must pass | [It is fixed](../bugs/error-bars/estimate-missed-nearby-cuts-in-a-cat-state.md) | Stricter: its circuit and limit are the same. Read by a model that did not write the change |
 | `repeat_of_an_extended_submission_is_refused.py` | It became tests in `test_call_log.py` | [It is fixed](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md) | Stricter in its cases, but it drives only the leader, so it would pass if the service refused the repeat. Read by a model that did not write the change, which also got the id over HTTP, under the same leader and a new one |
+| The four scripts on drains of coordinators, and on repeats of a deleted job or sweep | They became tests in `test_draining_the_store.py`, `test_deleted_since_backup.py` and `test_heavy_points.py` | They are fixed | They have more cases, but `repeat` drives `Mending` without an upload, so saving the circuit again is not covered there. Read by a model that did not write the change, which also ran the four scripts |
+| `test_it_is_computed_again_although_a_holder_of_its_readings_is_off`, and `test_a_repeat_waits_while_all_its_holders_are_off` | A deleted job's repeat must now wait until every holder is back or gone | [The old demand broke P4b](../bugs/backups/a-repeat-gave-up-a-sound-result.md) | Both still demand that the job is computed again, and is never confirmed as done. Not read by a second model |

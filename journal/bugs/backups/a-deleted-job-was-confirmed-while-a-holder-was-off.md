@@ -16,6 +16,8 @@ The refusals that advise deleting the job still need every holder's answer.
 | Compute again even if no holder answers | A repeat that comes just before the machines have started would reopen a sound job |
 | Confirm, and look again when the holders are back | The repeat would have to be noted in the store, and its upload kept |
 
+That one answer is enough [proved wrong](a-repeat-gave-up-a-sound-result.md), and the first option took its place.
+
 **Test.** `tests/simulation/files/test_deleted_since_backup.py`, whose four cases for this failed before. The finder's script passes on real processes.
 
 **Cost.** A repeat of a sound, finished job of a backup waits while all holders of its readings are off. Its result cannot be fetched then either.

@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from bondchain.protocol.cluster.losses import missing_inputs
+from bondchain.protocol.cluster.losses import missing_inputs, missing_readings_of_backup
 from bondchain.protocol.leader.commands import Declare
 from bondchain.schemas.refusals import NotLeader
 from bondchain.service.mending import Mending
@@ -53,15 +53,36 @@ def holders_of_readings(told):
     return holders
 
 
-def test_it_is_computed_again_although_a_holder_of_its_readings_is_off(told):
+@pytest.mark.parametrize("ending", ["back", "gone"])
+def test_it_is_computed_again_once_the_last_holder_of_its_readings_is_back_or_gone(told, ending):
     cluster, holders = told.cluster, holders_of_readings(told)
     take_away(cluster, "/points/")
     switch_off(cluster, holders[:1])
+    cluster.world.run_for(20)
+    with pytest.raises(NotLeader, match=f"only {holders[0]} can tell"):
+        repeat(cluster, told.id)
+    switch_on(cluster, holders[:1]) if ending == "back" else command(cluster, Declare(holders[0], "gone"))
     cluster.world.run_for(20)
     repeat(cluster, told.id)
     assert told.ledger.job(told.id).phase == "active"
     told.finish()
     assert cluster.files("/points/")
+
+
+def test_a_sound_result_is_not_given_up_because_one_holder_has_lost_it_and_the_others_are_off(told):
+    cluster, holders = told.cluster, holders_of_readings(told)
+    switch_off(cluster, holders[1:])
+    for machine, name in cluster.files("/points/"):
+        if machine.name == holders[0]:
+            machine.volume.take_away(name)
+    cluster.world.run_for(60)
+    before = told.ledger.job(told.id)
+    assert missing_readings_of_backup(
+        cluster.leader().core.roster, cluster.leader().core.term.ledger, told.id
+    )
+    with pytest.raises(NotLeader, match="can tell"):
+        repeat(cluster, told.id)
+    assert told.ledger.job(told.id) == before
 
 
 @pytest.mark.parametrize("is_deleted", [True, False])
@@ -74,7 +95,7 @@ def test_a_repeat_waits_while_all_its_holders_are_off(told, is_deleted):
     with pytest.raises(NotLeader, match=f"only {', '.join(sorted(holders))} can tell"):
         repeat(cluster, told.id)
     assert told.ledger.job(told.id).phase == "done"
-    switch_on(cluster, holders[:1])
+    switch_on(cluster, holders if is_deleted else holders[:1])
     cluster.world.run_for(20)
     repeat(cluster, told.id)
     assert told.ledger.job(told.id).phase == ("active" if is_deleted else "done")

@@ -46,7 +46,7 @@ def is_lost(roster: Roster, name: str, holders: Collection[str]) -> bool:
 def missing_inputs(roster: Roster, ledger: Ledger, job: str) -> list[str]:
     """Those that a repeated submission can replace.
 
-    Holders that are all off are taken on trust, unless other disks suggest that the job was deleted.
+    Holders that are all off are taken on trust, unless other disks show that the job was deleted.
     """
     machines, copies, entry = roster.machines, ledger.saved[job].copies, ledger.job(job)
     not_at_hand = {
@@ -60,7 +60,7 @@ def missing_inputs(roster: Roster, ledger: Ledger, job: str) -> list[str]:
 
     at_hand = (name for name in entry.input_names if name in copies and content_of(name) not in not_at_hand)
     missing = [name for name in at_hand if not machines.places(name)]
-    if missing and may_be_deleted_since_backup(roster, ledger, job):
+    if missing and is_deleted_since_backup(roster, ledger, job):
         return missing
     return [name for name in missing if not all(map(is_off, copies[name]))]
 
@@ -81,25 +81,21 @@ def missing_readings_of_backup(roster: Roster, ledger: Ledger, job: str) -> Copi
     return {} if any(map(roster.machines.places, readings)) else readings
 
 
-def known_to_lack(roster: Roster, missing: Copies) -> list[bool]:
-    """For each holder of each of these files: has it answered without its copy, or been written off?"""
+def may_still_have(roster: Roster, missing: Copies) -> set[str]:
+    """The holders of these files that have neither answered without their copy, nor been written off."""
     machines = roster.machines
-    return [
-        machines.has(each, name) is False or machines.is_written_off(each)
+    return {
+        each
         for name, holders in missing.items()
         for each in holders
-    ]
+        if not (machines.has(each, name) is False or machines.is_written_off(each))
+    }
 
 
 def is_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
     """So it seems, if a backup has the job as done, and its holders answer and have none of its readings."""
     readings = missing_readings_of_backup(roster, ledger, job)
-    return bool(readings) and all(known_to_lack(roster, readings))
-
-
-def may_be_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
-    """Likewise, but one holder's answer is enough, since the others may be off for long."""
-    return any(known_to_lack(roster, missing_readings_of_backup(roster, ledger, job)))
+    return bool(readings) and not may_still_have(roster, readings)
 
 
 def erased_point_programs(roster: Roster, ledger: Ledger, job: str) -> Copies:
@@ -109,7 +105,7 @@ def erased_point_programs(roster: Roster, ledger: Ledger, job: str) -> Copies:
     """
     copies, names = ledger.saved[job].copies, ledger.job(job).point_programs.values()
     missing = {name: copies[name] for name in names if name in copies and not roster.machines.places(name)}
-    return {name: holders for name, holders in missing.items() if any(known_to_lack(roster, {name: holders}))}
+    return {name: own for name, own in missing.items() if set(own) - may_still_have(roster, {name: own})}
 
 
 def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) -> str:

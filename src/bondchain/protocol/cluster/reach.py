@@ -2,7 +2,7 @@
 
 from bondchain.protocol.cluster.losses import (
     erased_point_programs,
-    may_be_deleted_since_backup,
+    may_still_have,
     missing_readings_of_backup,
 )
 from bondchain.protocol.cluster.roster import Roster
@@ -32,16 +32,18 @@ def work_out_of_reach(roster: Roster, ledger: Ledger, name: str) -> frozenset[st
 
 
 def erased_since_backup(roster: Roster, ledger: Ledger, name: str) -> frozenset[str]:
-    """What a repeated submission has computed again. Raises NotLeader while there is no telling."""
-    if may_be_deleted_since_backup(roster, ledger, name):
-        return work_out_of_reach(roster, ledger, name)
-    if readings := missing_readings_of_backup(roster, ledger, name):
-        holders = ", ".join(sorted({machine for own in readings.values() for machine in own}))
+    """What a repeated submission has computed again. Raises NotLeader while there is no telling.
+
+    One holder that lacks its copy proves nothing: a lost disk is the usual reason for a restore.
+    """
+    readings = missing_readings_of_backup(roster, ledger, name)
+    programs = programs_to_compile_again(roster, ledger, name)
+    if holders := ", ".join(sorted(may_still_have(roster, readings or programs))):
         raise NotLeader(
-            f"run {name} may have been deleted since the backup, and only {holders} can tell. Bring one of "
-            "them back or, if it is lost for good, say so with `bondchain machine gone NAME`"
+            f"run {name} may have been deleted since the backup, and only {holders} can tell. Bring them "
+            "back or, if one is lost for good, say so with `bondchain machine gone NAME`"
         )
-    return frozenset(_missing(roster, programs_to_compile_again(roster, ledger, name)))
+    return work_out_of_reach(roster, ledger, name) if readings else frozenset(_missing(roster, programs))
 
 
 def programs_to_compile_again(roster: Roster, ledger: Ledger, name: str) -> Copies:
