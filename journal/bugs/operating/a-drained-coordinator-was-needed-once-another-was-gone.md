@@ -17,4 +17,4 @@ For the first grace period such a drain just waits. After that it says `it holds
 
 **Test.** Three tests at the end of `tests/simulation/files/test_draining_the_store.py`, whose five cases failed before. The finder's script passes on real processes.
 
-**Cost.** Of three coordinators, none is drained while another is down. A member whose machine answers counts as sound even if its etcd has yet to catch up, so the operator must still look at `store status` before wiping one.
+**Cost.** Of three coordinators, none is drained while another is down. A member whose [own file keeper](a-dead-coordinator-beside-a-node-counted-as-sound.md) answers counts as sound even if its etcd has yet to catch up, so the operator must still look at `store status` before wiping one.

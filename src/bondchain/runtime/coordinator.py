@@ -159,8 +159,9 @@ class CoordinatorProcess:
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.roster.store_machines = config.store_machines
-        holders = (each for each in config.coordinators if each.machine in config.store_machines)
+        holders = [each for each in config.coordinators if each.machine in config.store_machines]
         self.roster.store_hosts = {each.machine: canonical_host(each.host) for each in holders}
+        self.roster.store_keepers = {f"{each.name}-files": each.machine for each in holders}
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         # It is entered and left under `lock`, with nothing but one tick in between.
         self.around_tick: Callable[[], AbstractContextManager[None]] = nullcontext

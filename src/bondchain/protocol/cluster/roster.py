@@ -67,6 +67,7 @@ class Roster:
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.store_machines: tuple[str, ...] = ()  # That of the SQLite file, or of each of etcd's members.
         self.store_hosts: dict[str, str] = {}  # Of those machines, which may never have been heard from.
+        self.store_keepers: dict[str, str] = {}  # Their machines, by the node that runs with each member.
         self.is_outreached = False  # One of them has just posted that it reaches more nodes than we do.
         self.store_room = StoreRoom()
         self.store_idle_s = math.inf  # When the leader last had no commit under way.

@@ -199,12 +199,20 @@ class Drain:
             return LACKS_A_FILE if is_lacking else ""
         if self.holds_the_store:
             return HOLDS_THE_STORE
-        absent = [each for each in roster.store_machines if not roster.machines.is_listed(each)]
-        if self._would_lose_the_store_with(absent):
-            down = [each for each in absent if roster.machines.unlisted_s(each) >= roster.grace_s]
+        if self._would_lose_the_store_with(absent := self._absent_members()):
+            down = [each for each, absent_s in absent.items() if absent_s >= roster.grace_s]
             return HOLDS_THE_STORE if self._would_lose_the_store_with(down) else ""
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
+
+    def _absent_members(self) -> dict[str, float]:
+        """For how long. A machine's other nodes may list its folder while its coordinator is down."""
+        roster, machines = self._roster, self._roster.machines
+        absent = {
+            each: machines.unlisted_s(each) for each in roster.store_machines if not machines.is_listed(each)
+        }
+        silent = (each for each in roster.store_keepers if not roster.responsive(each))
+        return {roster.store_keepers[each]: roster.silence_s(each) for each in silent} | absent
 
     def _has_too_few_others(self) -> bool:
         """Even if all that are off came back."""
