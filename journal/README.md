@@ -183,6 +183,7 @@ Release 0.3 added these:
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
+| [races-in-the-tests-of-the-service.md](testing/races-in-the-tests-of-the-service.md) | A search for them in the tests of the service and the runtime, with delays at chosen places |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [old-reproductions.md](testing/old-reproductions.md) | The reproductions of 0.2's fixes that no longer fit, and the tests that stand for them |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
@@ -192,6 +193,7 @@ Release 0.3 added these:
 | [fixes-of-release-0.2.md](testing/fixes-of-release-0.2.md) | The full list of what release 0.2 fixed, added and sped up |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [record-against-every-promise.md](testing/record-against-every-promise.md) | For each promise, what a record of clients' calls under faults showed |
+| [record-with-restores.md](testing/record-with-restores.md) | The same at a later commit, with restores and drains of coordinators under load |
 | [other-versions.md](testing/other-versions.md) | The quick tests at the lowest versions, and on the newest Python |
 | [leads.md](testing/leads.md) | What independent tests suspected, and had no time to show |
 | [earlier-checks.md](testing/earlier-checks.md) | What the other checks counted up to release 0.2, what each kind of fault cost, and the trials on separate machines |
