@@ -102,6 +102,21 @@ def test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_l
         assert "machine gone" not in cluster.status().reason
 
 
+@pytest.mark.parametrize("larger", ["m1", "m2"])
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_a_run_that_fits_only_the_larger_of_two_workers_ends_there_while_they_are_apart(larger, has_saved):
+    with small_nodes(2.0, machine_count=3, grace_s=10.0) as cluster:
+        cluster.machines[larger].memory_bytes = 8 * STATE_BYTES
+        cluster.world.run_for(3)
+        cluster.only_keep_files("n0")
+        cluster.world.run_for(2)
+        cluster.submit_workload(workload(depth=30, entropies=True), Tuning(checkpoint_every_s=0.2))
+        cluster.until(lambda: not has_saved or (cluster.saved and cluster.saved.manifests))
+        cluster.network.cut({"m1"}, {"m2"})
+        cluster.network.cut({"m2"}, {"m1"})
+        cluster.until(lambda: cluster.run and cluster.run.phase == "done", within_s=90)
+
+
 UNTRIED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="nothing tries an avoided machine's link"
 )
