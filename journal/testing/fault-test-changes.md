@@ -1231,4 +1231,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `errors_of_tiny_weights_underflow.py` | It became tests in `test_units.py` | [It is fixed](../bugs/error-bars/errors-of-tiny-weights-underflowed.md) | Stricter: errors must scale to within 11%, not a half, at more weights, and in sums and series too. Read by a model that did not write the change |
 | `test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state` | It must pass | [It is fixed](../bugs/error-bars/estimate-missed-nearby-cuts-in-a-cat-state.md) | Stricter: its circuit and limit are the same. Read by a model that did not write the change |
 | `repeat_of_an_extended_submission_is_refused.py` | It became tests in `test_call_log.py` | [It is fixed](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md) | Stricter in its cases, but it drives only the leader, so it would pass if the service refused the repeat. Read by a model that did not write the change, which also got the id over HTTP, under the same leader and a new one |
-| `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It has three workers, for two | [Of two, none is avoided any more](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md), so the old scene never comes to that reason | Not read by a second model |
+| `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It has three workers, for two | [Of two, none is avoided any more](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md), so the old scene never comes to that reason | As strict: its assertion is the same, and it fails with the fix that it guards undone. Read by a model that did not write the change |
+| `test_a_run_that_needs_both_workers_goes_on_soon_after_their_link_is_mended`, and `run_waits_long_after_a_link_is_mended.py` | They became `test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended` | [It is fixed for two workers](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md) | Stricter: the run must be done, not only begun, and after a long cut too. Both cases fail on the old code. No test of it is left on real processes, where the run went on within 1 s in seven trials by hand. Read by a model that did not write the change |

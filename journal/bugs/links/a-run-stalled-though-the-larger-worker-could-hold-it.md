@@ -25,4 +25,4 @@ Eight scenes with three and four equal workers took the same time in all three.
 
 **Cost.** While workers are apart, a run may begin on a machine with fewer threads than another, and so be slower.
 
-**Left.** A run that has asked for more threads after a shortage still gets both machines, unless one has that many. That follows from the code, and was not tried.
+**Left.** A run that has asked for more threads after a shortage still gets both machines, unless one has that many. It then stalls until the link is mended. On real processes that was seen once, after the larger had been avoided for a copy that nobody fetched. The test after that one shows it, and is expected to fail. It passed before the fix for two workers.

@@ -31,3 +31,4 @@ After cuts of 45, 200, 600 and 900 s, the run is then done in 2 s. With three wo
 **Test.** `test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended` in `tests/simulation/memory/test_full_nodes.py`. Its case with three workers is expected to fail.
 
 **Cost.** During the cut, such a run holds memory on both machines, where it used to wait with none. A broken link is remembered for longer, by as long as the attempt was waited for.
+A test of the fix found two more: [a stall](a-run-stalled-though-the-larger-worker-could-hold-it.md), which is fixed, and [a wait of other runs](small-runs-wait-behind-one-that-a-cut-stalls.md), which is open.

@@ -6,6 +6,7 @@ from itertools import pairwise, product
 import pytest
 
 from bondchain.errors import OutOfMemory
+from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
@@ -115,6 +116,20 @@ def test_a_run_that_fits_only_the_larger_of_two_workers_ends_there_while_they_ar
         cluster.network.cut({"m1"}, {"m2"})
         cluster.network.cut({"m2"}, {"m1"})
         cluster.until(lambda: cluster.run and cluster.run.phase == "done", within_s=90)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it asks for threads, which only both have")
+def test_a_run_that_has_filled_the_smaller_of_two_workers_ends_on_the_larger_while_they_are_apart():
+    with small_nodes(2.0, machine_count=3, grace_s=10.0) as cluster:
+        cluster.machines["m2"].memory_bytes = 8 * STATE_BYTES
+        cluster.world.run_for(3)
+        cluster.only_keep_files("n0")
+        cluster.world.run_for(2)
+        cluster.leader().core.roster.backoff.add("n2", Why.STALLED, 20)
+        cluster.network.cut({"m1"}, {"m2"})
+        cluster.network.cut({"m2"}, {"m1"})
+        cluster.submit_workload(workload(depth=30, entropies=True), Tuning(checkpoint_every_s=1000))
+        cluster.until(lambda: cluster.run and cluster.run.phase == "done", within_s=120)
 
 
 UNTRIED = pytest.mark.xfail(
