@@ -1236,8 +1236,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `last_answer` in `test_call_log.py`, and the expected failure for a name with a comma in `test_page.py` | The first can let the bars decide before the repeat, and confirms a commit only if there is one. The second names another observable | [A repeat changes nothing](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md). The former name was not refused | As strict: each call must still be answered, and the second now shows its bug. Read by a model that did not write the change, which also got the id over HTTP for 32 pairs of climbs, before and after a kill of the coordinator |
 | The four scripts on drains of coordinators, and on repeats of a deleted job or sweep | They became tests in `test_draining_the_store.py`, `test_deleted_since_backup.py` and `test_heavy_points.py` | They are fixed | They have more cases, but `repeat` drives `Mending` without an upload, so saving the circuit again is not covered there. Read by a model that did not write the change, which also ran the four scripts |
 | `test_it_is_computed_again_although_a_holder_of_its_readings_is_off`, and `test_a_repeat_waits_while_all_its_holders_are_off` | A deleted job's repeat must now wait until every holder is back or gone | [The old demand broke P4b](../bugs/backups/a-repeat-gave-up-a-sound-result.md) | Both still demand that the job is computed again, and is never confirmed as done. Not read by a second model |
-| `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It has three workers, for two | [Of two, none is avoided any more](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md), so the old scene never comes to that reason | As strict: its assertion is the same, and it fails with the fix that it guards undone. Read by a model that did not write the change |
-| `test_a_run_that_needs_both_workers_goes_on_soon_after_their_link_is_mended`, and `run_waits_long_after_a_link_is_mended.py` | They became `test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended` | [It is fixed for two workers](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md) | Stricter: the run must be done, not only begun, and after a long cut too. Both cases fail on the old code. No test of it is left on real processes, where the run went on within 1 s in seven trials by hand. Read by a model that did not write the change |
 | `test_nodes_die_in_the_middle_of_both_staircases` | The restart must use the newest checkpoint, which must lie before the victim's gates and no earlier than the one that the test waited for | [One more may be saved in between](races-in-scenes-and-commands.md#what-was-changed) | As strict, and the old test was wrong: P3 asks for the newest checkpoint. Both fail, in 2 of 2 runs, if a restart takes the one before. With a further checkpoint forced before each blow, the old test fails on sound code, while the new one passes, and still catches that bug. Each checkpoint that it allows lies in the middle of the staircase. It passed 26 of 26 runs. Read by a model that did not write the change |
 | `loopback_hosts`, `Site`, `has_newer` in `test_disks.py`, `files_of_run`, and two tests in `test_client.py` | Addresses and ports are claimed, listings bear with a folder that goes, and a wait reads etcd's records and not its bytes | [Each had a race](races-in-scenes-and-commands.md#what-was-changed). No assertion, limit, workload or seed changed | As strict: the listings name the same files, and the wait asks for more than before. `etcd_config` and the scripts of open bugs still draw addresses without a claim, but draw their ports too. Read by a model that did not write the change |
 | The fixture `files_rest_afterwards` in `test_revocations.py` | It stops the threads of a test's files once the test is over | They would meet a later test's patches | As strict: nothing changes while a test runs. Read by a model that did not write the change |

@@ -6,13 +6,13 @@ No answer was wrong, and nothing that was saved was lost.
 
 **How it showed.** The only two workers had 384 and 1,500 MiB, and their link was cut under a run with a state of 200 MiB. It was restarted on both again and again, for all 170 s of the cut (P32c).
 
-**Cause.** While workers were apart, a run was offered only the machine with most threads, and all machines if that one was too small. Avoiding a machine used to get it onto the larger one by chance. Since that fix nothing did.
+**Cause.** While workers were apart, a run was offered only the machine with most threads, and all machines if that one was too small. Only avoiding a machine got it onto the larger one, by chance. With that fix, which has since been taken back, nothing did.
 
 **Fix.** `_of_one_machine` in `protocol/run/eligibility.py` looks at every machine, and takes the one with most memory among those that are enough.
 
 **Not chosen.** The one with most threads among those. A state is small at first, so the run would begin on the smaller machine, fill it, and ask for both from then on.
 
-| Until the run is done, during the cut | Before the fix for two workers | With it | Now |
+| Until the run is done, during the cut | Before the fix for two workers | With it | With it and this fix |
 |---|---|---|---|
 | Real processes, equal threads | Over 170 s | Over 170 s | 44 s, with 24 layers for 40 |
 | Real processes, more threads on the smaller | 161 s | Over 170 s | 43 s, likewise |
@@ -25,4 +25,4 @@ Eight scenes with three and four equal workers took the same time in all three.
 
 **Cost.** While workers are apart, a run may begin on a machine with fewer threads than another, and so be slower.
 
-**Left.** A run that has asked for more threads after a shortage still gets both machines, unless one has that many. It then stalls until the link is mended. On real processes that was seen once, after the larger had been avoided for a copy that nobody fetched. The test after that one shows it, and is expected to fail. It passed before the fix for two workers.
+A run that has asked for more threads after a shortage still gets both machines, unless one has that many. It reaches the larger only once the smaller is avoided, as the test after that one shows.

@@ -1,6 +1,6 @@
 # A run waits long after a cut is mended
 
-**It is fixed for two workers, and open for more.** No answer is wrong, and nothing that was saved is lost.
+**It is still open.** A fix for two workers was taken back. No answer is wrong, and nothing that was saved is lost.
 
 **Found by** a model, in an independent test of [a fix for short cuts](a-run-stayed-queued-after-a-short-cut.md). Two other models repeated it on real processes. For one of them, 7a6028b3 went on after 18 and 25 s where ours took over 130 s, so with two workers this was probably a regression. It was not traced to a commit.
 
@@ -24,11 +24,19 @@ The run then runs out of memory on the other machine, and waits for the avoided 
 | End the avoidance when a run waits for that machine | Not built. It would hand a machine that is still cut off to every other run too |
 | Give avoided nodes only to runs that are short of memory, as slow nodes are given | Not built, but the likeliest fix. The scheduler, the prospects and the present owners must all agree on it |
 
-**Fix for two workers.** While their link is known to be broken, neither is avoided. A run that fits one machine keeps to one anyway, and the attempts of another are all that tries the link.
+**The fix for two workers (f9450b50).** While their link is known to be broken, neither is avoided. A run that fits one machine keeps to one anyway, and the attempts of another are all that tries the link.
 That alone mended cuts of up to 200 s in the simulator. After one of 600 s the run still waited for over 699 s, as the link had been forgotten during a long patience. So giving an attempt up now renews the note of its broken links.
 After cuts of 45, 200, 600 and 900 s, the run is then done in 2 s. With three workers and one broken link, it takes 30, 9, 375 and 75 s.
 
-**Test.** `test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended` in `tests/simulation/memory/test_full_nodes.py`. Its case with three workers is expected to fail.
+On real processes it went on within 1 s of the mending, in eight trials.
 
-**Cost.** During the cut, such a run holds memory on both machines, where it used to wait with none. A broken link is remembered for longer, by as long as the attempt was waited for.
-A test of the fix found two more: [a stall](a-run-stalled-though-the-larger-worker-could-hold-it.md), which is fixed, and [a wait of other runs](small-runs-wait-behind-one-that-a-cut-stalls.md), which is open.
+**Why it was taken back.** An independent test of it, by a model, found three regressions while the cut lasts:
+
+- The stalled run had both workers to itself for a turn of 300 s (`reserve` in `protocol/placement/parties.py`), so other users' small runs stayed queued, one for 278 s. Before, it spent most of a cut with no nodes, and they took under 2 s. In two other scenes they waited for 33 and 79 s even without the fix.
+- A run that [fits only the larger worker](a-run-stalled-though-the-larger-worker-could-hold-it.md) stalled for the whole cut.
+- So did one that had run out of memory on the smaller, even once that was fixed.
+
+The old bug delays one run, and a restart of the leader ends it. The fix delayed everybody's, for as long as a firewall stays wrong.
+A sound fix must also let other runs come first, and give the stalled attempt up at once for them.
+
+**Test.** `test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended` in `tests/simulation/memory/test_full_nodes.py`, which is expected to fail.

@@ -26,10 +26,8 @@ class BrokenLinks:
 
     @property
     def are_workers_apart(self) -> bool:
-        return self._are_most_links_broken or self.is_the_only_link_broken
-
-    @property
-    def is_the_only_link_broken(self) -> bool:
+        if self._are_most_links_broken:
+            return True
         return bool(links := self._links()) and self._working_machines() in links
 
     @property

@@ -213,7 +213,6 @@ class HealthCheck:
         # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
         broken_s = max(roster.clock.waited_s(since_s[link]) - roster.silence_s(link.sender) for link in cut)
         if broken_s > roster.grace_s + SILENT_AFTER_S * (2**self._timeout_count - 1):
-            self._tell_the_roster(cut)  # It may have forgotten them during a long patience.
             avoided = self._whom_to_avoid(suspect, others)
             return replace(self._time_out(reason, avoided), unreachable=(suspect,))
         return Stall(reason, (suspect,))
@@ -234,8 +233,7 @@ class HealthCheck:
             return (suspect,)
         # The next attempt keeps to one machine, so nobody need be avoided. But if this one has needed several
         # all the same, so will the next, and the suspect may be the only one that is cut off.
-        # Of only two machines, such a run needs both. Its attempts are then all that tries their link.
-        if roster.links.is_the_only_link_broken or (roster.links.are_workers_apart and not self._began_apart):
+        if roster.links.are_workers_apart and not self._began_apart:
             return ()
         return tuple(name for name in roster.nodes if roster.machine_of(name) == machine)
 
