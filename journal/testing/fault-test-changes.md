@@ -1241,4 +1241,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The loads `races.py` and `rare.py` in `tests/open_bugs/core/kit` | The first takes other clients and one coordinator, and has disks of 1,000 MB, for 700. The heavy sweep has 340 qubits, for 300, no gate definitions, and two restores | [A record with restores](record-with-restores.md) | No check was dropped, and the sweep has one more. The suite runs neither. Read by a model that did not write the change, which did not run them |
 | `make_joined_series.py`, `make_staged_jobs.py`, and the test in `test_tolerances.py` | The first two share a function, and the test has another name | Less code, and a shorter name | As strict: the jobs, depths, archives and assertions are the same. Read by a model that did not write the change |
 | `test_an_output_to_a_redirected_stream_takes_its_place_in_it` | It also writes through a link | [A link still erased the log](../bugs/clients/an-output-to-stdout-emptied-its-file.md) | Stricter: its four cases and its assertion are the same, and four are added. Read by a model that did not write the change |
-| `test_a_name_that_is_no_utf_8_is_printed_as_it_came`, and the expected failure after it | Such an observable must be refused, and such files must give the same result | [The first fix was taken back](../../journal/bugs/clients/a-name-that-was-no-utf-8-cost-the-result.md) | Not read by a second model |
+| `test_a_name_that_is_no_utf_8_is_printed_as_it_came`, and the expected failure after it | Such an observable must be refused, and such files must give the same result | [The first fix was taken back](../../journal/bugs/clients/a-name-that-was-no-utf-8-cost-the-result.md) | The expected failure's replacement is stricter: it checks the exit status, the digest and a second stage, also on nodes. The first test is reversed on purpose: commit 7a6028b3 printed that table, and the changelog lists the refusal. Read by a model that did not write the change |

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from functools import partial
 
 import pytest
@@ -40,6 +41,24 @@ def test_files_whose_names_are_no_utf_8_give_the_same_result(run, tmp_path, wher
 
     plain, odd = two_stages(run[1], "plain"), two_stages(circuit, NO_UTF_8)
     assert (odd["state_digest"], odd["origin"]["circuit"]) == (plain["state_digest"], "?.qasm")
+
+
+@pytest.mark.parametrize(
+    "name", ["plain", pytest.param(NO_UTF_8, id="odd", marks=open_bug(reason="a warning holds the path"))]
+)
+def test_a_state_that_cannot_be_saved_does_not_cost_the_result(run, tmp_path, name):
+    state, folder, out = tmp_path / name, tmp_path / "run", tmp_path / "a.json"
+    command = [BONDCHAIN, *map(str, run), "--dir", folder, "--save-state", state, "--out", out]
+    with subprocess.Popen(command, **IN_UTF_8) as process:
+        while not (folder / "machines").exists() and process.poll() is None:
+            time.sleep(0.01)
+        state.touch()  # The name was free when the command checked it.
+    assert out.exists() and "The final state is not saved" in out.read_text()
+
+
+@open_bug(reason="the coordinator fails at each start")
+def test_a_folder_whose_name_is_no_utf_8_is_used_or_refused(run, tmp_path):
+    assert bondchain(*run, "--dir", tmp_path / NO_UTF_8, **IN_UTF_8).returncode in (0, 2)
 
 
 @open_bug(sys.version_info < (3, 13), reason="Path.resolve raises RuntimeError for it")
