@@ -116,4 +116,3 @@ From the tests of the last fixes:
 - Only a link in the last part of an output's name is followed to stdout. After `ln -s /dev/fd fd`, `--out fd/1 >> log` still replaces the log, as in commit 7a6028b3.
 - A list of 40 small files took 2.0 s with a Qiskit operator and 0.4 s with a string, on one core, as each file is compiled again for its width. That grows with the list.
 - With NumPy 2.6 on Python 3.15, `np.append` in `circuit/dynamic/lowering.py` warns that its dtype will change.
-- After `save_state` to a path that is not UTF-8, `State.of(copy.copy(result))` is refused, as the path has `?`. Commit 7a6028b3 found the state. The result itself and its pickle still do.

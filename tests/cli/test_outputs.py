@@ -1,15 +1,17 @@
 """What a command prints and saves, if a name or a stream is odd."""
 
+import copy
 import json
 import os
 import shutil
 import subprocess
 import sys
-import time
 from functools import partial
 
 import pytest
 
+import bondchain as package
+from bondchain.errors import BadInput
 from tests.command import BONDCHAIN, bondchain, workload
 
 NO_UTF_8 = "\udce9"  # Python's stand-in for the byte of a Latin-1 letter.
@@ -43,17 +45,17 @@ def test_files_whose_names_are_no_utf_8_give_the_same_result(run, tmp_path, wher
     assert (odd["state_digest"], odd["origin"]["circuit"]) == (plain["state_digest"], "?.qasm")
 
 
-@pytest.mark.parametrize(
-    "name", ["plain", pytest.param(NO_UTF_8, id="odd", marks=open_bug(reason="a warning holds the path"))]
-)
-def test_a_state_that_cannot_be_saved_does_not_cost_the_result(run, tmp_path, name):
-    state, folder, out = tmp_path / name, tmp_path / "run", tmp_path / "a.json"
-    command = [BONDCHAIN, *map(str, run), "--dir", folder, "--save-state", state, "--out", out]
-    with subprocess.Popen(command, **IN_UTF_8) as process:
-        while not (folder / "machines").exists() and process.poll() is None:
-            time.sleep(0.01)
-        state.touch()  # The name was free when the command checked it.
-    assert out.exists() and "The final state is not saved" in out.read_text()
+def test_such_a_state_that_cannot_be_saved_does_not_cost_the_result(run, tmp_path):
+    state = tmp_path / NO_UTF_8  # Its name is free until the run has begun.
+    with pytest.warns(UserWarning, match="The final state is not saved"):
+        result = package.run(run[1], 4, save_state=state, every_layers=1, on_series=lambda _: state.touch())
+    assert b"The final state is not saved" in result.to_json()
+
+
+@open_bug(reason="the result has a ? in the path", raises=BadInput)
+def test_a_copy_of_a_result_finds_such_a_state(run, tmp_path):
+    result = package.run(run[1], 4, save_state=tmp_path / NO_UTF_8)
+    assert package.State.of(copy.copy(result)).qubit_count == 4
 
 
 @open_bug(reason="the coordinator fails at each start")

@@ -12,3 +12,5 @@ A first fix took the digest of escapes where JSON failed. That kept the table, b
 **Test.** The first two tests of `tests/cli/test_outputs.py`, whose four cases failed before.
 
 **Cost.** A command that only printed its table under such a name is now refused. A result cannot find a state that was saved under such a path, so `--after` then needs `--start-state` too.
+
+**A test of the fix,** by a model, found that the warning about a state that could not be saved still held such a path, and cost the result. It now has `?` too. A cluster cannot start in such a `--dir`, as in commit 7a6028b3. That was not traced.

@@ -703,7 +703,7 @@ class Execution:
         self._feed.tell(result)
         self._display.finish()
         if self.state_error:
-            problem, *_ = str(self.state_error).splitlines()
+            problem, *_ = storable(str(self.state_error)).splitlines()
             result = replace(result, warnings=[*result.warnings, f"The final state is not saved. {problem}"])
         job, final_state = self._job, self._state.name if self._state else ""
         if job.save_state and not self.state_error:
