@@ -1235,7 +1235,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `repeat_of_an_extended_submission_is_refused.py` | It became tests in `test_call_log.py` | [It is fixed](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md) | Stricter in its cases, but it drives only the leader, so it would pass if the service refused the repeat. Read by a model that did not write the change, which also got the id over HTTP, under the same leader and a new one |
 | `last_answer` in `test_call_log.py`, and the expected failure for a name with a comma in `test_page.py` | The first can let the bars decide before the repeat, and confirms a commit only if there is one. The second names another observable | [A repeat changes nothing](../bugs/clients/a-repeated-submission-is-refused-after-an-extension.md). The former name was not refused | As strict: each call must still be answered, and the second now shows its bug. Read by a model that did not write the change, which also got the id over HTTP for 32 pairs of climbs, before and after a kill of the coordinator |
 | The four scripts on drains of coordinators, and on repeats of a deleted job or sweep | They became tests in `test_draining_the_store.py`, `test_deleted_since_backup.py` and `test_heavy_points.py` | They are fixed | They have more cases, but `repeat` drives `Mending` without an upload, so saving the circuit again is not covered there. Read by a model that did not write the change, which also ran the four scripts |
-| `test_it_is_computed_again_although_a_holder_of_its_readings_is_off`, and `test_a_repeat_waits_while_all_its_holders_are_off` | A deleted job's repeat must now wait until every holder is back or gone | [The old demand broke P4b](../bugs/backups/a-repeat-gave-up-a-sound-result.md) | Both still demand that the job is computed again, and is never confirmed as done. Not read by a second model |
+| `test_it_is_computed_again_although_a_holder_of_its_readings_is_off`, and `test_a_repeat_waits_while_all_its_holders_are_off` | A deleted job's repeat must now wait until every holder is back or gone | [The old demand broke P4b](../bugs/backups/a-repeat-gave-up-a-sound-result.md) | Both still demand that the job is computed again, and is never confirmed as done. As strict about that, and rightly no longer about how soon: a deleted job cannot be told from a sound one while a holder is off. Four of their cases and the new test's fail if a repeat is confirmed instead of waiting. Read by a model that did not write the change |
 | `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It has three workers, for two | [Of two, none is avoided any more](../bugs/links/a-run-waits-long-after-a-cut-is-mended.md), so the old scene never comes to that reason | Not read by a second model |
 | `test_nodes_die_in_the_middle_of_both_staircases` | The restart must use the newest checkpoint, which must lie before the victim's gates and no earlier than the one that the test waited for | [One more may be saved in between](races-in-scenes-and-commands.md#what-was-changed) | As strict, and the old test was wrong: P3 asks for the newest checkpoint. Both fail, in 2 of 2 runs, if a restart takes the one before. With a further checkpoint forced before each blow, the old test fails on sound code, while the new one passes, and still catches that bug. Each checkpoint that it allows lies in the middle of the staircase. It passed 26 of 26 runs. Read by a model that did not write the change |
 | `loopback_hosts`, `Site`, `has_newer` in `test_disks.py`, `files_of_run`, and two tests in `test_client.py` | Addresses and ports are claimed, listings bear with a folder that goes, and a wait reads etcd's records and not its bytes | [Each had a race](races-in-scenes-and-commands.md#what-was-changed). No assertion, limit, workload or seed changed | As strict: the listings name the same files, and the wait asks for more than before. `etcd_config` and the scripts of open bugs still draw addresses without a claim, but draw their ports too. Read by a model that did not write the change |

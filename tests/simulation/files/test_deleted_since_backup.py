@@ -1,6 +1,6 @@
 """A restore brings back a job that was deleted since. A repeat is confirmed only if the result will come."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -126,3 +126,17 @@ def test_nor_is_that_of_an_unfinished_job():
         cluster.world.run_for(20)
         with patch.dict(core.term.ledger.saved[told.id].copies, {program: ("off", "off too")}):
             assert program in missing_inputs(core.roster, core.term.ledger, told.id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare mount point passes for an answer")
+def test_a_sound_result_is_not_given_up_while_the_disks_of_its_holders_are_not_mounted(told):
+    cluster, holders = told.cluster, holders_of_readings(told)
+    switch_off(cluster, holders)
+    for name in holders:
+        cluster.machines[name].volume.restore({})
+    switch_on(cluster, holders)
+    cluster.world.run_for(20)
+    cluster.observer._written_off.update(holders)  # Or else it would object before the assertion does.
+    with suppress(NotLeader):
+        repeat(cluster, told.id)
+    assert told.ledger.job(told.id).phase == "done"

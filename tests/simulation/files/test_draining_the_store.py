@@ -219,3 +219,17 @@ def test_a_member_that_is_down_counts_although_a_node_of_its_machine_answers():
         assert drain(cluster, "m1").why_not_drained == HOLDS_THE_STORE and not says_drained(cluster, "m1")
         cluster.world.run_for(300)
         assert listed(cluster, "m1").drained
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each counts the other as wiped")
+def test_of_two_drained_members_of_five_one_keeps_the_file_when_a_third_is_gone():
+    with scene(machine_count=8) as cluster:
+        save(cluster, "done")
+        put_the_store_on(cluster, "m0", "m1", "m2", "m3", "m4")
+        declare(cluster, "draining", "m1", "m2")
+        cluster.until(lambda: saying_drained(cluster) == {"m1", "m2"})
+        switch_off(cluster, ["m4"])
+        cluster.world.run_for(5)
+        declare(cluster, "gone", "m4")
+        cluster.world.run_for(60)
+        assert len(saying_drained(cluster)) == 1
