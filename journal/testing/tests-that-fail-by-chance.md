@@ -73,3 +73,8 @@ CI refused 545cd245 for `test_one_disk_that_remembers_is_enough`. The test was r
 
 The threads that `tests/runtime/test_revocations.py` starts never end, and look at their files each second. A later test that patches `Path.exists` or `os.fsync` could have met them.
 That is from reading, and was not seen. They now rest when their test has ended.
+
+## Another test's garbage
+
+`test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit` failed once on Python 3.15, for calls of `CheckedFile.close` and `tiles._empty`. Both are finalisers, which the collector ran while the test noted every call.
+With such garbage left over and a collection forced, it fails at will. The test now turns the collector off meanwhile, and its assertions are the same.

@@ -1,3 +1,4 @@
+import gc
 import io
 import os
 import re
@@ -215,11 +216,13 @@ def test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit(tmp_path):
         )
         compile_circuit(source, tmp_path / "program", CompileOptions.to_read(request, False, max_bond=40))
         data = io.BytesIO((tmp_path / "program").read_bytes())
+        gc.disable()  # Or the finalisers of earlier tests' garbage would pass for calls of the run.
         sys.setprofile(note)
         try:
             run_reference(Program(data), Truncation(40), request)
         finally:
             sys.setprofile(None)
+            gc.enable()
     assert len(called) > 150
     called -= {"readout.request._bits_per_shot", "mps.tensor.BlockTensor.nbytes"}  # As arguments of checks.
     assert sorted(called - reached_code(Scope.GATES, own_sources()).numbers.keys()) == []
