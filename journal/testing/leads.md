@@ -117,4 +117,3 @@ From the tests of the last fixes:
 - A list of 40 small files took 2.0 s with a Qiskit operator and 0.4 s with a string, on one core, as each file is compiled again for its width. That grows with the list.
 - With NumPy 2.6 on Python 3.15, `np.append` in `circuit/dynamic/lowering.py` warns that its dtype will change.
 - After a restore, the repeat of a sweep that is under way waits if one holder of a point's program has lost it and another is off. The manual tells only of finished jobs that wait. From reading.
-- Under Slurm the coordinator's file keeper is named after its machine, so `store_keepers` names a node that never runs. With one copy of the store that changes no drain. From reading.

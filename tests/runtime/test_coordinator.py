@@ -14,7 +14,8 @@ from bondchain.protocol.effects import Clock, Tick
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.restoration import NOTE, terms_before_restore
 from bondchain.runtime.coordinator import CoordinatorProcess, tick_period_s
-from bondchain.schemas.status import Restoration
+from bondchain.schemas.status import CoordinatorStatus, Restoration
+from tests.etcd_cluster import etcd_config
 
 
 @pytest.mark.parametrize("cost_s", [0.001, 0.04, 0.5])
@@ -118,3 +119,20 @@ def test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision(
     process = Mock(lock=threading.Lock(), _has_news=False, around_tick=nullcontext)
     process._core.handle.side_effect = [MemoryError(), [], []]
     CoordinatorProcess._feed(process, Tick(0.0, 0.0))
+
+
+@pytest.mark.parametrize("state", [None, "catching up with the others", "serving"])
+def test_a_member_is_down_for_drains_unless_its_coordinator_says_that_it_serves(tmp_path, state):
+    config = etcd_config(tmp_path)
+    own, sound, other = config.coordinators
+    said = {sound.name: "serving", other.name: state}
+    process = SimpleNamespace(
+        config=config,
+        settings=own,
+        member=SimpleNamespace(state="serving"),
+        roster=SimpleNamespace(store_machines=[each.machine for each in config.coordinators]),
+        _surveyed={
+            name: store and CoordinatorStatus(name, "", False, (), store) for name, store in said.items()
+        },
+    )
+    assert CoordinatorProcess._machines_of_members_down(process) == [other.machine] * (state != "serving")

@@ -11,3 +11,5 @@
 **Test.** `test_a_member_that_is_down_counts_although_a_node_of_its_machine_answers` in `tests/simulation/files/test_draining_the_store.py`, which failed before. The finder's script passes on real processes.
 
 **Cost.** A coordinator whose file keeper is paused holds up the drain of another. One whose etcd alone is down or behind still counts as sound, so the operator must look at `store status` before wiping one.
+
+**Later.** [The member's own state](a-coordinator-without-its-etcd-counts-as-sound.md) has replaced the rule about the file keeper.

@@ -71,6 +71,7 @@ from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust,
 from bondchain.runtime.revocations import Revocations
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
+from bondchain.runtime.store.etcd.start_rules import EtcdPhase
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
 from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
@@ -159,9 +160,8 @@ class CoordinatorProcess:
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.roster.store_machines = config.store_machines
-        holders = [each for each in config.coordinators if each.machine in config.store_machines]
+        holders = (each for each in config.coordinators if each.machine in config.store_machines)
         self.roster.store_hosts = {each.machine: canonical_host(each.host) for each in holders}
-        self.roster.store_keepers = {f"{each.name}-files": each.machine for each in holders}
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         # It is entered and left under `lock`, with nothing but one tick in between.
         self.around_tick: Callable[[], AbstractContextManager[None]] = nullcontext
@@ -200,7 +200,7 @@ class CoordinatorProcess:
         return self._cache.ledger
 
     def coordinators(self) -> list[CoordinatorStatus]:
-        """All of them, as this one sees them. That is only ever shown to people, and decides nothing."""
+        """All of them, as this one sees them."""
         known = self._surveyed | {self.settings.name: self._own_status()}
         return survey.with_bearable_failures(
             [
@@ -278,6 +278,7 @@ class CoordinatorProcess:
         self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=write_s, hung_read_s=read_s))
         with self.lock:
             self._peers.close_idle()
+            self.roster.see_members_down(self._machines_of_members_down())
             if self._core.term is None:  # Or it would go by what it knew when it last led.
                 self.roster.declare(self._cache.ledger.cluster.machines)
                 self.roster.note_own_term(terms_before_restore(self._cache.ledger))
@@ -321,6 +322,14 @@ class CoordinatorProcess:
         listed = {each.name for each in self.config.coordinators}
         unlisted = tuple(name for name in member.voters if name not in listed)
         return replace(status, voters=member.voters, unlisted_voters=unlisted, warning=member.warning)
+
+    def _machines_of_members_down(self) -> list[str]:
+        if self.member is None:
+            return []
+        states = {name: status.store for name, status in self._surveyed.copy().items() if status}
+        states[self.settings.name] = self.member.state
+        down = (each for each in self.config.coordinators if states.get(each.name) != EtcdPhase.SERVING.value)
+        return [each.machine for each in down if each.machine in self.roster.store_machines]
 
     def _keep_surveying(self, other: CoordinatorConfig) -> None:
         while True:

@@ -210,13 +210,11 @@ def test_a_member_that_is_down_counts_although_a_node_of_its_machine_answers():
         save(cluster, "done")
         put_the_store_on(cluster, "m0", "m1", "m2")
         roster = cluster.leader().core.roster
-        cluster.add_node(cluster.machines["m2"])
-        keeper = cluster.processes[roster.machines["m2"].keeper.name]
-        roster.store_keepers = {keeper.name: "m2"}
-        cluster.crash(keeper, down_s=300)
+        roster.see_members_down(["m2"])
         cluster.world.run_for(15)
         assert roster.machines.is_listed("m2")
         assert drain(cluster, "m1").why_not_drained == HOLDS_THE_STORE and not says_drained(cluster, "m1")
+        roster.see_members_down([])
         cluster.world.run_for(300)
         assert listed(cluster, "m1").drained
 

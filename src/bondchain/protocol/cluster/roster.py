@@ -67,7 +67,7 @@ class Roster:
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.store_machines: tuple[str, ...] = ()  # That of the SQLite file, or of each of etcd's members.
         self.store_hosts: dict[str, str] = {}  # Of those machines, which may never have been heard from.
-        self.store_keepers: dict[str, str] = {}  # Their machines, by the node that runs with each member.
+        self._members_down_s: dict[str, float] = {}  # By machine, since when its member has not served.
         self.is_outreached = False  # One of them has just posted that it reaches more nodes than we do.
         self.store_room = StoreRoom()
         self.store_idle_s = math.inf  # When the leader last had no commit under way.
@@ -120,6 +120,20 @@ class Roster:
     def is_term_young(self) -> bool:
         """Then a node that has not been heard from may only have had no time to answer."""
         return self.clock.now_s - self.led_since_s <= SILENT_AFTER_S
+
+    def see_members_down(self, machines: Iterable[str]) -> None:
+        """All those whose member of etcd does not serve just now, or whose coordinator does not answer."""
+        self._members_down_s = {each: self._members_down_s.get(each, self.clock.now_s) for each in machines}
+
+    def absent_members(self) -> dict[str, float]:
+        """The machines of the store whose member is down or whose disk is out of sight, and for how long."""
+        machines = self.machines
+        absent = {
+            each: machines.unlisted_s(each) for each in self.store_machines if not machines.is_listed(each)
+        }
+        for each, since_s in self._members_down_s.items():
+            absent[each] = max(absent.get(each, 0.0), self.clock.now_s - since_s)
+        return absent
 
     def declare(self, states: dict[str, MachineState]) -> None:
         """Take in what the operator has declared. A revoked machine's nodes count as silent at once."""

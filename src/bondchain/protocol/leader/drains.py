@@ -21,7 +21,7 @@ A drain does not move the store. So a disk whose loss would be the store's stops
 loses the file if it has one from before it got the store. All disks with the file may be wiped together, so
 that goes for any of etcd's disks that would make a majority with those. The ledger's ids tell which they are,
 also to a new leader, and also while they are off. A member that is written off counts as wiped already. One
-that is only out of sight may be so too: it holds up the writing of the file, but has none removed.
+that only does not serve may be so too: it holds up the writing of the file, but has none removed.
 """
 
 from collections.abc import Callable, Collection
@@ -199,20 +199,11 @@ class Drain:
             return LACKS_A_FILE if is_lacking else ""
         if self.holds_the_store:
             return HOLDS_THE_STORE
-        if self._would_lose_the_store_with(absent := self._absent_members()):
+        if self._would_lose_the_store_with(absent := roster.absent_members()):
             down = [each for each, absent_s in absent.items() if absent_s >= roster.grace_s]
             return HOLDS_THE_STORE if self._would_lose_the_store_with(down) else ""
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
-
-    def _absent_members(self) -> dict[str, float]:
-        """For how long. A machine's other nodes may list its folder while its coordinator is down."""
-        roster, machines = self._roster, self._roster.machines
-        absent = {
-            each: machines.unlisted_s(each) for each in roster.store_machines if not machines.is_listed(each)
-        }
-        silent = (each for each in roster.store_keepers if not roster.responsive(each))
-        return {roster.store_keepers[each]: roster.silence_s(each) for each in silent} | absent
 
     def _has_too_few_others(self) -> bool:
         """Even if all that are off came back."""

@@ -2,7 +2,7 @@
 
 It needs neither a leader nor a quorum. A question and its answer are one frame of JSON each. Guards ask for
 each other's reports before they start an etcd member. Every coordinator also keeps asking the others for
-their statuses, to show to people. The operator's override of the guards travels the same way.
+their statuses, for people and for drains. The operator's override of the guards travels the same way.
 """
 
 import time
