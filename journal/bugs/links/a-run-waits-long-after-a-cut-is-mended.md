@@ -34,7 +34,7 @@ On real processes it went on within 1 s of the mending, in eight trials.
 
 - The stalled run had both workers to itself for a turn of 300 s (`reserve` in `protocol/placement/parties.py`), so other users' small runs stayed queued, one for 278 s. Before, it spent most of a cut with no nodes, and they took under 2 s. In two other scenes they waited for 33 and 79 s even without the fix.
 - A run that [fits only the larger worker](a-run-stalled-though-the-larger-worker-could-hold-it.md) stalled for the whole cut.
-- So did one that had run out of memory on the smaller, even once that was fixed.
+- So did one that had run out of memory on the smaller, even with a fix for that.
 
 The old bug delays one run, and a restart of the leader ends it. The fix delayed everybody's, for as long as a firewall stays wrong.
 A sound fix must also let other runs come first, and give the stalled attempt up at once for them.

@@ -10,7 +10,7 @@ leaving, it gets no nodes, and so is suspended to a checkpoint while that machin
 could not load that checkpoint, so then the sites move to the machines that stay, if they fit there at all.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -135,8 +135,10 @@ def _present_owners(run: Run, roster: Roster) -> list[Worker]:
 
 
 def _of_one_machine(workers: list[Worker], are_enough: Callable[[list[Worker]], bool]) -> list[Worker]:
-    """Those of the machine with most memory, since the run can get no more. All, if no machine is enough."""
-    by_machine = defaultdict[str, list[Worker]](list)
+    """Those of the machine with most threads. All of them, if those are not enough."""
+    threads = Counter[str]()
     for worker in workers:
-        by_machine[worker.machine].append(worker)
-    return max(filter(are_enough, by_machine.values()), key=usable_bytes, default=workers)
+        threads[worker.machine] += worker.threads
+    [(machine, _)] = threads.most_common(1)
+    own = [worker for worker in workers if worker.machine == machine]
+    return own if are_enough(own) else workers
