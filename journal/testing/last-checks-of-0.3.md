@@ -94,3 +94,17 @@ For the 16 hard families. Every bar held, in each family, before and after. The 
 |---|---|---|
 | 3790b957 | 60 to 140 | One failure, which was certain: a test of adoption still gave its job no tag |
 | 0adbd454 | Up to 140 | One failure by chance, [whose cause was found](tests-that-fail-by-chance.md#a-worker-that-was-just-being-replaced) |
+
+## After CI refused 545cd245
+
+[One test failed there](tests-that-fail-by-chance.md#a-file-of-revocations-that-was-never-written), for a real bug. More independent tests and small fixes followed. The kernel and the readout did not change.
+
+| Check | Commit | Outcome |
+|---|---|---|
+| [A record against every promise](record-with-restores.md) | 545cd245 | Three waits, and no loss or wrong result. Five breaches of one audit on starved cores were not traced |
+| `.ci/run`, beside other tests | 9a7e7325 | The whole suite and the oldest versions passed. On Python 3.15, [one test failed by chance](tests-that-fail-by-chance.md#another-tests-garbage) |
+| 8,669 new seeds, from 880,000 beyond the start of each family | c04faaee | Eight failed, each for a run's files that stayed on a disk: 880217, 1880171, 100000000000880251, 6000000000000880554, and 9100000000000880096, …243, …255 and …321. They fail alike on 545cd245, and were not traced |
+| The 153 scripts of the bugs of 7a6028b3 | c04faaee | 150 are gone. The renamed shard stays, and the same two set no scene |
+| The main run: 1,500 qubits and 3 million gates at cap 96, on 32 idle cores, in turn with 7a6028b3 | c04faaee | 27.0 s (26.9 to 29.2), against 26.5 s (26.1 to 29.6). Those are medians of three |
+
+After c04faaee, drains came to go by the state of etcd's members, and a change to the choice of a machine during a cut was taken back. The other long checks were not run again.
