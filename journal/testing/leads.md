@@ -117,3 +117,5 @@ From the tests of the last fixes:
 - A list of 40 small files took 2.0 s with a Qiskit operator and 0.4 s with a string, on one core, as each file is compiled again for its width. That grows with the list.
 - With NumPy 2.6 on Python 3.15, `np.append` in `circuit/dynamic/lowering.py` warns that its dtype will change.
 - After a restore, the repeat of a sweep that is under way waits if one holder of a point's program has lost it and another is off. The manual tells only of finished jobs that wait. From reading.
+- A coordinator's guard that hangs on its disk may go on saying `serving`, which drains believe. From reading.
+- With coordinators of 7a6028b3 and of 0.3 side by side, which is not promised, one result read twice had a `compiler_error` of 0 and of 1e-14, and a drain was refused.

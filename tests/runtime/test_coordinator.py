@@ -136,3 +136,11 @@ def test_a_member_is_down_for_drains_unless_its_coordinator_says_that_it_serves(
         },
     )
     assert CoordinatorProcess._machines_of_members_down(process) == [other.machine] * (state != "serving")
+
+
+def test_each_tick_tells_the_roster_which_members_are_down_and_their_time_runs_on():
+    process = MagicMock(roster=Roster(clock := Clock(), 10.0, 2))
+    for now_s, down, absent in (1, ["m1"], {"m1": 0}), (5, ["m1", "m2"], {"m1": 4, "m2": 0}), (6, [], {}):
+        clock.now_s, process._machines_of_members_down.return_value = now_s, down
+        CoordinatorProcess._tick(process, now_s, None)
+        assert process.roster.absent_members() == absent
