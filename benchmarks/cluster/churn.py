@@ -29,6 +29,8 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from tests.disks import format_disk
+
 BONDCHAIN = str(Path(sys.executable).absolute().with_name("bondchain"))
 PORT, API_PORT = 7400, 7401
 STUCK_AFTER_S = 20.0  # Of waiting for a checkpoint whose every copy was on lost machines.
@@ -84,6 +86,7 @@ class Cluster:
         shutil.rmtree(self._folder, ignore_errors=True)
 
     def _start(self, name: str, cores: list[int], *words: str) -> None:
+        format_disk(self._folder / "data" / name)
         pinned = ["taskset", "-c", ",".join(map(str, cores)), "setpriv", "--pdeathsig=KILL"]
         command = [*pinned, BONDCHAIN, *words, "--config", "cluster.toml"]
         with (self._folder / f"{name}.log").open("ab") as log:

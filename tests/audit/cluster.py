@@ -91,7 +91,7 @@ class Cluster:
     def __init__(self, folder: Path, record: Record, has_racks: bool) -> None:
         self.folder, self.record, self.config = folder, record, folder / "cluster.toml"
         self.workers, self.hosts = list(WORKERS), dict[str, str]()
-        self.wiped = set[str]()
+        self.wiped, self._blank = set[str](), set[str]()
         self._running, self._cut_count = dict[str, subprocess.Popen](), 0
         for command in "mount -t tmpfs none /run", "ip link set lo up", "ip link add switch up type bridge":
             sh(command)
@@ -125,6 +125,7 @@ class Cluster:
         host = self.hosts[name]
         self.disk(name).mkdir(parents=True)
         sh(f"mount -t tmpfs -o size={DISK_BYTES},mode=700 none {self.disk(name)}")
+        self._format(name)
         entry = f'[[machines]]\nname = "{name}"\nhost = "{host}"\ndata_dir = "{self.files(name)}"\n'
         return entry + f"nodes = {nodes}\nthreads = {threads}\n"
 
@@ -302,8 +303,18 @@ class Cluster:
 
     def wipe(self, machine: str) -> None:
         self.wiped.add(machine)
+        self._blank.add(machine)
         for path in self.disk(machine).iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+    def format_wiped_disks(self) -> None:
+        """Of the machines that have come back, and have served unformatted until now."""
+        for machine in self._blank & self._running.keys():
+            self._blank.discard(machine)
+            self._format(machine)
+
+    def _format(self, machine: str) -> None:
+        subprocess.run([*BONDCHAIN, "format", self.files(machine)], check=True, capture_output=True)
 
     def snapshot(self, machine: str) -> None:
         """Of one moment."""
@@ -315,6 +326,7 @@ class Cluster:
 
     def restore(self, machine: str) -> None:
         self.wipe(machine)
+        self._blank.remove(machine)
         sh(f"cp -a {self.folder}/snapshots/{machine}/. {self.disk(machine)}")
 
     def fill(self, machine: str, spare_bytes: int = 0) -> Callable[[], None]:

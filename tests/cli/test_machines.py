@@ -15,6 +15,7 @@ from bondchain.schemas.status import HOLDS_THE_STORE
 from tests.addresses import own_subnet
 from tests.cli.long_run import LongRun
 from tests.command import BONDCHAIN, bondchain
+from tests.disks import format_disk
 from tests.etcd_cluster import eventually
 from tests.faults.scene import PATIENT_S
 from tests.service.clusters import bell
@@ -55,6 +56,7 @@ class Site(LongRun):
             is_for_coordinators = key.suffix != ".pem" and key.name != "ca.key"
             if key.name == f"machine-{name}.pem" or (name in self.heads and is_for_coordinators):
                 shutil.copy(key, own / "keys")
+        format_disk(own / "data" / name)
         role = ["node", "--machine", name, "--host", f"{self.subnet}.{address}"]
         command = [BONDCHAIN, *(["coordinator", "--name", name] if name in self.heads else role)]
         with (self.folder / f"{name}.log").open("a") as log:

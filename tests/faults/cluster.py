@@ -22,6 +22,7 @@ from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.store import StoreError
 from tests.addresses import own_subnet
+from tests.disks import format_disk
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
 from tests.faults.record import ATTACKER, Line, Record
@@ -73,6 +74,7 @@ class Cluster:
         self.record = Record(folder / "record", "driver")
         self.kept_runs: list[str] = []  # Finished runs with one point each, which were put there to age it.
         self._running: dict[str, subprocess.Popen[bytes]] = {}
+        self._started: set[str] = set()  # Only at its first start is a machine's disk formatted.
         machines = [
             {
                 "name": name,
@@ -124,6 +126,9 @@ class Cluster:
     def start(self, *machines: str) -> None:
         """The processes die with the thread that calls this."""
         for name in (name for name in machines if name not in self._running):
+            if name not in self._started:
+                self._started.add(name)
+                format_disk(self.files(name))
             role = ["coordinator", "--name"] if name in self.coordinators else ["node", "--machine"]
             command = [*BONDCHAIN, *role, name, "--config", str(self.folder / "cluster.toml")]
             with (self.folder / f"{name}.log").open("ab") as log:

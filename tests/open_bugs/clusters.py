@@ -12,6 +12,7 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 
+from tests.disks import format_disk
 from tests.open_bugs.scenes import BONDCHAIN, FOLDER, call, must, no_scene, said, wait_for
 
 
@@ -110,6 +111,8 @@ class Fixed(Reachable):
         lines += [f'[[machines]]\nname = "{name}"\nhost = "{host}"' for name, host in self.hosts.items()]
         self.config.write_text("\n".join(lines) + "\n")
         self.must("keys")
+        for name in self.hosts:
+            format_disk(self.disk(name))
 
     def start(self, *names, options=()):
         for name in names:

@@ -20,6 +20,7 @@ from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.schemas.submission import Submission
 from tests.command import BONDCHAIN
+from tests.disks import format_disk
 from tests.etcd_cluster import eventually
 
 BELL = 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[2];\nh q[0];\ncx q[0],q[1];\n'
@@ -127,6 +128,7 @@ def separate_machines(folder: Path, config: Config) -> Iterator[Machines]:
     cluster = Machines(folder, config)
     try:
         for each in config.coordinators:
+            format_disk(config.machine(each.machine).data_dir)
             cluster.start(each.name, "coordinator", "--name", each.name)
             cluster.start(each.machine, "node", "--machine", each.machine, "--host", each.host)
         eventually(

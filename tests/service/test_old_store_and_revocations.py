@@ -10,13 +10,14 @@ from contextlib import ExitStack, contextmanager, suppress
 import httpx
 import pytest
 
+from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
 from bondchain.schemas.answers import digest_of
 from bondchain.system.ports import PortClaims
 from tests.command import BONDCHAIN, workload
 from tests.etcd_cluster import etcd_config, eventually
-from tests.service.clusters import Cluster, Machines, bell, files_in, separate_machines, submission
+from tests.service.clusters import Cluster, Machines, bell, files_in, one_host, separate_machines, submission
 
 
 @contextmanager
@@ -88,11 +89,20 @@ def check_all_is_as_before_the_restore(cluster, bob):
 
 
 @contextmanager
-def host_put_back(folder, is_snapshot):
-    """The coordinator is up, from before eve was revoked. The machines that remember that are off."""
-    with running(folder) as cluster:
+def host_put_back(folder, knows_workers=True):
+    """The coordinator is up, from a snapshot that is older than eve's revocation. The workers are off.
+
+    Eve is an operator, and has finished the run r1. The run r2 is olga's.
+    """
+    with local.HostCluster(local.HostOptions(machines=4 if knows_workers else 1, folder=folder)) as started:
+        cluster = Cluster(folder, started.config)
+        started.wait_for_nodes()
+        eventually(
+            lambda: len(list(folder.glob("machines/*/identity/machine-*/*.mark"))) == len(states(cluster))
+        )
         eve, olga = cluster.user("eve", operator=True), cluster.user("olga", operator=True)
-        eventually((folder / "machines/m0").exists)  # Its node makes it, once it has had orders.
+        for user in eve, olga:
+            user.client.wait(user.client.submit(bell(folder.parent), submission(1)))
     copy = shutil.copytree(folder, folder.with_name("copy"))
     with running(folder) as cluster:
         cluster.operator.revoke("eve")
@@ -100,55 +110,122 @@ def host_put_back(folder, is_snapshot):
         eventually(lambda: sum(fact in path.read_bytes() for path in memories(folder)) == 5)
     for place in "coordinator", "keys", "machines/m0":
         shutil.rmtree(folder / place)
-        signs = shutil.ignore_patterns("stamp-*") if is_snapshot else None
-        shutil.copytree(copy / place, folder / place, ignore=signs)
+        shutil.copytree(copy / place, folder / place, ignore=shutil.ignore_patterns("stamp-*"))
     with PortClaims() as ports, ExitStack() as stack:
         cluster = Machines(folder, local.configure(folder, local.HostOptions(4, machines=4), ports=ports))
         cluster.config.save(local.config_path(folder))
         eve.http.base_url = olga.http.base_url = cluster.urls[0]
         stack.callback(stop, cluster)
         for _ in range(2):
-            stop(cluster)
-            cluster.start("c0", "coordinator", "--name", "c0")
-            cluster.operator.queue()
+            restart_coordinator(cluster)
         yield cluster, eve.http, olga.http
 
 
-def stop(cluster):
-    for name in list(cluster.groups):
+def stop(cluster, names=None):
+    for name in list(cluster.groups.keys() & (names or cluster.groups)):
         cluster.signal(name, signal.SIGKILL)
         cluster.groups.pop(name).wait()
 
 
-@pytest.mark.parametrize("is_snapshot", [False, True])
-def test_a_revoked_token_gains_nothing_while_all_that_remember_are_off(tmp_path, is_snapshot):
-    with host_put_back(tmp_path / "cluster", is_snapshot) as (cluster, eve, olga):
-        new_token = f"/tokens/digests/{digest_of('new')}"
-        assert eve.put(new_token, json={"user": "heir"}).status_code == 503
-        assert eve.put("/machines/m1", json={"state": "revoked"}).status_code == 503
-        assert eve.delete("/tokens/olga").status_code == 503
-        assert olga.get("/runs").is_success if is_snapshot else eve.get("/runs").status_code == 503
-        for name in "m1", "m2":
-            cluster.start(name, "node", "--machine", name)
-        eventually(lambda: olga.put(new_token, json={"user": "new"}).is_success)
+def restart_coordinator(cluster):
+    stop(cluster, ["c0"])
+    cluster.start("c0", "coordinator", "--name", "c0")
+    cluster.operator.queue()
+
+
+def start_without_their_disks(cluster, *names):
+    """Returns a function that mounts them."""
+    folders = [cluster.folder / "machines" / name for name in names]
+    for folder in folders:
+        folder.rename(folder.with_suffix(".disk"))
+        folder.with_suffix(".bare").mkdir(), folder.symlink_to(folder.with_suffix(".bare"))
+        cluster.start(folder.name, "node", "--machine", folder.name)
+    eventually(lambda: unformatted(cluster) == set(names))
+
+    def mount():
+        for folder in folders:
+            folder.with_suffix(".link").symlink_to(folder.with_suffix(".disk"))
+            folder.with_suffix(".link").replace(folder)
+
+    return mount
+
+
+def unformatted(cluster):
+    return {each.name for each in cluster.operator.machines() if "bondchain format" in each.disk_error}
+
+
+NEW_TOKEN = f"/tokens/digests/{digest_of('new')}"
+
+
+def test_after_a_snapshot_a_revoked_token_gets_only_the_progress_of_its_own_runs(tmp_path):
+    with host_put_back(tmp_path / "cluster") as (cluster, eve, olga):
+        values = {
+            "run": "r1",
+            "machine": "m1",
+            "number": 0,
+            "content": "a",
+            "digest": "0" * 64,
+            "name": "olga",
+        }
+        answered = {}
+        for path, methods in eve.get("/openapi.json").json()["paths"].items():
+            for method in (method for method, call in methods.items() if call["security"]):
+                answer = eve.request(method, path.format(**values), params={"stale": True}, json={})
+                if not (answer.status_code == 503 and "It waits for m1, m2, m3." in answer.text):
+                    answered[method, path] = answer.json()
+        assert answered.keys() == {("get", "/runs"), ("get", "/runs/{run}")}
+        assert [each["run"] for each in answered["get", "/runs"]] == ["r1"]
+        shown, whole = answered["get", "/runs/{run}"], cluster.operator.status("r1")
+        assert (shown["state"], shown["gates_done"]) == ("done", whole.gate_count)
+        assert whole.truncation_error and whole.bonds and "It waits for" in shown["warnings"][0]
+        assert not (shown["truncation_error"] or shown["log_fidelity_pessimistic"] or shown["bonds"])
+        assert eve.get("/runs/r2").status_code == eve.get("/runs?command_digest=a").status_code == 503
+
+        with ThreadPoolExecutor() as pool:
+            client = Client(cluster.urls, olga.headers["authorization"].split()[1], patience_s=1)
+            result = pool.submit(client.wait, "r2")
+            for name in "m1", "m2", "m3":
+                cluster.start(name, "node", "--machine", name)
+            assert result.result(120).observables
+        assert olga.put(NEW_TOKEN, json={"user": "new"}).is_success
         assert eve.get("/runs").status_code == 401
 
 
-def test_a_disk_that_remembers_counts_though_it_is_mounted_after_its_node_has_started(tmp_path):
-    with host_put_back(tmp_path / "cluster", is_snapshot=True) as (cluster, eve, _):
-        folder = cluster.folder / "machines" / "m1"
-        disk = folder.rename(tmp_path / "disk")
-        (tmp_path / "bare").mkdir(), folder.symlink_to(tmp_path / "bare")
-        cluster.start("m1", "node", "--machine", "m1")
-        eventually(lambda: any(each.name == "m1" and each.reachable for each in cluster.operator.machines()))
-        (tmp_path / "mount").symlink_to(disk), (tmp_path / "mount").replace(folder)
-        eventually(lambda: eve.get("/runs").status_code == 401)
+@pytest.mark.parametrize("knows_workers", [True, False], ids=["known machines", "newer machines"])
+def test_bare_mount_points_end_no_wait_but_their_disks_do_once_mounted(tmp_path, knows_workers):
+    with host_put_back(tmp_path / "cluster", knows_workers) as (cluster, eve, olga):
+        mount = start_without_their_disks(cluster, "m1", "m2", "m3")
+        for _ in range(2):  # The ledger learns of folders with any commit, and must not learn of these.
+            cluster.user()
+            assert eve.put(NEW_TOKEN, json={"user": "heir"}).status_code == 503
+            restart_coordinator(cluster)
+            eventually(lambda: len(unformatted(cluster)) == 3)
+        mount()
+        eventually(lambda: olga.get("/queue").is_success)
+        assert eve.get("/runs").status_code == 401 and not unformatted(cluster)
 
 
-@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
-def test_nor_can_it_reach_runs_after_a_snapshot(tmp_path):
-    with host_put_back(tmp_path / "cluster", is_snapshot=True) as (_, eve, _):
-        assert not eve.get("/runs").is_success
+def test_if_most_disks_are_new_only_the_operators_key_ends_the_wait(tmp_path):
+    with host_put_back(tmp_path / "cluster") as (cluster, _, olga):
+        start_without_their_disks(cluster, "m1", "m2")
+        for name in "m1", "m2":
+            subprocess.run([BONDCHAIN, "format", cluster.folder / "machines" / name], check=True)
+        eventually(lambda: not unformatted(cluster))
+        cluster.user()
+        assert olga.put("/machines/m3", json={"state": "gone"}).status_code == 503
+        cluster.operator.declare("m3", "gone")
+        assert olga.put("/machines/m1", json={"state": "serving"}).status_code == 503
+        cluster.operator.declare("m1", "serving")
+        eventually(lambda: olga.get("/queue").is_success)
+
+
+def test_one_of_two_disks_that_comes_back_empty_needs_no_command_on_one_host(tmp_path):
+    with one_host(folder := tmp_path / "cluster") as cluster:
+        ada = cluster.user("ada")
+        ada.client.wait(run := ada.client.submit(bell(tmp_path), submission()))
+    shutil.rmtree(folder / "machines/m1")
+    with one_host(folder) as cluster:
+        assert Client(cluster.urls, ada.token, patience_s=120).result(run).observables
 
 
 def test_nor_does_a_restore_that_keeps_the_tokens_bring_one_back(tmp_path):

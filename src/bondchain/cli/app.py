@@ -23,7 +23,7 @@ _COMMANDS = {
         "queue": "submit watch result runs queue prioritise suspend resume accept cancel delete"
     },
     "For operators": {"operate": "cluster token machine", "store": "store", "slurm": "slurm"},
-    "On separate machines": {"machines": "keys arithmetic node coordinator"},
+    "On separate machines": {"machines": "keys format arithmetic node coordinator"},
 }
 _LISTS_OF_INPUT_FILES = "circuits", "observables", "parameters", "noise_model", "sources"
 

@@ -13,6 +13,7 @@ from bondchain.errors import BadInput
 from bondchain.launch.processes import run_coordinator_host, run_nodes
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results.arithmetic import Scope
+from bondchain.runtime.formatting import format_folder
 from bondchain.system.memory import parse_size
 
 ClusterFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
@@ -35,6 +36,16 @@ def keys(
     listed = [*config.machines, *(config.machine(each.machine) for each in config.coordinators)]
     for path in generate(config, [*named, *listed]):
         print(path)
+
+
+def format(
+    folder: Annotated[Path, Argument(help="The machine's data folder, with its disk mounted.")],
+) -> None:
+    """Mark a new disk, so that it is told from a bare mount point. It erases nothing.
+
+    Do it once, by hand. In a start-up script it would also mark the mount point of a disk that is late.
+    """
+    print(f"{folder} is now formatted." if format_folder(folder) else f"{folder} was formatted already.")
 
 
 def arithmetic(

@@ -20,6 +20,7 @@ from bondchain.config.cluster import Config, MachineConfig
 from bondchain.launch import one_host
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results.arithmetic import Scope
+from bondchain.runtime.formatting import format_own_folder
 from bondchain.runtime.members import pool
 from bondchain.runtime.net.stream import listen
 from bondchain.runtime.node import NodeProcess
@@ -107,6 +108,8 @@ def run_one_host(folder: Path, attached: bool) -> None:
     def announced(children: Children, role: Role, machine: str, data_dir: Path) -> Children:
         def be(name: str) -> None:
             one_host.announce(folder, Process(name, role, os.getpid(), machine, str(data_dir)))
+            if role == "node":
+                format_own_folder(data_dir, folder)
             children[name]()
 
         return {name: partial(be, name) for name in children}

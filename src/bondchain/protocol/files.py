@@ -34,6 +34,11 @@ DAMAGED = ".damaged"  # Added to the name of a file that gave wrong bytes. This 
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
 FRESH = f"{MARKS}/fresh-"  # How the folders of the marks that are renewed begin: see cluster/disks.py.
+FORMATTED = f"{MARKS}/formatted"  # The folder of the mark of `bondchain format`.
+LASTING_MARKS = (
+    f"{MARKS}/store-",
+    f"{MARKS}/machine-",
+)  # How the folders of those that tell disks apart begin.
 DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
@@ -94,6 +99,11 @@ def run_of(name: str) -> str:
 
 def store_mark_folder(store_id: str) -> str:
     return f"{MARKS}/store-{store_id}"
+
+
+def is_formatted(marks: Iterable[str]) -> bool:
+    """Is the folder with these marks known to be a real disk? See cluster/disks.py."""
+    return any(mark.startswith((FORMATTED, store_mark_folder(""))) for mark in marks)
 
 
 def size_of(name: str) -> int:

@@ -11,8 +11,9 @@ who knew of them all. That needs no order of events, which a store that goes bac
 The ledger has a note for each fact. runtime/revocations.py keeps them outside the store too.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
+from bondchain.protocol.files import is_formatted
 from bondchain.protocol.ledger import Changes, Ledger, note_key
 from bondchain.schemas.answers import digest_of
 
@@ -71,6 +72,20 @@ def machines_named(facts: Iterable[str]) -> set[str]:
 
 def machines_shut_out(facts: Collection[str]) -> set[str]:
     return {name for name, _ in _in_force(facts)}
+
+
+def awaited_machines(shown: Mapping[str, frozenset[str]], known: Mapping[str, str]) -> set[str]:
+    """The machines that may know of a revocation which we do not. Empty once most have been heard.
+
+    `shown` has every machine, with the marks of the folders that it has been heard from, and `known` has the
+    ledger's marks. A disk may have moved to another machine. A new disk remembers nothing, so it only breaks
+    a tie: otherwise a cluster of two would need the operator's key whenever a disk is replaced.
+    """
+    known_marks = set(known.values())
+    formatted = {name for name, marks in shown.items() if is_formatted(marks)}
+    heard = {name for name, marks in shown.items() if marks & known_marks} | formatted.difference(known)
+    breaks_a_tie = bool(formatted - heard)
+    return set() if 2 * len(heard) + breaks_a_tie > len(shown) else shown.keys() - heard
 
 
 def _in_force(facts: Collection[str]) -> set[tuple[str, str]]:

@@ -309,9 +309,7 @@ class ScanFiles(Task):
 
     known: frozenset[str]
     keeper_epoch: tuple[int, int]  # Of the file keeper that asks.
-    note_id: str = ""  # These three are as in `FileOrders`.
-    expected_mark: str = ""
-    store_id: str = ""
+    store_id: str = ""  # As in `FileOrders`.
 
 
 class Scanned(NamedTuple):
@@ -322,8 +320,7 @@ class Scanned(NamedTuple):
     drain_id: str = ""  # From the file DRAINED. Empty if there is none.
     is_nearly_full: bool = False
     free_bytes: int | None = None
-    noted_mark: str = ""  # These two are as in `Inventory`.
-    noted_progress: ProgressNote | None = None
+    noted_progress: ProgressNote | None = None  # As in `Inventory`.
 
 
 class FetchFile(Task):

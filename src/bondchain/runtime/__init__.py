@@ -6,12 +6,12 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     coordinator.py  a coordinator's process
     tickets.py      telling which of two calls began first
     revocations.py  keeping revocations outside the store
-    copy_stamp.py   noticing that a coordinator's notes have been put back from a copy
     tasks.py        doing the work that a state machine asks for
     members.py      worker processes for the small members of a list
     workshop.py     a coordinator's children, for work on large results
     disk.py         a machine's folder, where a file appears whole or not at all
-    folder_note.py  a machine's own notes of its folder, and of the store's last commit
+    formatting.py   the mark that tells a disk from a bare mount point
+    folder_note.py  a machine's own note of the store's last commit
     etcd_headroom.py the room that its files leave to etcd
     hang_timer.py   noticing that a write or a read hangs
     hang_alarm.py   telling of a read that has stopped a node altogether

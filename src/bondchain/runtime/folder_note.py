@@ -1,15 +1,10 @@
-"""A machine's own note of which data folder it has had, so that it can tell a bare mount point from its disk.
+"""A machine's own note of the store's last commit: see protocol/cluster/progress_notes.py.
 
-The ledger has such a mark too, but a store that is put back may be older than the machine. The note lies
-outside the data folder, beside `last-job`. There is one for each store, so a blank one overwrites nothing,
-and one for each time that the operator has said that the disk may be new.
-
-Beside it lies a note of the store's last commit: see protocol/cluster/progress_notes.py. The data folder has
-that too, where it cannot be put back without the files for which it speaks.
+It lies beside `last-job`, and also in the data folder, where it cannot be put back without the files for
+which it speaks. There is one for each store, so a blank one overwrites nothing.
 """
 
 import os
-from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -17,11 +12,8 @@ from pathlib import Path
 import msgspec
 
 from bondchain.config.cluster import Config
-from bondchain.protocol.cluster.disks import machine_mark_folder
-from bondchain.protocol.files import WHOLE_NAME, folder_of, is_sound
 from bondchain.protocol.messages import FileOrders, ProgressNote
 from bondchain.runtime.store.founded import NotesDisk, flag_path
-from bondchain.system.files import write_whole
 
 PROGRESS_BYTES = 512  # One sector, which is overwritten in place: that works on a full disk too.
 
@@ -31,7 +23,6 @@ class FolderNote:
 
     def __init__(self, machine: str) -> None:
         self._machine = machine
-        self._marks: dict[str, str] = {}  # By note.
         self._progress: dict[str, ProgressNote] = {}  # By store, as it was last ordered.
 
     def follow(self, orders: FileOrders | None) -> None:
@@ -44,31 +35,6 @@ class FolderNote:
     def progress(self, store_id: str, keeper_epoch: tuple[int, int]) -> ProgressNote | None:
         """It is no older than the keeper epoch."""
         return self._progress.get(store_id)
-
-    def after_scan(self, note_id: str, expected_mark: str, found: Collection[str]) -> str:
-        """Note the first folder, and any that the store has since accepted.
-
-        Returns the noted mark. A first one that could not be written is none, as it would prove nothing.
-        """
-        if not note_id.isalnum():
-            return ""
-        if note_id not in self._marks:
-            self._marks[note_id] = self._read(note_id)
-        mark = before = self._marks[note_id]
-        if expected_mark in found:
-            mark = expected_mark
-        elif not (expected_mark or before):
-            own = machine_mark_folder(self._machine)
-            mark = min((name for name in found if folder_of(name) == own and is_sound(name)), default="")
-        if mark != before and (self._write(note_id, mark) or before):
-            self._marks[note_id] = mark
-        return self._marks[note_id]
-
-    def _read(self, note_id: str) -> str:
-        return ""
-
-    def _write(self, note_id: str, mark: str) -> bool:
-        return True
 
     def _write_progress_soon(self, store_id: str) -> None:
         pass
@@ -100,30 +66,6 @@ class DurableFolderNote(FolderNote):
             self._last_read = asked, newest
         return self._last_read[1]
 
-    def after_scan(self, note_id: str, expected_mark: str, found: Collection[str]) -> str:
-        try:
-            return super().after_scan(note_id, expected_mark, found)
-        except TimeoutError as error:  # There may well be a note, so the next scan asks again.
-            self._disk.warn(error)
-            return self._marks.get(note_id, "")
-
-    def _path(self, note_id: str) -> Path:
-        return self._folder / f"folder-{self._machine}-{note_id}"
-
-    def _read(self, note_id: str) -> str:
-        mark = self._disk.in_time(lambda: _text_of(self._path(note_id)))
-        return mark if WHOLE_NAME.fullmatch(mark) else ""
-
-    def _write(self, note_id: str, mark: str) -> bool:
-        try:
-            self._disk.in_time(lambda: write_whole(self._path(note_id), mark.encode()))
-        except TimeoutError:
-            raise
-        except OSError as error:
-            self._disk.warn(error)
-            return False
-        return True
-
     def _progress_files(self, store_id: str) -> list[tuple[Path, NotesDisk]]:
         name = f"progress-{self._machine}-{store_id}"
         return [(folder / name, disk) for folder, disk in self._progress_disks.items()]
@@ -151,9 +93,3 @@ def _read_if_writable(path: Path) -> bytes:
     """A note that can be neither renewed nor removed may be old, and would speak for an old store."""
     with os.fdopen(os.open(path, os.O_RDWR), "rb") as file:
         return file.read()
-
-
-def _text_of(path: Path) -> str:
-    with suppress(OSError):
-        return path.read_text(errors="replace")
-    return ""

@@ -54,6 +54,7 @@ from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
 from bondchain.runtime.folder_note import DurableFolderNote
+from bondchain.runtime.formatting import FormatReminder
 from bondchain.runtime.hang_alarm import HangAlarm
 from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
@@ -119,6 +120,7 @@ class NodeProcess:
             self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name, machine.data_dir)
         )
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
+        self._format_reminder = FormatReminder(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(
             name=name,
@@ -184,6 +186,8 @@ class NodeProcess:
                 self._add_spare_worker()
                 self._free_memory_if_idle()
                 guests.tick()
+                if not identity.guest and (marks := self._revocations.file.marks) is not None:
+                    self._format_reminder.see(marks)
                 if self._tracer:
                     self._tracer.flush()
                 with self._lock:
@@ -346,7 +350,10 @@ class NodeProcess:
     def _post(self, address: str, message: Message) -> peers.Peer | None:
         """With no memory to encode it, a message is lost, as any may be. A packet's run gives way."""
         if isinstance(message, Report):
-            message = replace(message, revocations=self._revocations.file.digest)
+            marks = (
+                self._revocations.file.marks or ()
+            )  # First, so that the digest covers that folder's lines.
+            message = replace(message, revocations=self._revocations.file.digest, folder_marks=marks)
             self._alarm.see_report(message)
         try:
             return self._peers.post(address, message)

@@ -12,8 +12,10 @@ already goes by what it has heard.
 A node writes its lines only once a swap has named the store that its folder belongs to. A coordinator may
 swap before it has read its store, so it also calls each node with lines that it has yet to tell today's id.
 
-A coordinator's own file may be as old as its store. So until it has heard most machines, no token may change
-tokens or machines. If its folder is plainly a copy, no token counts at all. The operator's key always does.
+A coordinator's own file may be as old as its store, and nothing tells a snapshot of its host from a restart.
+So after every start the tokens *wait*, until it has heard most machines. A bare mount point knows of no
+revocation, so a machine is heard only from a folder whose mark the ledger has, or, if the ledger has none for
+that machine, from a formatted one. service/tokens.py says what a token may do meanwhile.
 """
 
 import hashlib
@@ -37,8 +39,14 @@ from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.leader.commands import Command, Recall, Ticket
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity, Report
-from bondchain.protocol.revocations import holders_revoked, known_facts, machines_shut_out, noted_facts
-from bondchain.runtime.copy_stamp import CopyStamp
+from bondchain.protocol.revocations import (
+    awaited_machines,
+    holders_revoked,
+    known_facts,
+    machines_shut_out,
+    noted_facts,
+)
+from bondchain.runtime.formatting import marks_in
 from bondchain.runtime.net.stream import Stream, Trust, call
 from bondchain.schemas import answers
 from bondchain.schemas.answers import Token
@@ -76,6 +84,8 @@ class LineFile:
     def __init__(self, path: Path, may_write: Callable[[], bool] = lambda: True) -> None:
         self.lines: frozenset[str] = frozenset()
         self.digest = UNREAD
+        # Those of the folder whose lines are among `lines`. None while the file cannot be read.
+        self.marks: tuple[str, ...] | None = None
         self._path, self._may_write = path, may_write
         self._written: frozenset[str] = frozenset()
         self._read_version: tuple[int, ...] | None = None  # Of the file. None if it must be read in any case.
@@ -94,10 +104,11 @@ class LineFile:
             self._changed.wait_for(lambda: self.digest != UNREAD and self.lines <= self._written, WRITE_S)
 
     def _keep_writing(self) -> None:
-        found = self._read_if_changed() or frozenset()
+        marks, found = self._read()
         with self._changed:
-            self._written, self.lines = found, self.lines | found
+            self._written, self.lines = found or frozenset(), self.lines.union(found or ())
             self.digest = digest_of(self.lines)
+            self.marks = marks
             self._changed.notify_all()
         while True:
             with self._changed:
@@ -108,13 +119,23 @@ class LineFile:
                     self._changed.notify_all()
             elif new:
                 time.sleep(WRITE_S)
-            if (now_there := self._read_if_changed()) is not None:
+            marks, now_there = self._read()
+            if now_there is not None:
                 with self._changed:
                     self._written &= now_there  # Whatever else is there may never have been synced.
                     self.add(now_there)
+            self.marks = marks
+
+    def _read(self) -> tuple[tuple[str, ...] | None, frozenset[str] | None]:
+        """The marks come first, or a disk that is just being mounted would vouch for unread lines."""
+        try:
+            return marks_in(self._path.parent), self._read_if_changed()
+        except OSError as error:
+            self._warn(error)
+            return None, None
 
     def _read_if_changed(self) -> frozenset[str] | None:
-        """None if it has not, or cannot be read just now."""
+        """None if it has not."""
         try:
             found = self._path.stat()
             if (version := (found.st_dev, found.st_ino, found.st_size)) == self._read_version:
@@ -122,9 +143,6 @@ class LineFile:
             text = self._path.read_bytes().decode(errors="replace")
         except FileNotFoundError:
             version, text = None, ""
-        except OSError as error:
-            self._warn(error)
-            return None
         self._read_version = version
         return frozenset(filter(None, text.split("\n")))
 
@@ -211,14 +229,12 @@ class Revocations:
         self._told: dict[str, tuple[int, str]] = {}  # By node: its life and our store's id, at the last swap.
         self._file_digest = UNREAD  # When we last took it in.
         self._listen_until_s, self._has_listened = math.inf, False
-        self._heard: frozenset[str] = frozenset()  # The machines whose lines we have seen since our start.
-        self._is_sure = threading.Event()  # Most have been heard, or there was nothing to forget.
-        self._stamp = CopyStamp(path.with_name(f"stamp-of-{path.name}"))
-        self._is_copy: bool | None = None  # Until the stamp has been read.
+        # By machine, the marks of the folders whose lines we have seen since our start.
+        self._marks_heard: dict[str, frozenset[str]] = {}
+        self._awaited: Collection[str] = ()  # The machines that could end the tokens' wait.
+        host.roster.do_tokens_wait = True
         self._threads = ThreadPoolExecutor(PARALLEL_SWAPS, "swap")
         self._under_way: dict[str, Future[None]] = {}  # By node, and "" for the commit.
-        # It has a thread of its own, as its disk may hang.
-        threading.Thread(target=self._look_at_stamp, name="stamp", daemon=True).start()
 
     def keep_swapping(self) -> NoReturn:
         self._listen_until_s = time.monotonic() + LISTEN_S
@@ -249,20 +265,23 @@ class Revocations:
             self._has_listened = has_listened
         return self._has_listened
 
-    def check_tokens_count(self, changes_cluster: bool) -> None:
-        """Raises NotLeader if machines that we have yet to hear may know of a revocation."""
-        if self._is_sure.is_set() or not (changes_cluster or self._is_copy):
-            return
-        what = "its files are a copy, so no token works" if self._is_copy else "no token may do this"
-        raise NotLeader(
-            f"this coordinator may have forgotten a revocation: {what} until it has heard most machines. "
-            "Start them, or use the operator's key, with --config or --dir"
+    def why_tokens_wait(self) -> str:
+        """Empty once most machines have been heard, or if there was nothing to forget."""
+        if not self._host.roster.do_tokens_wait:
+            return ""
+        awaited = sorted(self._awaited)
+        names = ", ".join(awaited[:5]) + (f" and {len(awaited) - 5} more" if awaited[5:] else "")
+        return (
+            "until this coordinator has heard most machines, which may know of a revocation, a token gets "
+            f"only the progress of its own runs. It waits for {names or 'its store'}. Start the machines "
+            "with their disks mounted. If a disk is lost, use the operator's key (--config or --dir) to say "
+            "`bondchain machine gone NAME`, or `machine serve NAME` after `bondchain format` on a new one"
         )
 
     def listen(self) -> None:
         """Before a term begins. A store that has never been used has nothing that could come back."""
         if not self._host.known_ledger.is_used:
-            self._is_sure.set()
+            self._host.roster.do_tokens_wait = False
         while self._host.known_ledger.is_used and not self.has_listened():
             time.sleep(LOOK_SOON_S)
 
@@ -274,20 +293,20 @@ class Revocations:
         while self._reports_that_lack(count) and time.monotonic() < until_s:
             time.sleep(LOOK_SOON_S)
 
-    def _look_at_stamp(self) -> None:
-        self._is_copy = self._stamp.shows_a_copy()
-        if self._is_copy:
-            self._is_sure.wait()  # A restart must not end the doubt.
-        self._stamp.renew()
-
     def _note_who_has_spoken(self) -> None:
-        if not self._is_sure.is_set():
-            seen = (each for each in self._reports() if each.revocations in self._count_by_digest)
-            self._heard = heard = self._heard.union(each.identity.machine for each in seen)
-            knows_ledger = self._host.is_leading or self._host.known_ledger.is_used  # It names the machines.
-            expected = self._expected_machines()
-            if knows_ledger and 2 * len(heard & expected) > len(expected):
-                self._is_sure.set()
+        """End the tokens' wait if it is time."""
+        host = self._host
+        if not host.roster.do_tokens_wait:
+            return
+        for report in self._reports():
+            if report.revocations in self._count_by_digest:
+                before = self._marks_heard.get(name := report.identity.machine, frozenset())
+                self._marks_heard[name] = before.union(report.folder_marks)
+        if host.is_leading or host.known_ledger.is_used:  # Only then does the ledger name the machines.
+            shown = {name: self._marks_heard.get(name, frozenset()) for name in self._expected_machines()}
+            self._awaited = awaited_machines(shown, host.known_ledger.cluster.marks)
+            if not self._awaited:
+                host.roster.do_tokens_wait = False
 
     def _expected_machines(self) -> set[str]:
         config, ledger = self._host.config, self._host.known_ledger
@@ -299,7 +318,7 @@ class Revocations:
 
     def _have_all_spoken(self) -> bool:
         heard = {report.identity.machine for report in self._reports()}
-        is_read = self._file_digest != UNREAD and self._is_copy is not None
+        is_read = self._file_digest != UNREAD
         return is_read and self._expected_machines() <= heard and not self._reports_that_lack(0)
 
     def _reports(self) -> list[Report]:

@@ -121,7 +121,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            noted = disk.note.after_scan(task.note_id, task.expected_mark, found) if task.note_id else ""
             progress = disk.note.progress(task.store_id, keeper_epoch) if task.store_id else None
             return tasks.Scanned(
                 new,
@@ -130,7 +129,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
                 disk.drain_id(),
                 disk.is_nearly_full(),
                 disk.free_bytes(),
-                noted,
                 progress,
             )
         case tasks.RecordDrain(drain_id, known):

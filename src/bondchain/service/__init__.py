@@ -21,6 +21,7 @@
     mending.py     submitting a job again whose files are on no disk
     phases.py      waiting for a run to be confirmed or to end
     tokens.py      who is asking
+    progress.py    what a token sees of its own run while the tokens wait
     store_calls.py the store's keys, for an operator on another host
     plain_http.py  keeping tokens from whoever takes a stopped cluster's port
     metrics.py     figures for Prometheus

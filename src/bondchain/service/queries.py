@@ -43,7 +43,7 @@ from bondchain.runtime.store.store import (
     read_history_page,
     read_ledger,
 )
-from bondchain.schemas.answers import Caller, Event, Events, Share, Summary
+from bondchain.schemas.answers import Caller, Event, Events, Share, Summary, WaitingCaller
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
@@ -437,6 +437,8 @@ def _check_access(ledger: Ledger, caller: Caller, job: str) -> None:
     if (first_run := ledger.runs.get(job)) is None:
         raise NotFound(f"there is no run {job}")
     if not _may_see(caller, first_run):
+        if isinstance(caller, WaitingCaller):  # The token may be an operator's.
+            raise NotLeader(caller.why)
         raise Forbidden(f"run {job} belongs to somebody else")
 
 

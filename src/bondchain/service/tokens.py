@@ -12,6 +12,8 @@ nor coordinators. The ledger counts revocations, orders carry that count, and re
 Some witness is in both of those parts, so a confirmed revocation holds everywhere.
 
 The store itself may be an old copy. So a token is also refused if runtime/revocations.py has heard of it.
+Until that has heard most machines, a token gives only a `WaitingCaller`, who may see the progress of their
+own runs (service/progress.py). The operator's key is not in the store, so it never waits.
 """
 
 import math
@@ -32,7 +34,7 @@ from bondchain.protocol.ledger import Cluster, Ledger, note_key
 from bondchain.protocol.revocations import revocation_of_holder
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
-from bondchain.schemas.answers import TOKEN_ID_LENGTH, Caller, Token, digest_of
+from bondchain.schemas.answers import TOKEN_ID_LENGTH, Caller, Token, WaitingCaller, digest_of
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused, Unauthorised
 from bondchain.system.supervisor import start_thread
 
@@ -122,15 +124,12 @@ class Tokens:
                 ) from None
         known = msgspec.json.decode(raw, type=Token) if raw else None
         revocations = self._process.revocations
+        why_it_waits = revocations.why_tokens_wait()  # First, since news may arrive and end the wait.
         if not known or _PREFIX + digest in revocations.facts or revocations.covers(known):
             raise Unauthorised("the token is wrong, or has been revoked. Ask the operator for a new one")
-        revocations.check_tokens_count(changes_cluster=False)
+        if why_it_waits:
+            return WaitingCaller(known.user, why=why_it_waits)
         return Caller(known.user, known.operator)
-
-    def check_may_change_cluster(self, caller: Caller) -> None:
-        """Such a change would outlast the news that the caller's token was revoked."""
-        if caller is not OPERATOR:
-            self._process.revocations.check_tokens_count(changes_cluster=True)
 
     def session_key(self, token: str) -> str:
         """The token's digest and a new session's id, which only this process can read from it."""

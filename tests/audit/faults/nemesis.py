@@ -39,6 +39,7 @@ class Nemesis:
         """The next fault often follows at once, but a disk is lost only when all has two copies again."""
         if DISK in FAULTS[name][1] or not FAULTS[name][1] & {OVERLAPS} or self.rng.random() < 0.6:
             self.settle(with_copies=DISK in FAULTS[name][1])
+        self.cluster.format_wiped_disks()
         self.cause(name, is_alone=self._is_whole)
         self._is_whole = False
 

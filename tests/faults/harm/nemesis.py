@@ -18,6 +18,7 @@ from pathlib import Path
 
 import psutil
 
+from tests.disks import format_disk
 from tests.faults.caller import Caller
 from tests.faults.cluster import Cluster, countdown, wait_for
 from tests.faults.harm import namespaces
@@ -157,6 +158,8 @@ class Nemesis:
             harmed = {"damages": self._damages, "victims": self._victims}
             self._cluster.record.add("fault", fault=name, began=began, **harmed)
         self.lookout.wait_until_well(before)
+        for machine in self._damages:  # Only now, as the cluster must get well with an unformatted disk too.
+            format_disk(self._cluster.files(machine))
 
     def _any(self, choices: Sequence):
         return self._random.choice(choices)

@@ -177,14 +177,13 @@ def test_the_disks_of_a_newer_run_do_not_say_drained_until_that_run_is_elsewhere
 
 
 @pytest.mark.parametrize("sign", ["the backup expects another folder", "another disk has strays"])
-def test_a_bare_mount_point_is_not_drained_however_long_it_waits(sign, monkeypatch):
-    monkeypatch.setattr("bondchain.protocol.leader.disk_watch.NEW_DISK_AFTER_S", 30.0)
+def test_a_bare_mount_point_is_not_drained_however_long_it_waits(sign):
     with scene(machine_count=3) as cluster:
         disks = put_back_what_lacks_a_run(cluster, "not mounted", knows_holders="expects" in sign)
         if "strays" in sign:
             cluster.machines["m2"].volume.restore(disks["m2"])
         drain(cluster, "m1")
-        command(cluster, Put("note", b"2"))  # A folder that has served for a day is noted with any commit.
+        command(cluster, Put("note", b"2"))  # The ledger learns of folders along with other changes.
         assert "not mounted" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
 
 
@@ -203,12 +202,12 @@ def test_nor_under_a_store_that_is_older_than_the_machine_though_files_are_saved
         cluster.until(lambda: files_of_runs(cluster, "m2"))
         switch_on(cluster, ["m1", "m3"])
         assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
-        declare(cluster, "serving", "m2")
+        cluster.machines["m2"].volume.format()
         assert drain(cluster, "m2").drained
 
 
-@pytest.mark.parametrize("note", ["is lost", "cannot be written"])
-def test_nor_if_that_machines_note(note):
+@pytest.mark.parametrize("lost", ["its own notes", "also the others' newer notes"])
+def test_a_mount_point_is_not_drained_by_an_old_store_whatever_notes_are_lost(lost):
     with scene(machine_count=2) as cluster:
         save(cluster, "done")
         backup, notes = (
@@ -222,8 +221,7 @@ def test_nor_if_that_machines_note(note):
         switch_off(cluster, list(cluster.machines))
         cluster.machines["m2"].volume.restore({})
         cluster.machines["m2"].note = FolderNote("m2")
-        if note == "cannot be written":
-            cluster.machines["m2"].note._write = lambda *_: False
+        if lost != "its own notes":
             for name, old in notes.items():
                 cluster.machines[name].note = old
         put_in_place(cluster, backup)
@@ -232,15 +230,12 @@ def test_nor_if_that_machines_note(note):
         switch_on(cluster, ["m1", "m3"])
         cluster.crash(cluster.leader(), 1.0)
         assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
-        declare(cluster, "serving", "m2")
+        cluster.machines["m2"].volume.format()
         assert drain(cluster, "m2").drained
 
 
-NO_SIGN = pytest.param("none", marks=pytest.mark.xfail(reason="an open bug", raises=Breach, strict=True))
-
-
-@pytest.mark.parametrize("sign", ["comes after another job", NO_SIGN])
-def test_nor_if_its_note_is_lost_and_the_sign_of_the_newer_store(sign):
+@pytest.mark.parametrize("sign", ["comes after another job", "none"])
+def test_a_mount_point_is_not_drained_though_nothing_shows_that_the_store_is_old(sign):
     with scene(machine_count=2) as cluster:
         save(cluster, "done")
         backup = dict(cluster.store.keys)
@@ -263,16 +258,14 @@ def test_nor_if_its_note_is_lost_and_the_sign_of_the_newer_store(sign):
         cluster.until(lambda: ledger_of(cluster).cluster.last_run > 1)
         if sign != "none":
             switch_on(cluster, ["m3"])
-        if drain(cluster, "m2").drained:
-            raise Breach("a bare mount point is not called drained", "m2")
+        assert not drain(cluster, "m2").drained
         assert "not mounted" in listed(cluster, "m2").why_not_drained
-        declare(cluster, "serving", "m2")
+        cluster.machines["m2"].volume.format()
         assert drain(cluster, "m2").drained
 
 
-@pytest.mark.parametrize("remedy", ["the operator's word", "mounting the disk"])
-def test_nor_once_it_has_served_for_a_day(remedy, monkeypatch):
-    monkeypatch.setattr("bondchain.protocol.leader.disk_watch.NEW_DISK_AFTER_S", 10.0)
+@pytest.mark.parametrize("remedy", ["formatting", "mounting the disk"])
+def test_neither_time_nor_machine_serve_makes_a_mount_point_a_disk(remedy):
     with scene(machine_count=3) as cluster:
         save(cluster, "done")
         switch_off(cluster, ["m2"])
@@ -282,14 +275,15 @@ def test_nor_once_it_has_served_for_a_day(remedy, monkeypatch):
         switch_on(cluster, ["m2"])
         cluster.world.run_for(30)
         command(cluster, Put("note", b"2"))
-        assert ledger_of(cluster).cluster.marks["m2"] != mark
+        assert ledger_of(cluster).cluster.marks["m2"] == mark
+        declare(cluster, "serving", "m2")
         assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
         if remedy == "mounting the disk":
             switch_off(cluster, ["m2"])
             volume.restore(disk)
             switch_on(cluster, ["m2"])
         else:
-            declare(cluster, "serving", "m2")
+            volume.format()
         assert drain(cluster, "m2").drained
 
 
@@ -308,15 +302,15 @@ def test_nor_under_a_copy_that_still_has_the_word_that_the_disk_may_be_new(word)
         Story.restart_with(SimpleNamespace(cluster=cluster), backup)
         cluster.world.run_for(10)
         assert "not mounted" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
-        declare(cluster, "serving", "m2")
+        cluster.machines["m2"].volume.format()
         assert drain(cluster, "m2").drained
 
 
 def test_a_restored_store_drains_a_blank_folder_only_at_the_operators_word():
     with scene(machine_count=3) as cluster:
         put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=False, is_restored=True)
-        assert "machine serve" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
-        declare(cluster, "serving", "m1")
+        assert "bondchain format" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
+        cluster.machines["m1"].volume.format()
         assert drain(cluster, "m1").drained
 
 
@@ -335,8 +329,8 @@ def test_a_disk_that_is_mounted_in_the_last_moment_is_not_taken_for_its_mount_po
     with scene(machine_count=3) as cluster:
         disks = put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=True)
         cluster.world.run_for(20)
-        declare(cluster, "serving", "m1")  # The operator takes the mount point for a new disk.
         m1 = cluster.machines["m1"]
+        m1.volume.format()  # The operator takes the mount point for a new disk.
         m1.volume.slowness = 50
         command(cluster, Declare("m1", "draining"))
         cluster.until(lambda: any(isinstance(task, RecordDrain) for task in m1.tasks))
@@ -365,8 +359,8 @@ def test_so_may_a_new_disk_once_the_operator_has_said_that_it_is_new():
     with scene(machine_count=3) as cluster:
         save(cluster, "done")
         cluster.machines["m2"].volume.restore({})
-        assert "machine serve" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
-        declare(cluster, "serving", "m2")
+        assert "bondchain format" in drain(cluster, "m2").why_not_drained and not says_drained(cluster, "m2")
+        cluster.machines["m2"].volume.format()
         assert drain(cluster, "m2").drained
 
 

@@ -40,8 +40,7 @@ def declare(cluster, state, *names):
 def say_that_the_disk_is_new(cluster, name):
     cluster.world.run_for(20)
     assert not listed(cluster, name).drained and not says_drained(cluster, name)
-    command(cluster, Declare(name, "serving"))
-    command(cluster, Declare(name, "draining"))
+    cluster.machines[name].volume.format()
 
 
 def save_on_m1_and_m2(cluster):

@@ -67,6 +67,7 @@ class LeavingFaults(Faults):
             world.tally["disks wiped as they said DRAINED"] += 1
             cluster.power_off(machine)
             machine.volume.restore({})
+            machine.volume.format()
             yield from self._a_while()
             cluster.power_on(machine)
         yield from insist(cluster, Declare(machine.name, "serving"))
@@ -126,6 +127,7 @@ class WipingOperator:
             if DRAINED in machine.volume.entries:
                 cluster.power_off(machine)
                 self.wipe(machine)
+                machine.volume.format()
                 cluster.power_on(machine)
             yield from insist(cluster, Declare(machine.name, "serving"))
         while True:  # A store that is put back may remember any of those drains.

@@ -84,6 +84,8 @@ class Cluster:
     def add_machine(self, arithmetic="usual", guest=False):
         name = f"m{len(self.machines)}"
         self.machines[name] = machine = Machine(name, Volume(self.world, self.written), arithmetic, guest)
+        if not guest:
+            machine.volume.format()
         if self.shape.rack_count:
             machine.rack = f"rack{(len(self.machines) - 1) % self.shape.rack_count}"
         for _ in range(self.shape.nodes_per_machine):

@@ -4,8 +4,8 @@ import errno
 import io
 from dataclasses import dataclass
 
-from bondchain.protocol.files import MARKS, folder_of
-from bondchain.schemas.shards import content_of
+from bondchain.protocol.files import FORMATTED, MARKS, folder_of
+from bondchain.schemas.shards import content_of, name_of_chunks
 
 
 @dataclass(eq=False)
@@ -107,6 +107,10 @@ class Volume:
         if not is_whole:
             self.spoiled.add(content_of(name))
         self.entries[name] = self.synced_entries[name] = Inode(data, synced=True, damaged=not is_whole)
+
+    def format(self):
+        """As `bondchain format` does."""
+        self.copy_in(f"{FORMATTED}/{name_of_chunks([b'formatted'], '.mark')}", b"formatted")
 
     def image(self):
         return {name: Inode(self.entries[name].data, True) for name in self.entries if self.holds(name)}

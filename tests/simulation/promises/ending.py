@@ -88,7 +88,7 @@ def _untaken_chances(cluster):
     well = [each for each in well if each.name not in ledger.cluster.machines]
     if len(well) < cluster.shape.copy_count:
         return
-    # For a day, folders that may be mere mount points count as one machine.
+    # Until they are formatted, folders that may be mere mount points count as one machine.
     unmarked_count = sum(each.volume.may_lack_marks for each in well)
     due_count = min(3, len(well) - max(0, unmarked_count - 1))
     for name, saved in ledger.saved.items():

@@ -1,60 +1,40 @@
-"""Whose a data folder is, and which machines are really one.
+"""Whether a data folder is a disk, whose it is, and which machines are really one.
 
 A folder says so itself, by its *marks*: small files of random bytes, which its file keeper writes and lists.
 
+    identity/formatted/...        the operator has said, with `bondchain format`, that this is a real disk
     identity/store-<id>/...       the store whose runs these are
     identity/machine-<hash>/...   a machine that has used the folder
     identity/fresh-<hash>/...     likewise, but it is written only at need, and is replaced by the next
+
+Nothing in a blank folder tells a new disk from the mount point of a disk that is late. So only a *formatted*
+folder is ever drained, noted in the ledger, or given the store's mark. Any other may still take copies, so
+that an empty disk holds up no run: see leader/disk_watch.py. Earlier releases had no such command. Their
+folders count as formatted if they have the store's mark, and get the other mark from the first new leader.
 
 Two machines that list the same mark share a folder, or one's folder began as a copy of the other's. They
 count as one, and each is asked to write a *fresh* mark and then to scan. In a shared folder the later of the
 two scans finds the other's mark, however slow either is. So they are two as soon as neither lists the other's
 fresh mark. A copy may have been made with those in it, so both are asked again while they count as one.
 
-A folder with the mark of another store is *foreign*, and is left alone. One with no store's mark is new, or
-from an earlier release. It is used, and is marked once it holds runs and the store knows them all.
+A folder with the mark of another store is *foreign*, and is left alone. A formatted one gets the store's
+mark once it holds runs and the store knows them all.
 """
 
+import shlex
 from collections.abc import Sequence
 from functools import lru_cache
 from zlib import crc32
 
 from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import FRESH, MARKS, folder_of, is_sound, store_mark_folder
-from bondchain.protocol.ledger import Cluster, Ledger
+from bondchain.protocol.files import FORMATTED, FRESH, MARKS, folder_of, is_sound, store_mark_folder
+from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import job_number, job_of
 
 
 def machine_mark_folder(name: str) -> str:
     return f"{MARKS}/machine-{crc32(name.encode()):08x}"
-
-
-def expected_mark(name: str, roster: Roster, cluster: Cluster) -> str:
-    """Of the folder that the machine should have. Empty if any will do.
-
-    A store that has never seen the machine may be an old copy, so it goes by the machine's own note. So does
-    one that has the operator's word from an earlier term, as the machine may have had its new disk since.
-    """
-    noted = "" if has_new_word(name, roster, cluster) else roster.machines[name].noted_mark
-    return accepted_mark(name, cluster) or noted
-
-
-def accepted_mark(name: str, cluster: Cluster) -> str:
-    """Time alone does not make a folder the machine's disk."""
-    return cluster.displaced_marks.get(name) or cluster.marks.get(name, "")
-
-
-def has_new_word(name: str, roster: Roster, cluster: Cluster) -> bool:
-    """Has the operator told this term that the machine's disk may be new?"""
-    word = cluster.new_disk_words.get(name)
-    return bool(word and word.startswith(roster.tag))
-
-
-def note_id(name: str, ledger: Ledger) -> str:
-    """Which of its notes the machine is to keep. Each word gets its own, and so admits only one folder."""
-    cluster = ledger.cluster
-    return ledger.store_id + ("" if name in cluster.marks else cluster.new_disk_words.get(name, ""))
 
 
 def fresh_mark_to_write(name: str, roster: Roster) -> str:
@@ -67,9 +47,21 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     """The folders in which the machine should write a mark."""
     if machine.guest or not machine.is_listed:
         return ()
+    if not (machine.is_formatted or machine.marks):
+        if not machine.is_complete:
+            return ()
+        if _is_from_before_marks(name, machine, ledger):
+            return (FORMATTED,)
     is_unclaimed = machine.is_complete and machine.highest_job and not machine.is_stand_in
-    is_ours = ledger.store_id and (machine.stores or (is_unclaimed and _holds_only_ours(machine, ledger)))
-    return _unmarked_folders(name, ledger.store_id if is_ours else "", machine.marks)
+    is_ours = machine.stores or (machine.is_formatted and is_unclaimed and _holds_only_ours(machine, ledger))
+    upgrade = (FORMATTED,) if machine.stores and not machine.has_format_mark else ()
+    return upgrade + _unmarked_folders(name, ledger.store_id if is_ours else "", machine.marks)
+
+
+def _is_from_before_marks(name: str, machine: KnownMachine, ledger: Ledger) -> bool:
+    """Of a folder with no mark at all. Release 0.1 wrote none, and neither did its store note any."""
+    may_be_new = machine.has_been_blank or name in ledger.cluster.marks
+    return not may_be_new and _holds_only_ours(machine, ledger)
 
 
 @lru_cache(4096)  # It is asked for each machine at each tick.
@@ -98,8 +90,29 @@ def why_foreign(roster: Roster) -> str:
     return (
         f"the runs in the data folder of {', '.join(names)} belong to another store, so it is not used. "
         "Stop the cluster, and put back the coordinator's own folder, or give this cluster another data_dir. "
-        f"If that store is lost for good, remove `{MARKS}` from each data folder"
+        f"If that store is lost for good, remove `{MARKS}/store-*` from each data folder"
     )
+
+
+def unformatted_machines(roster: Roster) -> list[str]:
+    """No copy counts on a guest, so its folder needs no mark."""
+    listed = ((name, each) for name, each in roster.machines.items() if each.is_listed and each.is_complete)
+    return sorted(name for name, each in listed if not (each.is_formatted or each.guest))
+
+
+def why_unformatted(machine: KnownMachine) -> str:
+    return (
+        "its data folder is not formatted, as if its disk were not mounted. If the disk is new, run "
+        f"`bondchain format {shlex.quote(machine.data_dir)}` there"
+    )
+
+
+def warning_of_unformatted(roster: Roster) -> str:
+    """Empty if every machine in reach has a formatted folder."""
+    if not (names := unformatted_machines(roster)):
+        return ""
+    others = f". The same goes for {len(names) - 1} more in `bondchain machine list`" if names[1:] else ""
+    return f"{names[0]}: {why_unformatted(roster.machines[names[0]])}{others}"
 
 
 def why_standing_in(roster: Roster) -> str:

@@ -15,11 +15,14 @@ from msgspec import Struct, field
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import (
+    FORMATTED,
     FRESH,
+    LASTING_MARKS,
     MARKS,
     PARTIAL,
     Listing,
     folder_of,
+    is_formatted,
     run_of,
     sharing_key,
     store_mark_folder,
@@ -28,7 +31,6 @@ from bondchain.protocol.messages import Identity, Inventory, ProgressNote, Seque
 from bondchain.protocol.names import job_number
 from bondchain.schemas.guest_names import name_and_groups
 
-MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
 MANY_PLACES = 4  # Such a file is a program on its way to all machines, and each that lacks it asks for it.
 
 
@@ -72,9 +74,11 @@ class KnownMachine(Struct):
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
-    noted_mark: str = ""  # Of the folder that the machine itself remembers, which may be another.
     noted_progress: ProgressNote | None = None  # See progress_notes.py.
     is_foreign: bool = False
+    is_formatted: bool = False
+    has_format_mark: bool = False  # A folder of an earlier release is formatted, and has yet to get it.
+    has_been_blank: bool = False  # It has listed a folder with neither marks nor runs.
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
     stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
@@ -308,13 +312,17 @@ class Machines(dict[str, KnownMachine]):
         machine.fresh_marks = frozenset(name for name in whole if name.startswith(FRESH))
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
-        marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
-        machine.marks, machine.noted_mark = marks, "" if machine.guest else inventory.noted_mark
+        marks = frozenset(name for name in whole if name.startswith(LASTING_MARKS))
+        machine.marks = marks
         machine.noted_progress = inventory.noted_progress
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
+        machine.has_format_mark = FORMATTED in map(folder_of, whole)
+        machine.is_formatted = is_formatted(whole)
+        if inventory.is_complete and not (marks or any(map(job_number, machine.files.runs()))):
+            machine.has_been_blank = True
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
         if before != (machine.marks, machine.fresh_mark, machine.fresh_marks, machine.is_listed):

@@ -64,6 +64,7 @@ class Roster:
         self._obeyed_terms = ObeyedTerms()
         self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
+        self.do_tokens_wait = False  # For most machines to be heard: see runtime/revocations.py.
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.store_machines: tuple[str, ...] = ()  # That of the SQLite file, or of each of etcd's members.
         self.store_hosts: dict[str, str] = {}  # Of those machines, which may never have been heard from.

@@ -4,12 +4,15 @@ A *stand-in* is a folder without the store's mark, on a machine that lacks files
 may be only the mount point of a disk that is late, and that disk will hide whatever is saved there meanwhile.
 So no file may be on stand-ins alone, until the missing files are back or the operator has given them up.
 
-A late disk need not leave any file missing. So the ledger also notes a mark of each machine's folder, and a
-folder without that mark is *unexpected*. It may just as well be a new disk, so it holds nothing up: only
-while an expected folder can take a copy is no file left on unexpected ones alone.
+A late disk need not leave any file missing, but its mount point is not formatted (cluster/disks.py). Such a
+folder may just as well be a new disk, so it holds nothing up: only while a formatted folder can take a copy
+is no file left on unformatted ones alone.
+
+The ledger notes a mark of each machine's formatted folder. After a start, tokens wait for those folders
+(runtime/revocations.py), so one takes the place of another only once that wait is over.
 """
 
-from bondchain.protocol.cluster.disks import expected_mark, has_new_word, why_foreign, why_standing_in
+from bondchain.protocol.cluster.disks import unformatted_machines, why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
@@ -21,7 +24,6 @@ from bondchain.schemas.refusals import Refused
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term. Only a blank store waits for them.
 BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
-NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
 
 
 class DiskWatch:
@@ -30,8 +32,6 @@ class DiskWatch:
         self._founded_by, self._last_job_to_skip = elected.founded_by, elected.last_job_to_skip
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
-        self._unexpected_since_s: dict[str, float] = {}  # By machine.
-        self._was_blank: dict[str, bool] = {}  # By machine, when this term first had its list.
         roster.machines.store_id = elected.ledger.store_id or elected.fresh_id
         self.note_declarations()
 
@@ -45,8 +45,6 @@ class DiskWatch:
     def find_stand_ins(self) -> None:
         for name, machine in self._roster.machines.items():
             is_blank = machine.is_listed and machine.is_complete and not (machine.stores or machine.stranger)
-            if machine.is_listed and machine.is_complete:
-                self._was_blank.setdefault(name, not (machine.stores or machine.highest_job))
             may_be_late = is_blank and self._ledger.copy_counts[name] > 0
             machine.is_stand_in = may_be_late and self._lacks_a_missing_file(name)
             if not may_be_late:
@@ -56,40 +54,31 @@ class DiskWatch:
         self._find_mount_points()
 
     def _find_mount_points(self) -> None:
-        roster, marks, now_s = self._roster, self._ledger.cluster.marks, self._clock.now_s
-        self._unexpected_since_s = unexpected = {
-            name: self._unexpected_since_s.get(name, now_s)
-            for name, machine in roster.machines.items()
-            if machine.is_listed and name in marks and marks[name] not in machine.marks
-        }
+        roster, unformatted = self._roster, set(unformatted_machines(self._roster))
         others = (
-            name for name in roster.machines if name not in unexpected and roster.machines.is_listed(name)
+            name for name in roster.machines if name not in unformatted and roster.machines.is_listed(name)
         )
         has_choice = any(roster.machines.counts(name) and not roster.is_backed_off(name) for name in others)
         for name, machine in roster.machines.items():
-            machine.may_be_mount_point = machine.is_stand_in or (has_choice and name in unexpected)
+            machine.may_be_mount_point = machine.is_stand_in or (has_choice and name in unformatted)
 
-    def note_new_folders(self) -> Changes:
-        """These changes can wait for a commit that is made anyway, as one is before any file is saved."""
-        cluster, now_s, new = self._ledger.cluster, self._clock.now_s, {}
-        first_seen, displaced = {}, {}
+    def note_new_folders(self, only_if_urgent: bool = False) -> Changes:
+        """A machine's first folder can wait for a commit that is made anyway, as one is before any file is
+        saved. One that replaces another is urgent, or after a restart the tokens would wait for the old one.
+        """
+        cluster, new = self._ledger.cluster, {}
         for name, machine in self._roster.machines.items():
-            if machine.guest or not machine.is_listed:
+            is_disk = machine.is_listed and machine.is_formatted and not machine.guest
+            if not is_disk or cluster.marks.get(name) in machine.marks:
                 continue
-            own = max(filter(is_sound, machine.marks), default="")
-            has_lasted = now_s - self._unexpected_since_s.get(name, now_s) > NEW_DISK_AFTER_S
-            if name not in cluster.marks and (first := expected_mark(name, self._roster, cluster) or own):
-                new[name] = first
-                if not has_new_word(name, self._roster, cluster):
-                    first_seen[name] = cluster.last_run * self._was_blank.get(name, not machine.stores)
-            elif own and has_lasted and name in cluster.marks and name not in cluster.machines:
-                new[name], displaced[name] = own, cluster.marks[name]
-        if not new:
+            may_note = name not in cluster.marks or not self._roster.do_tokens_wait
+            if may_note and (own := max(filter(is_sound, machine.marks), default="")):
+                new[name] = own
+        replaced = {cluster.marks[name]: cluster.last_run for name in new if name in cluster.marks}
+        if not (replaced if only_if_urgent else new):
             return {}
         return self._ledger.cluster_with(
-            marks=cluster.marks | new,
-            displaced_marks=displaced | cluster.displaced_marks,
-            first_seen=cluster.first_seen | first_seen,
+            marks=cluster.marks | new, former_marks=cluster.former_marks | replaced
         )
 
     def highest_listed_job(self) -> int:

@@ -7,9 +7,8 @@ of a machine proves anything of its disk. A drain therefore ends in these steps:
     2. each file that the disk lists has been read on two other disks that count (cluster/evacuation.py);
     3. the leader commits an id for the drain, and the file keeper writes it to the file `DRAINED`.
 
-A folder that lacks the expected mark never gets to the third step. That is the mark in the ledger, or else in
-the machine's own note (runtime/folder_note.py). The disk that belongs there may hold what only a newer store
-knows, so only `machine serve` can say that the folder is a new disk.
+A folder that is not formatted never gets to the third step (cluster/disks.py). The disk that belongs there
+may hold what only a newer store knows.
 
 No copy counts on a disk with that file. If the ledger does not know its id, the store is older than the file
 or the disk has moved, and the leader declares the machine `draining`. If the ledger knows the id and the
@@ -28,16 +27,14 @@ from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import expected_mark, has_new_word, machine_mark_folder
+from bondchain.protocol.cluster.disks import why_unformatted
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
-from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import DRAINED, Transfer, folder_of, run_of
+from bondchain.protocol.files import DRAINED, Transfer, run_of
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.protocol.messages import Identity
-from bondchain.protocol.restoration import last_restoration
 from bondchain.schemas.status import HOLDS_THE_STORE, MachineState, MachineStatus
 
 PATIENCE_GRACE_PERIODS = 2  # An obstacle is told of after so long. Repairs begin only after the first.
@@ -48,17 +45,6 @@ IS_OUT_OF_SIGHT = "its disk is out of sight"
 HAS_TOO_FEW_OTHERS = (
     "too few other machines keep files, so nothing new is saved either. Add a machine, or end a drain with "
     "`bondchain machine serve`"
-)
-MAY_NOT_BE_MOUNTED = (
-    "saved files lack a copy, and its data folder is blank or new, as if its disk were not mounted"
-)
-IS_UNEXPECTED = (
-    "its data folder is not the one expected, as if its disk were not mounted. If the disk is new, say so "
-    "with `bondchain machine serve`, and then drain it again"
-)
-IS_UNPROVEN = (
-    "no note shows that it has always had this data folder, so perhaps its disk is not mounted. If it is, "
-    "say so with `bondchain machine serve`, and then drain it again"
 )
 LACKS_A_FILE = (
     "a file that was saved on it is missing, and no machine in reach has a copy. The status of the file's "
@@ -75,11 +61,10 @@ class Drain:
         drain_id: str,
         roster: Roster,
         ledger: Ledger,
-        notes: ProgressNotes,
         may_be_wiped: Callable[[], set[str]],
     ) -> None:
         self._name, self.id, self._roster, self._ledger = name, drain_id, roster, ledger
-        self._notes, self._may_be_wiped = notes, may_be_wiped
+        self._may_be_wiped = may_be_wiped
         self.evacuation: Evacuation | None = None  # While the disk is in sight, and does not say DRAINED.
         self.is_ready = False  # Nothing but the writing of that file is left.
         self._obstacle, self._obstacle_since_s = "", 0.0
@@ -122,42 +107,9 @@ class Drain:
 
     @property
     def why_it_may_hide_files(self) -> str:
-        """Empty unless its folder may be a bare mount point, whose disk may have a copy that is needed.
-
-        A machine that a backup does not know may have lost its own note too. So after a restore, or while
-        there are strays, a folder without the store's mark also needs the operator's word.
-        """
-        machine, cluster = self._roster.machines[self._name], self._ledger.cluster
-        is_expected = expected_mark(self._name, self._roster, cluster) in ("", *machine.marks)
-        if not (machine.guest or machine.drain_id) and self._may_have_had_another_folder():
-            return IS_UNPROVEN
-        if machine.guest or (is_expected and (machine.stores or machine.drain_id)):
-            return ""
-        if is_expected:
-            may_be_a_backup = self._roster.strays.holders or last_restoration(self._ledger)
-            is_a_disk = not may_be_a_backup or self._name in cluster.taken_back
-        else:
-            others = {machine_mark_folder(each) for each in self._roster.machines if each != self._name}
-            their_marks = {mark for name, mark in cluster.marks.items() if name != self._name}
-            is_renamed = any(each in their_marks or folder_of(each) in others for each in machine.marks)
-            is_a_disk = is_renamed or bool(machine.stores and machine.drain_id)
-        if not is_a_disk:
-            return IS_UNEXPECTED
-        return MAY_NOT_BE_MOUNTED if self._a_saved_file_lacks_a_copy() else ""
-
-    def _may_have_had_another_folder(self) -> bool:
-        """Before this store first saw it, and under a newer one.
-
-        Its own note would tell. But it may be unable to keep one, or may have lost it with the store.
-        """
-        name, cluster = self._name, self._ledger.cluster
-        if name in cluster.marks and name not in cluster.first_seen:
-            return False
-        has_no_note = not (
-            self._roster.machines[name].noted_mark or has_new_word(name, self._roster, cluster)
-        )
-        # The sign of that store may come many jobs late, so it does not say which folders came before it.
-        return has_no_note or bool(self._notes.other_disks_through and cluster.first_seen.get(name))
+        """Empty unless its folder may be a bare mount point, whose disk may have a copy that is needed."""
+        machine = self._roster.machines[self._name]
+        return "" if machine.guest or machine.is_formatted else why_unformatted(machine)
 
     def tick(self, evacuation_count: int) -> None:
         self.is_ready = False
@@ -232,9 +184,9 @@ class Drain:
 
 
 class Drains:
-    def __init__(self, roster: Roster, ledger: Ledger, term_name: str, notes: ProgressNotes) -> None:
+    def __init__(self, roster: Roster, ledger: Ledger, term_name: str) -> None:
         """No other term of any store has the same `term_name`, so no two drains get the same id."""
-        self._roster, self._ledger, self._term_name, self._notes = roster, ledger, term_name, notes
+        self._roster, self._ledger, self._term_name = roster, ledger, term_name
         self.by_machine: dict[str, Drain] = {}
         self._count = 0
         # By machine, the file keeper that was told to write DRAINED, until that is listed or it has ended.
@@ -339,4 +291,4 @@ class Drains:
     def _begin(self, name: str) -> Drain:
         self._count += 1
         drain_id = f"{self._term_name}_{self._count}"
-        return Drain(name, drain_id, self._roster, self._ledger, self._notes, self._may_be_wiped)
+        return Drain(name, drain_id, self._roster, self._ledger, self._may_be_wiped)

@@ -12,7 +12,7 @@ from itertools import chain, islice, zip_longest
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import accepted_mark, fresh_mark_to_write, marks_to_write, note_id
+from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write
 from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
@@ -116,12 +116,8 @@ class Dispatcher:
                 continue
             self._sent[name] = now_s, content
             if file_orders:  # These can wait for a heartbeat, as they are only for the machine's notes.
-                mark = accepted_mark(identity.machine, self._ledger.cluster)
-                note = note_id(identity.machine, self._ledger)
                 store_id, progress = self._ledger.store_id, self._notes.to_write(identity.machine)
-                file_orders = replace(
-                    file_orders, note_id=note, expected_mark=mark, store_id=store_id, progress=progress
-                )
+                file_orders = replace(file_orders, store_id=store_id, progress=progress)
             orders = Orders(
                 sequence_number,
                 name,

@@ -9,7 +9,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
+from bondchain.protocol.cluster.disks import (
+    count_apart,
+    unformatted_machines,
+    warning_of_unformatted,
+    why_counted_as_one,
+    why_foreign,
+    why_standing_in,
+    why_unformatted,
+)
 from bondchain.protocol.cluster.losses import is_believed_to_have, missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
@@ -422,7 +430,8 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 pace_of(node.report.timings),
             )
         )
-    disk_errors = roster.backoff.details(Why.READ_HANGS)
+    disk_errors = {name: why_unformatted(roster.machines[name]) for name in unformatted_machines(roster)}
+    disk_errors |= roster.backoff.details(Why.READ_HANGS)
     disk_errors |= roster.backoff.details(Why.HUNG_DISK) | roster.backoff.details(Why.DISK_FAILED)
     foreign = (name for name, machine in roster.machines.items() if machine.is_foreign)
     disk_errors |= dict.fromkeys(foreign, "its data folder belongs to another store")
@@ -471,6 +480,7 @@ def _warnings_of_files(run: Run, saved: Saved, roster: Roster) -> tuple[str, ...
             roster.strays.warning(),
             why_foreign(roster),
             why_standing_in(roster),
+            warning_of_unformatted(roster),
             why_counted_as_one(roster),
         ],
     )

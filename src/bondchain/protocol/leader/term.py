@@ -109,7 +109,7 @@ class Term:
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
-        self.drains = Drains(roster, self.ledger, self.name, self.tidier.deletions.notes)
+        self.drains = Drains(roster, self.ledger, self.name)
         self.departures = Departures(roster, self.ledger)
         self._safekeeping = Safekeeping(roster, self.ledger, self.tidier)
         for job in self.ledger.job_ids():
@@ -227,12 +227,8 @@ class Term:
         self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
         changes = self._obey() if self._roster.store_room.stops_runs else first() or second()
-        if (
-            not changes
-            and self.tidier.deletions.notes.other_disks_through
-            and not self._roster.store_room.stops_runs
-        ):
-            changes = self._disks.note_new_folders()  # At once, as a blank one may be a mount point.
+        if not (changes or self._roster.store_room.stops_runs):
+            changes = self._disks.note_new_folders(only_if_urgent=True)
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.machines.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.

@@ -92,7 +92,7 @@ class FileKeeper:
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._set_aside: set[str] = set()  # Those of them that could not be read.
         self._drain_id = ""  # From the file DRAINED.
-        self._fresh_mark, self._noted_mark = FreshMark(), ""
+        self._fresh_mark = FreshMark()
         self._noted_progress: ProgressNote | None = None
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
@@ -153,7 +153,6 @@ class FileKeeper:
             fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
             summaries=dict(self._summaries),
-            noted_mark=self._noted_mark,
             noted_progress=self._noted_progress,
         )
 
@@ -402,7 +401,7 @@ class FileKeeper:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
         self._fresh_mark.note_scan_start()
         orders = self._orders
-        task = ScanFiles(known, orders.keeper_epoch, orders.note_id, orders.expected_mark, orders.store_id)
+        task = ScanFiles(known, orders.keeper_epoch, orders.store_id)
         self._start_scan(task, SCAN_EVERY_S + len(known) / 1000)
 
     def _start_scan(self, task: Task, rest_s: float) -> None:
@@ -416,9 +415,7 @@ class FileKeeper:
         gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
-        if scanned.noted_mark != self._noted_mark and was_vouched_for:
-            self._announce()
-        self._noted_mark, self._noted_progress = scanned.noted_mark, scanned.noted_progress
+        self._noted_progress = scanned.noted_progress
         self._take_drain_id(scanned.drain_id)
         for name in gone:
             self._remove(name)

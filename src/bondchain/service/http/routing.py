@@ -27,7 +27,7 @@ from starlette.types import ASGIApp
 from bondchain.errors import BadInput
 from bondchain.protocol.leader.commands import Ticket
 from bondchain.runtime.tickets import next_ticket, read_ticket
-from bondchain.schemas.answers import FIRST_TICKET_HEADER, TICKET_HEADER, Caller, Problem
+from bondchain.schemas.answers import FIRST_TICKET_HEADER, TICKET_HEADER, Caller, Problem, WaitingCaller
 from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
 from bondchain.service.http.large_answers import LargeAnswers
 from bondchain.system.shortage import as_json
@@ -50,6 +50,7 @@ class Endpoint:
     refusals: tuple[type[Exception], ...] = ()  # Beyond those that follow from the rest.
     operator_only: bool = False
     any_coordinator: bool = False  # Otherwise only the leader answers, unless the query says `stale`.
+    gives_progress: bool = False  # Otherwise a `WaitingCaller` is only told why it waits.
     large: bool = False  # Its answer may be large, so each caller's requests take turns.
     # Of a large one. While this stays equal for a caller and a run, an answer serves for their next try too.
     version: Callable[[Caller, str], object] | None = None
@@ -120,6 +121,8 @@ class Api:
         else:
             stale = endpoint.any_coordinator or ("stale" in endpoint.hints and "stale" in given)
             caller = await self._authenticate(request, stale)
+            if isinstance(caller, WaitingCaller) and not endpoint.gives_progress:
+                raise NotLeader(caller.why)
             if endpoint.operator_only and not caller.operator:
                 raise Forbidden("only an operator may do this")
             arguments["caller"] = caller

@@ -181,6 +181,8 @@ class Cluster:
         return self.last
 
     def up(self):
+        for name in self.hosts:
+            subprocess.run(["bondchain", "format", self.disk(name) / "files"], capture_output=True)
         self.start(*self.hosts)
         need(
             wait_for(lambda: sum(each["reachable"] for each in self.get("/machines")) == len(self.hosts), 90),
