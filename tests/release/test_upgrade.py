@@ -64,6 +64,7 @@ def test_a_cluster_of_the_first_release_is_taken_over(store: str, tmp_path: Path
     cluster = CLUSTERS[store](BONDCHAIN, tmp_path)
     ada = Researcher(cluster, facts["ada"], facts["runs"])
     cluster.upgrade_keys()
+    folders_with_runs = {each.parents[2] for each in tmp_path.rglob("r*/input/*.program")}
     with cluster:
         assert "the token is wrong" in cluster.say("runs", token=facts["revoked"], code=2)
         assert {each["run"] for each in json.loads(ada.say("runs", "--json"))} == set(ada.runs.values())
@@ -72,6 +73,7 @@ def test_a_cluster_of_the_first_release_is_taken_over(store: str, tmp_path: Path
         check_begun_runs(ada, facts["arithmetic"])
         if store == "sqlite":
             cluster.operate("verify")
+        assert all(any(each.glob("identity/formatted/*.mark")) for each in folders_with_runs)
 
 
 def check_finished_run(ada: Researcher) -> None:

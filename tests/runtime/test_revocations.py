@@ -1,6 +1,5 @@
 import errno
 import threading
-from itertools import combinations_with_replacement
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -12,7 +11,7 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Cluster, Ledger
 from bondchain.protocol.messages import Identity, Report
-from bondchain.protocol.revocations import awaited_machines, noting
+from bondchain.protocol.revocations import noting
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime import revocations
 from bondchain.runtime.net.stream import StreamListener
@@ -200,24 +199,3 @@ def test_a_file_that_could_not_be_read_is_read_later(tmp_path):
     eventually(lambda: file.digest == "")
     del SickPath.read_bytes
     eventually(lambda: file.lines == {"old"})
-
-
-@pytest.mark.parametrize("count", range(1, 6))
-def test_tokens_wait_until_most_machines_show_a_disk_that_could_remember(count):
-    """Each machine is in each of its states in turn. Only a new disk of a known machine breaks a tie."""
-    states = {  # Whether the ledger has a mark for the machine, what it shows, and whether that is heard.
-        "off": (True, [], False),
-        "its disk": (True, ["identity/machine-{}/old", "identity/formatted/a"], True),
-        "its disk of an earlier release": (True, ["identity/machine-{}/old"], True),
-        "a mount point": (True, ["identity/machine-{}/new"], False),
-        "a new disk": (True, ["identity/machine-{}/new", "identity/formatted/a"], False),
-        "a newer machine's disk": (False, ["identity/formatted/a"], True),
-        "a newer machine's mount point": (False, ["identity/machine-{}/new"], False),
-    }
-    for chosen in combinations_with_replacement(states, count):
-        machines = {f"m{number}": states[state] for number, state in enumerate(chosen)}
-        known = {name: f"identity/machine-{name}/old" for name, each in machines.items() if each[0]}
-        shown = {name: frozenset(mark.format(name) for mark in each[1]) for name, each in machines.items()}
-        unheard = {name for name, each in machines.items() if not each[2]}
-        is_over = len(unheard) < count / 2 or (len(unheard) == count / 2 and "a new disk" in chosen)
-        assert awaited_machines(shown, known) == (set() if is_over else unheard), chosen

@@ -83,6 +83,7 @@ def changes_for(keys: Keys, read: Read) -> Changes:
             if raw is not None and (upgrade := _step_for(key)):
                 upgrade(fields := msgpack.decode(raw))
                 changes[key] = msgpack.encode(fields)
+        changes |= _unmarked_jobs({**keys, **changes})  # Before the store's id, which would hide the need.
         changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys)
         changes |= _skipped_numbers({**keys, **changes})
         changes |= {key: None for key in keys if key.startswith(_OLD_DELETIONS_PREFIX)}
@@ -111,6 +112,14 @@ def portions(changes: Changes, old_version: int) -> Iterator[Changes]:
         portion[key] = value
         size_bytes += len(key) + len(value or b"")
     yield portion | always | {Ledger.VERSION_KEY: b"%d" % VERSION}
+
+
+def _unmarked_jobs(keys: Keys) -> Changes:
+    """Before 0.2, a store had no id and a data folder no mark. So only its jobs show that it is a disk."""
+    if keys.get(Ledger.STORE_KEY) or not (raw := keys.get(Ledger.CLUSTER_KEY)):
+        return {}
+    cluster = msgpack.decode(raw)
+    return {Ledger.CLUSTER_KEY: msgpack.encode({"last_unmarked_job": cluster.get("last_run", 0)} | cluster)}
 
 
 def _store_id(keys: Keys) -> Changes:

@@ -334,6 +334,7 @@ class WriteMark(Task):
     """Write a small file of random bytes to this folder. Gives its name."""
 
     folder: str
+    beside: str = ""  # Write nothing if the folder lacks this file.
 
 
 class RecordDrain(Task):

@@ -343,7 +343,13 @@ class Disk:
             raise
         return name
 
-    def mark(self, folder: str) -> str:
+    def mark(self, folder: str, beside: str = "") -> str:
+        """Returns the mark's name. It writes none if the file `beside` is named, and is not here."""
+        if WHOLE_NAME.fullmatch(beside):
+            try:
+                self.open(beside).close()
+            except (FileNotFoundError, Corrupt):
+                return ""
         return self.write(folder, ".mark", lambda file: file.write(secrets.token_hex(16).encode()))
 
     def drain_id(self) -> str:

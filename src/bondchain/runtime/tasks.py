@@ -144,8 +144,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.FetchFile(transfer, is_listed):
             disk.obtain(transfer, is_listed)
             return _summary_of(transfer.name, disk) if transfer.must_summarise else None
-        case tasks.WriteMark(folder):
-            return disk.mark(folder)
+        case tasks.WriteMark(folder, beside):
+            return disk.mark(folder, beside)
         case tasks.DeleteFolder(folder):
             disk.delete(folder)
         case tasks.CheckFiles(names):

@@ -6,6 +6,7 @@ import pytest
 
 from bondchain.protocol.files import FORMATTED, MARKS, is_formatted
 from bondchain.protocol.leader.commands import Declare, Put
+from bondchain.protocol.tasks import WriteMark
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_draining import drain, files_of_runs
 from tests.simulation.files.test_renamed_machines import listed, says_drained
@@ -31,7 +32,7 @@ def test_an_upgrade_formats_the_folders_with_data_and_no_blank_one_whatever_it_i
         for machine in cluster.machines.values():
             without(machine.volume, FORMATTED if release == "0.3" else MARKS)
         cluster.machines["m2"].volume.restore({})
-        no_marks = ledger_of(cluster).cluster_with(marks={}) if release == "0.1" else {}
+        no_marks = ledger_of(cluster).cluster_with(marks={}, last_unmarked_job=1) if release == "0.1" else {}
         put_in_place(cluster, cluster.store.keys | no_marks)
         switch_on(cluster, everybody)
         cluster.until(lambda: files_of_runs(cluster, "m2"))
@@ -49,6 +50,19 @@ def test_an_unformatted_folder_holds_up_no_job_and_status_names_the_command():
         assert ledger_of(cluster).cluster.marks.keys() == {"m0"}
         cluster.machines["m1"].volume.format()
         cluster.until(lambda: not cluster.status().warnings)
+
+
+def test_a_mark_that_was_meant_for_a_disk_is_not_written_once_that_is_unmounted():
+    with scene(machine_count=2) as cluster:
+        m1 = cluster.machines["m1"]
+        m1.volume.slowness = 50
+        cluster.submit()
+        cluster.until(
+            lambda: any(isinstance(each, WriteMark) and "store-" in each.folder for each in m1.tasks)
+        )
+        m1.volume.restore({})
+        cluster.world.run_for(40)
+        assert not is_formatted(m1.volume.entries)
 
 
 def test_a_new_disk_takes_the_old_ones_place_in_the_ledger_but_not_while_tokens_wait():

@@ -47,10 +47,11 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     """The folders in which the machine should write a mark."""
     if machine.guest or not machine.is_listed:
         return ()
-    if not (machine.is_formatted or machine.marks):
+    if not machine.is_formatted and ledger.cluster.last_unmarked_job:
         if not machine.is_complete:
             return ()
-        if _is_from_before_marks(name, machine, ledger):
+        machine.has_been_blank = machine.has_been_blank or not _is_from_before_marks(machine, ledger)
+        if not machine.has_been_blank:
             return (FORMATTED,)
     is_unclaimed = machine.is_complete and machine.highest_job and not machine.is_stand_in
     is_ours = machine.stores or (machine.is_formatted and is_unclaimed and _holds_only_ours(machine, ledger))
@@ -58,10 +59,19 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     return upgrade + _unmarked_folders(name, ledger.store_id if is_ours else "", machine.marks)
 
 
-def _is_from_before_marks(name: str, machine: KnownMachine, ledger: Ledger) -> bool:
-    """Of a folder with no mark at all. Release 0.1 wrote none, and neither did its store note any."""
-    may_be_new = machine.has_been_blank or name in ledger.cluster.marks
-    return not may_be_new and _holds_only_ours(machine, ledger)
+def proof_of_folder(machine: KnownMachine) -> str:
+    """A file of the folder that was listed, as the disk may be unmounted before it obeys. Empty if none."""
+    marks = (name for name in machine.files.of_run(MARKS) if not name.startswith(FRESH))
+    oldest_run = min(filter(job_number, machine.files.runs()), key=job_number, default="")
+    return min(filter(is_sound, marks), default="") or min(
+        filter(is_sound, machine.files.of_run(oldest_run)), default=""
+    )
+
+
+def _is_from_before_marks(machine: KnownMachine, ledger: Ledger) -> bool:
+    """A blank folder gets the machine's mark, and only later copies of such old jobs."""
+    has_old_job = any(0 < job_number(run) <= ledger.cluster.last_unmarked_job for run in machine.files.runs())
+    return not machine.marks and has_old_job and _holds_only_ours(machine, ledger)
 
 
 @lru_cache(4096)  # It is asked for each machine at each tick.

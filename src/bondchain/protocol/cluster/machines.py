@@ -78,7 +78,7 @@ class KnownMachine(Struct):
     is_foreign: bool = False
     is_formatted: bool = False
     has_format_mark: bool = False  # A folder of an earlier release is formatted, and has yet to get it.
-    has_been_blank: bool = False  # It has listed a folder with neither marks nor runs.
+    has_been_blank: bool = False  # It has listed an unformatted folder that no upgrade may format.
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
     stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
@@ -321,8 +321,6 @@ class Machines(dict[str, KnownMachine]):
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.has_format_mark = FORMATTED in map(folder_of, whole)
         machine.is_formatted = is_formatted(whole)
-        if inventory.is_complete and not (marks or any(map(job_number, machine.files.runs()))):
-            machine.has_been_blank = True
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
         if before != (machine.marks, machine.fresh_mark, machine.fresh_marks, machine.is_listed):

@@ -12,7 +12,7 @@ from itertools import chain, islice, zip_longest
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write
+from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write, proof_of_folder
 from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
@@ -159,6 +159,7 @@ class Dispatcher:
             fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
+            marks_beside=proof_of_folder(machine) if marks else "",
             called_off=machine.called_off,
         )
 

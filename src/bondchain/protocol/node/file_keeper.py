@@ -30,6 +30,7 @@ from bondchain.protocol.files import (
     Listing,
     Transfer,
     folder_of,
+    is_formatted,
     is_sound,
     run_of,
     size_of,
@@ -207,7 +208,8 @@ class FileKeeper:
             return  # No copy may arrive meanwhile.
         for folder in self._orders.marks:
             if self._may(folder) and self._lacks_mark(folder):
-                self._start(WriteMark(folder), folder, MARK_AGAIN_S)
+                beside = self._orders.marks_beside if is_formatted([folder]) else ""
+                self._start(WriteMark(folder, beside), folder, MARK_AGAIN_S)
         self._renew_fresh_mark()
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):

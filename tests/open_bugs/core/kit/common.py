@@ -180,9 +180,12 @@ class Cluster:
         wait_for(lambda: self.call("/queue")[0] == 200, 30)
         return self.last
 
-    def up(self):
-        for name in self.hosts:
+    def format(self, *names):
+        for name in names:
             subprocess.run(["bondchain", "format", self.disk(name) / "files"], capture_output=True)
+
+    def up(self):
+        self.format(*self.hosts)
         self.start(*self.hosts)
         need(
             wait_for(lambda: sum(each["reachable"] for each in self.get("/machines")) == len(self.hosts), 90),

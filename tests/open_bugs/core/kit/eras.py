@@ -125,7 +125,7 @@ def faults_of(c, rng, note):
         note("drained", who=names, wiped=wiped, why=[machine(name).why_not_drained for name in names])
         c.kill(*wiped) if wiped else None
         [shutil.rmtree(path) for name in wiped for path in list(c.disk(name).iterdir())]
-        c.start(*wiped), time.sleep(5 * len(wiped))
+        c.format(*wiped), c.start(*wiped), time.sleep(5 * len(wiped))
         wait_for(lambda: not wiped or {each["store"] for each in c.get("/coordinators")} == {"serving"}, 60)
         [operator_of(c).declare(name, "serving") for name in names]
 

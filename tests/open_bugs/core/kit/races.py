@@ -309,7 +309,7 @@ def faults_of(c, rng, note):
         )
         note("drain", who=name, is_drained=is_drained)
         if is_drained:
-            c.kill(name), shutil.rmtree(c.disk(name) / "files"), c.start(name)
+            c.kill(name), shutil.rmtree(c.disk(name) / "files"), c.format(name), c.start(name)
         operator.declare(name, "serving")
 
     def sick():
