@@ -149,6 +149,7 @@ Release 0.3 added these:
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
+| [formatted-disks.md](saving/formatted-disks.md) | A disk is formatted once, and after every start the tokens wait for such disks |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
 | [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
 | [progress-notes.md](saving/progress-notes.md) | Each machine notes the store's last commit, so that a deletion can tell a crash from a restore |

@@ -12,6 +12,6 @@ A first folder needs that word too if its machine has no note on disk, or if it 
 We first recorded a blank folder with the next commit that came anyway. A repair and a change of leader got in between, so such a store now commits it at once.
 A machine that has lost its note, under a copy of which no sign exists, still looks exactly like a new one. Only asking for the word for every machine would cover that. It is a known issue, with [an expected failure](a-late-note-let-a-mount-point-be-drained.md).
 
-**Test.** `test_nor_if_that_machines_note` and `test_nor_once_it_has_served_for_a_day`, in `tests/simulation/files/test_draining.py`.
+**Test.** `test_a_mount_point_is_not_drained_by_an_old_store_whatever_notes_are_lost` and `test_neither_time_nor_machine_serve_makes_a_mount_point_a_disk`, in `tests/simulation/files/test_draining.py`.
 
 **Cost.** One `machine serve` before the drain, in those three cases. The cluster's entry has a few more bytes for each machine.

@@ -6,7 +6,7 @@
 
 **Cause.** The store and the coordinator's own file of revocations were both old, and it waited only 3 s for the machines that remembered.
 
-**Fix.** A coordinator that starts is in doubt until it has seen the revocations of more than half of the machines, its own included (`runtime/revocations.py`).
+**The fix of 0.3.** A coordinator that starts is in doubt until it has seen the revocations of more than half of the machines, its own included (`runtime/revocations.py`).
 Meanwhile no token may change tokens or machines, or prune. If its notes are plainly a copy, no token works at all: a copy of a file has another inode or time of change (`runtime/copy_stamp.py`).
 The operator's key always works, and machines that are declared gone are not counted.
 
@@ -21,5 +21,8 @@ The operator's key always works, and machines that are declared gone are not cou
 **Cost.** While half of the machines have not been heard since a coordinator's start, operators need the key to change access there. `chmod -R` or `chown -R` of the notes passes for a copy.
 Two small files for each coordinator.
 
-**What is left.** After a snapshot, a revoked token can still read and change runs until a machine that remembers is back. So it can after a copy, if most machines were off at its revocation and only those return.
+**The fix of 0.4.** After a snapshot, a revoked token could still read and change runs until a machine that remembers was back. So the first option was taken after all, but for the progress of one's own runs, and the stamp is gone: [tokens wait for known disks](../../saving/formatted-disks.md).
+The test is `test_after_a_snapshot_a_revoked_token_gets_only_the_progress_of_its_own_runs`, which tries every call of the API.
+
+**What is left.** If most machines were off at a revocation and only those return, nobody remembers it.
 Releases 0.1 and 0.2 read no file of revocations, so no code of ours runs after a switch back to them. The guide says to revoke again.

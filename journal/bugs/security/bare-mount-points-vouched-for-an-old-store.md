@@ -6,8 +6,8 @@
 
 **Cause.** A coordinator is in doubt until it has heard most machines, and a machine without a file of revocations counts as heard.
 
-**Fix.** None was tried. To count only folders that have the store's mark would keep a cluster in doubt for good if most of its machines have never held a run's file, as those get no mark.
+**Fix.** [A machine is heard only from a folder that the ledger knows, or a formatted one](../../saving/formatted-disks.md), and the ledger notes no other. To count only folders with the store's mark would have kept a cluster in doubt for good, if most of its machines had never held a run's file.
 
-**Test.** `tests/open_bugs/operating/bare_mount_points_vouch_for_an_old_store.py`, which is expected to fail.
+**Test.** `test_bare_mount_points_end_no_wait_but_their_disks_do_once_mounted` in `tests/service/test_old_store_and_revocations.py`, for machines that the old store knows and for newer ones.
 
-**Cost.** None.
+**Cost.** One command for each new disk.
