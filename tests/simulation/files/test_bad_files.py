@@ -185,11 +185,11 @@ def test_a_damaged_mark_is_written_again_and_then_removed():
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
         cluster.world.run_for(5)
-        assert len(cluster.files("identity/")) == 4  # Of the store and of the machine, on each.
+        assert len(cluster.files("identity/")) == 6  # Of the format, the store and the machine, on each.
         for machine, name in cluster.files("identity/"):
             machine.volume.rot(name)
         cluster.world.run_for(100)
-        assert len(cluster.files("identity/")) == 4 and not cluster.files(".damaged")
+        assert len(cluster.files("identity/")) == 6 and not cluster.files(".damaged")
 
 
 def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():

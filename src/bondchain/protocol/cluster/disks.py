@@ -55,8 +55,8 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
             return (FORMATTED,)
     is_unclaimed = machine.is_complete and machine.highest_job and not machine.is_stand_in
     is_ours = machine.stores or (machine.is_formatted and is_unclaimed and _holds_only_ours(machine, ledger))
-    upgrade = (FORMATTED,) if machine.stores and not machine.has_format_mark else ()
-    return upgrade + _unmarked_folders(name, ledger.store_id if is_ours else "", machine.marks)
+    lacking = (FORMATTED,) if machine.is_formatted and not machine.has_format_mark else ()
+    return lacking + _unmarked_folders(name, ledger.store_id if is_ours else "", machine.marks)
 
 
 def proof_of_folder(machine: KnownMachine) -> str:

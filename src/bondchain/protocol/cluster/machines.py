@@ -23,6 +23,7 @@ from bondchain.protocol.files import (
     Listing,
     folder_of,
     is_formatted,
+    is_sound,
     run_of,
     sharing_key,
     store_mark_folder,
@@ -77,7 +78,7 @@ class KnownMachine(Struct):
     noted_progress: ProgressNote | None = None  # See progress_notes.py.
     is_foreign: bool = False
     is_formatted: bool = False
-    has_format_mark: bool = False  # A folder of an earlier release is formatted, and has yet to get it.
+    has_format_mark: bool = False  # A sound one. A formatted folder of an earlier release has none yet.
     has_been_blank: bool = False  # It has listed an unformatted folder that no upgrade may format.
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
@@ -319,7 +320,7 @@ class Machines(dict[str, KnownMachine]):
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
-        machine.has_format_mark = FORMATTED in map(folder_of, whole)
+        machine.has_format_mark = FORMATTED in map(folder_of, filter(is_sound, whole))
         machine.is_formatted = is_formatted(whole)
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
