@@ -5,7 +5,6 @@ import json
 import os
 import shutil
 import subprocess
-import sys
 from functools import partial
 
 import pytest
@@ -63,14 +62,12 @@ def test_a_folder_whose_name_is_no_utf_8_is_used_or_refused(run, tmp_path):
     assert bondchain(*run, "--dir", tmp_path / NO_UTF_8, **IN_UTF_8).returncode in (0, 2)
 
 
-@open_bug(sys.version_info < (3, 13), reason="Path.resolve raises RuntimeError for it")
 def test_a_loop_of_links_as_the_output_is_refused(run, tmp_path):
     (link := tmp_path / "link").symlink_to(link)
     done = bondchain(*run, "--out", link)
     assert done.returncode == 2 and "cannot write" in done.stderr
 
 
-@open_bug(reason="sys.stdout is None, and is asked whether it is a terminal")
 def test_a_closed_stdout_gives_no_traceback(run, tmp_path):
     closed = ["sh", "-c", '"$@" >&-', "sh", BONDCHAIN, *map(str, run), "--out", tmp_path / "a.json"]
     assert b"Traceback" not in subprocess.run(closed, capture_output=True).stderr

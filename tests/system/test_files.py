@@ -156,3 +156,14 @@ def test_an_output_to_a_redirected_stream_takes_its_place_in_it(tmp_path, stream
     with log.open(mode) as file:
         subprocess.run([sys.executable, "-c", program], check=True, **{stream: file})
     assert log.read_text() == "earlier\n" * (mode == "a") + "before\nthe result\nafter\n"
+
+
+@pytest.mark.parametrize("name", ["/dev/fd/3", "descriptors/3", "/proc/self/fd/3", "//dev/fd/3", "log"])
+def test_an_output_to_any_inherited_descriptor_is_appended_under_any_name(tmp_path, name):
+    (tmp_path / "descriptors").symlink_to("/dev/fd")
+    (log := tmp_path / "log").write_text("earlier\n")
+    program = (
+        f"import pathlib, bondchain.system.files as f; f.write_output(pathlib.Path('{name}'), b'result')"
+    )
+    subprocess.run(["sh", "-c", '"$0" -c "$1" 3>>log', sys.executable, program], check=True, cwd=tmp_path)
+    assert log.read_text() == "earlier\nresult"

@@ -10,4 +10,6 @@
 
 **Test.** `test_an_output_to_a_redirected_stream_takes_its_place_in_it` in `tests/system/test_files.py`. All 8 cases failed before.
 
-**Cost.** None. The file of another descriptor, such as `/dev/fd/3`, is still replaced, as that of any name is.
+**The second fix.** Going by names still emptied a log that was reached as `/dev/fd/3`, or through a link to `/dev/fd`. There is no end to such spellings, so the name no longer counts. If any inherited descriptor writes to the same file, the output goes through that descriptor. The test is `test_an_output_to_any_inherited_descriptor_is_appended_under_any_name`, whose five spellings all failed before.
+
+**Cost.** `--out a.json > a.json` now gives the JSON and then the table, as `--out /dev/stdout` does. It used to lose the table.

@@ -231,7 +231,14 @@ def _only(flag: str, values: list[_Value] | None) -> _Value | None:
 
 def check_writable(path: Path | None) -> None:
     """Better now than after the run."""
-    if path and (path.is_dir() or not os.access(path if path.exists() else path.absolute().parent, os.W_OK)):
+    if path is None:
+        return
+    target = Path(os.path.realpath(path))  # It is still a link only if the links form a loop.
+    if (
+        path.is_dir()
+        or target.is_symlink()
+        or not os.access(path if path.exists() else target.parent, os.W_OK)
+    ):
         raise BadInput(f"{path}: cannot write there.", "name a file in a folder that exists.")
 
 
@@ -261,7 +268,7 @@ class Terminal(Display):
         self._print(result, SHOWN_ROWS if self._out else None)
 
     def _print(self, result: Result, most_rows: int | None) -> None:
-        shares_a_screen = sys.stdout.isatty() and sys.stderr.isatty()
+        shares_a_screen = all(stream and stream.isatty() for stream in (sys.stdout, sys.stderr))
         shown = self._series_lines
         if shares_a_screen and shown and shown == _series_lines(result)[: len(shown)]:
             self.print_points(result)

@@ -72,13 +72,15 @@ def write_output(path: Path, content: bytes) -> None:
     A pipe or a device is written to as it is, and so is a file that cannot be replaced by another.
     """
     try:
-        if stream := _redirected_stream(path):
-            stream.flush()
-            with open(stream.fileno(), "wb", closefd=False) as file:
+        if (descriptor := _inherited_descriptor(path)) is not None:
+            for stream in filter(None, (sys.__stdout__, sys.__stderr__)):
+                if not stream.closed:
+                    stream.flush()
+            with open(descriptor, "wb", closefd=False) as file:
                 file.write(content)
             return
         target = path.resolve()
-        is_replaceable = target.is_file() and os.access(target.parent, os.W_OK) and not _is_a_stream(path)
+        is_replaceable = target.is_file() and os.access(target.parent, os.W_OK)
         if path.exists() and not is_replaceable:
             path.write_bytes(content)
             return
@@ -99,19 +101,17 @@ def write_output(path: Path, content: bytes) -> None:
         ) from None
 
 
-def _is_a_stream(path: Path) -> bool:
-    """Such a name may lead to a regular file, which the shell has opened for us."""
-    if str(path).startswith(("/dev/std", "/dev/fd/", "/proc/")):
-        return True
-    return path.is_symlink() and _is_a_stream(path.parent / path.readlink())
+def _inherited_descriptor(path: Path) -> int | None:
+    """The descriptor through which our parent lets us write to this file, whatever name leads to it.
 
-
-def _redirected_stream(path: Path) -> IO[str] | None:
-    """Stdout or stderr, if the name leads to its file. Opening that anew would empty it."""
-    if path.is_file() and _is_a_stream(path):
-        for stream in filter(None, (sys.__stdout__, sys.__stderr__)):
-            if not stream.closed and os.path.samestat(path.stat(), os.fstat(stream.fileno())):
-                return stream
+    Opening that file anew would empty it. Files that Python opens are not inheritable, and so do not count.
+    """
+    for descriptor in sorted(int(each.name) for each in Path("/proc/self/fd").iterdir()):
+        with suppress(OSError):  # The listing's own descriptor is closed by now.
+            is_for_writing = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
+            is_same_file = path.is_file() and os.path.samestat(path.stat(), os.fstat(descriptor))
+            if is_for_writing and is_same_file and os.get_inheritable(descriptor):
+                return descriptor
     return None
 
 
