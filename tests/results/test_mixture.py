@@ -5,7 +5,6 @@ from qiskit import QuantumCircuit
 from qiskit.quantum_info import DensityMatrix, Kraus, Pauli, SparsePauliOp
 
 import bondchain
-from bondchain.readout.request import parse_observable
 from bondchain.results.mixture import average
 
 
@@ -51,29 +50,14 @@ def test_one_rare_error_may_take_a_projector_from_1_to_0(state):
     if state in ("cat", "cluster"):
         (circuit.cx if state == "cat" else circuit.cz)(range(6), range(1, 7))
     projector = projector_on(circuit)
-    assert allowed_jump(rarely_flipped(circuit, range(7), "Y"), projector) == pytest.approx(1)
+    assert allowed_jump(rarely_flipped(circuit, range(7), "Y"), projector) == pytest.approx(2, rel=0.01)
 
 
 @pytest.mark.parametrize("name", ["n", "S+"])
 def test_so_may_it_change_a_product_among_other_terms(name):
     product = " ".join(f"{name}{qubit}" for qubit in range(10))
     others = " + ".join(f"0.001 {letter}{qubit}" for qubit in range(20) for letter in "XZ")
-    assert 0.99 < allowed_jump(rarely_flipped(QuantumCircuit(20), range(20)), f"{product} + {others}") < 1.5
-
-
-@pytest.mark.parametrize(
-    "terms",
-    [
-        [f"{letter}{left} {letter}{left + 1}" for left in range(11) for letter in "XYZ"],
-        [f"Z{qubit}" for qubit in range(12)],
-        [f"c+{one} c{other}" for one in range(12) for other in range(12)],
-    ],
-    ids=["energy", "magnetisation", "hops"],
-)
-def test_the_strings_of_an_ordinary_sum_still_add_in_squares(terms):
-    text = " + ".join(terms)
-    in_squares = 2 * np.linalg.norm([weight for weight, string in parse_observable(text, 12) if string])
-    assert allowed_jump(rarely_flipped(QuantumCircuit(12), range(12)), text) == pytest.approx(in_squares)
+    assert 0.99 < allowed_jump(rarely_flipped(QuantumCircuit(20), range(20)), f"{product} + {others}") < 2.5
 
 
 def test_shots_that_were_saved_with_a_smaller_unseen_part_keep_their_scatter():
@@ -83,16 +67,23 @@ def test_shots_that_were_saved_with_a_smaller_unseen_part_keep_their_scatter():
     circuit.measure(0, 0)
     circuit.ry(0.1, 0)
     new = bondchain.run(circuit, 2, "p = n0 n1 n2 n3 n4 n5", shots=8, seed=1, progress=False)
-    seen = new.standard_errors["p"] ** 2 - 1 / (8 * 7)
+    seen = new.standard_errors["p"] ** 2 - (63 / 32) ** 2 / (8 * 7)
     old_error = (seen + 4 * 63 / 64**2 / (8 * 7)) ** 0.5
-    old = replace(new, counts_joint_flips=False, standard_errors={"p": old_error})
+    old = replace(new, counts_joint_flips=False, counts_whole_jump=False, standard_errors={"p": old_error})
     assert seen > 0.01
     for mixed in average([old, new]), average([new, old]), average([old, old]):
         assert mixed.standard_errors == pytest.approx(average([new, new]).standard_errors)
 
 
-@pytest.mark.xfail(reason="it allows for a tenth of the jump", raises=AssertionError, strict=True)
 def test_gates_may_spread_one_rare_error_to_every_term_of_a_sum():
     circuit = rarely_flipped(QuantumCircuit(100), range(1))
     circuit.cx(range(99), range(1, 100))
     assert allowed_jump(circuit, " + ".join(f"Z{qubit}" for qubit in range(100))) > 100
+
+
+def test_old_shots_whose_squares_have_underflowed_count_with_the_widest_scatter():
+    circuit = QuantumCircuit(2, 1)
+    circuit.h(0), circuit.measure(0, 0), circuit.ry(0.1, 0)
+    new = bondchain.run(circuit, 2, "p = 1e-200 Z0", shots=64, seed=1, progress=False)
+    old = replace(new, counts_joint_flips=False, counts_whole_jump=False, standard_errors={"p": 0.0})
+    assert 1 <= average([old, new]).errors[0] / average([new, new]).errors[0] < 1.1

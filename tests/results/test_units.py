@@ -48,10 +48,15 @@ def test_standard_errors_scale_with_the_weights(weight):
 
 
 @WEIGHTS
-def test_so_do_those_of_shots_that_release_0_2_has_averaged(weight):
-    old = [replace(run(True, each), counts_joint_flips=False) for each in (1, weight)]
+@pytest.mark.parametrize("release", ["0.2", "0.3"])
+def test_standard_errors_of_old_shots_scale_too_unless_they_may_have_underflowed(weight, release):
+    marks = {"counts_joint_flips": release == "0.3", "counts_whole_jump": False}
+    old = [replace(run(True, each), **marks) for each in (1, weight)]
     plain, scaled = (average([each, each]).errors for each in old)
-    np.testing.assert_allclose(scaled / weight, plain)
+    if release == "0.2" and weight < 1e-150:
+        assert np.all(plain < scaled / weight) and np.all(scaled / weight < 4 * plain)
+    else:
+        np.testing.assert_allclose(scaled / weight, plain)
 
 
 @WEIGHTS

@@ -1,5 +1,7 @@
 # A product of projectors had too small a standard error
 
+The rule below has given way to [the whole jump](a-rare-error-spread-to-a-whole-sum.md).
+
 **How it showed.** Each of ten qubits flipped with a chance of 0.3%, and 40 shots read `n0 n1 ... n9`. Whenever none had a flip, the mean was off by 19 standard errors.
 
 **Found by.** An independent test of fixes, by a model.

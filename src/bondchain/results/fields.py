@@ -371,7 +371,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
     trajectory_count: int = 0
     dynamic_from: int | None = None  # Up to this layer, all trajectories have one state.
-    counts_joint_flips: bool = False  # In the standard errors: see flips.py. Before 0.3 none did.
+    counts_joint_flips: bool = False  # The standard errors are from release 0.3 or later.
+    counts_whole_jump: bool = False  # They allow for the whole jump of flips.py, as they do from 0.4 on.
     standard_errors: dict[str, float] = {}
     plain_correlation_standard_errors: dict[str, Correlations] = {}
     plain_entropy_standard_errors: list[float] = []

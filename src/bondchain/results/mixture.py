@@ -31,6 +31,7 @@ from bondchain.results.result import Floats, Result, Series
 from bondchain.results.units import unit_of
 
 Part = TypeVar("Part", Result, Series)
+_SQUARE_UNDERFLOWS_BELOW = 1e-150  # Release 0.2 squared errors as they were, and so lost the smaller ones.
 
 # Each field that is averaged and has a standard error, with the field that holds the error.
 _ERROR_FIELDS: dict[object, dict[str, str]] = {
@@ -81,12 +82,15 @@ class _Branch(NamedTuple):
         means = _flat([getattr(part, name) for part in parts for name in _ERROR_FIELDS[type(part)]])
         errors = _flat([getattr(part, name) for part in parts for name in _ERROR_FIELDS[type(part)].values()])
         count = result.trajectory_count
-        if count > 1 and result.dynamic_from is not None and not result.counts_joint_flips:
-            # Release 0.2 had a smaller unseen part. To take off today's would take the shots' own scatter.
+        if count > 1 and result.dynamic_from is not None and not result.counts_whole_jump:
+            # Earlier releases had a smaller unseen part. Taking off today's would take the shots' scatter.
             squares, units = _unseen_part(result).beside(errors)
-            lacking = squares - _unseen_part(result, counts_joint_flips=False).beside(errors).squares
+            lacking = squares - _unseen_part(result, is_whole=False).beside(errors).squares
             raised = np.sqrt((errors / units) ** 2 + lacking / (count * (count - 1))) * units
             errors = np.where(lacking, raised, errors)
+            if not result.counts_joint_flips:  # If squares underflowed, take the widest scatter.
+                widest = np.sqrt(squares * (count / 4 + 1) / (count * (count - 1))) * units
+                errors = np.where(errors < _SQUARE_UNDERFLOWS_BELOW, widest, errors)
         return cls(
             count,
             means,
@@ -123,8 +127,8 @@ class _Branch(NamedTuple):
         return np.maximum(squares - unseen.squares * self.has_unseen_part, 0)
 
 
-def _unseen_part(result: Result, counts_joint_flips: bool = True) -> _Unseen:
-    jumps = squared_jumps(result.settings.request.observables, result.qubit_count, counts_joint_flips)
+def _unseen_part(result: Result, is_whole: bool = True) -> _Unseen:
+    jumps = squared_jumps(result.settings.request.observables, result.qubit_count, is_whole)
     of_observables, own_units = np.reshape([jumps[name] for name in result.observables], (-1, 2)).T
     of_tables = [
         4.0 * np.not_equal.outer(table.qubits, table.column_qubits).ravel()
@@ -234,6 +238,7 @@ def _with_means(
         whole,
         trajectory_count=root.shot_count,
         counts_joint_flips=root.has_unseen_part,
+        counts_whole_jump=root.has_unseen_part,
         plain_series=_filled(whole.plain_series, *numbers) if whole.plain_series else None,
         outcomes=dict(sorted(outcomes.items())),
         warnings=[*filter(None, [truncation_warning(whole)]), *other_warnings],
