@@ -245,14 +245,23 @@ def test_so_has_one_that_is_named_afterwards(form):
             gate.definition = body
         return state(after_sx(gate.inverse() if "inverted" in form else gate), flips(["h"]))
 
-    np.testing.assert_allclose(noisy("qft"), noisy("fourier"), atol=1e-12)
+    if "inverted" in form:
+        np.testing.assert_allclose(noisy("qft"), noisy("fourier"), atol=1e-12)
+    else:  # It is just like a QFTGate that was inverted twice.
+        with pytest.raises(bondchain.BadInput, match="does not say whether"):
+            noisy("qft")
 
 
-@pytest.mark.xfail(
-    (2, 4) <= QISKIT_VERSION < (2, 6),
-    reason="these loaders make it just like Qiskit's own inverse, so it gets no noise",
-    raises=AssertionError,
-    strict=True,
+def test_a_library_gate_that_is_inverted_twice_is_refused_only_if_its_parts_have_noise():
+    circuit = after_sx(gates.QFTGate(2).inverse().inverse())
+    with pytest.raises(bondchain.BadInput, match="does not say whether"):
+        state(circuit, flips(["h"]))
+    expected = state(after_sx(gates.QFTGate(2)), flips(["sx"]))
+    np.testing.assert_allclose(state(circuit, flips(["sx"])), expected, atol=1e-12)
+
+
+@pytest.mark.skipif(
+    (2, 4) <= QISKIT_VERSION < (2, 6), reason="these loaders make it equal to Qiskit's own inverse"
 )
 def test_so_has_one_that_is_renamed_inverted_and_loaded_by_the_user_unless_it_is_refused():
     def noisy(name):

@@ -128,9 +128,9 @@ class NoisePlaces:
             operation.definition
         ):
             raise Refusal(
-                f"a QPY file does not say whether `{operation.name}` is your block, whose parts get noise, "
-                "or the inverse of Qiskit's gate, whose parts get none.",
-                "pass the QuantumCircuit itself, or decompose or transpile it before you save it.",
+                f"the circuit does not say whether `{operation.name}` is your block, whose parts get noise, "
+                "or an inverse of Qiskit's gate, whose parts get none.",
+                "decompose or transpile it. In place of a QPY file, the QuantumCircuit itself may do.",
             )
         return not is_librarys
 

@@ -41,16 +41,20 @@ _WITH_LOST_ARGUMENTS = {
 def is_from_library(operation: Any) -> bool | None:
     """Has `inverse()` made it of a gate of the library? None if nothing can tell.
 
-    A second call leaves no sign, so a plain name is the user's, but for gates that users do not write so.
+    A second call leaves no sign. So a plain name may be either, unless `to_gate()` has made the gate, or
+    users do not write it so.
     """
     if type(operation) is not qk.Gate or (body := operation.definition) is None:
         return False
     name = operation.name.removesuffix("_dg")
     if name == operation.name:
         is_unlike_a_block = bool(operation.params) or len(body.qregs) > 1  # `to_gate()` gives one register.
-        return (
-            name in _NOT_WRITTEN_BY_HAND and is_unlike_a_block and _has_librarys_definition(operation, name)
+        if name in _NOT_WRITTEN_BY_HAND:
+            return is_unlike_a_block and _has_librarys_definition(operation, name)
+        may_be = name in _WITH_LOST_ARGUMENTS or (
+            name in _MAKERS and _has_librarys_definition(operation, name)
         )
+        return None if may_be and body.name != name else False  # `to_gate()` gives the definition that name.
     if name in _MAKERS or name in _STANDARD:
         if not _has_librarys_definition(operation, name):
             return False
