@@ -449,7 +449,7 @@ def test_a_pair_that_both_caps_cut_alike_counts_in_full(seed):
     assert try_trap("nested_pairs", seed).error_in_bars < 1
 
 
-def masked_turns() -> QuantumCircuit:
+def masked_turns(sign: int = 1) -> QuantumCircuit:
     """Two pairs fill a bond of 4, which then cuts twelve small turns of qubit 2.
 
     A bond of 2 loses five times as much there, so nothing points to a loss that both caps share.
@@ -459,8 +459,8 @@ def masked_turns() -> QuantumCircuit:
         block.rxx(angle, 2, 3)
         for move in range(moves):
             block.swap([2 - move, 3 + move], [1 - move, 4 + move])
-    for _ in range(12):
-        block.cx(2, 3), block.ry(2e-3, 2), block.rzz(0.01, [1, 3], [2, 4])
+    for number in range(12):
+        block.cx(2, 3), block.ry(2e-3 * sign**number, 2), block.rzz(0.01, [1, 3], [2, 4])
         block.cx(2, 3), block.rzz(0.01, [1, 3], [2, 4])
     block.cx(2, 3)
     return block
@@ -493,12 +493,18 @@ def test_so_does_one_qubit_that_takes_their_parity_with_no_swap(trust):
     assert_not_confident(result, exact, least_error=0.05)
 
 
-@pytest.mark.xfail(reason="it is off by over 300 estimates", raises=AssertionError, strict=True)
-def test_an_estimate_counts_a_shared_loss_that_the_smaller_cap_masks():
-    circuit = masked_turns()
-    circuit.ry(1, 2), circuit.cx(1, 2)
-    result = run(circuit, [2, 4], "Z2")
-    assert abs(result.values[0] - mean(Statevector(circuit), "Z", [2])) < 5 * result.estimated_errors[0]
+def test_the_bar_holds_two_circuits_that_no_estimate_can_tell_apart():
+    """With one sign the turns that are cut add up, and with alternating signs they cancel."""
+    seen, errors = [], []
+    for sign in 1, -1:
+        circuit = masked_turns(sign)
+        circuit.ry(1, 2), circuit.cx(1, 2)
+        result = run(circuit, [2, 4], "Z2")
+        errors.append(abs(result.values[0] - mean(Statevector(circuit), "Z", [2])))
+        assert errors[-1] < result.errors[0]
+        seen.append([[rung.values[0], rung.truncation_error] for rung in result.ladder])
+    np.testing.assert_allclose(*seen, rtol=1e-3)
+    assert errors[0] > 300 * errors[1]
 
 
 def test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state():

@@ -1,6 +1,6 @@
 # A transpiler leaves no trace of what a start needs
 
-**Open.** Suspected by an independent test of the clients, by a model. Both cases repeat.
+**A property of the input, which the porting guide lists.** Suspected by an independent test of the clients, by a model. Both cases repeat.
 
 **How it showed.** A `Sampler` put its start on other qubits of a circuit that was transpiled twice. And an `mcx` that `transpile(basis_gates=...)` had lowered was wrong from a start that had its idle qubits at 1.
 
@@ -10,4 +10,4 @@
 
 A second look made both points exact. A circuit of measurements that was laid out and then transpiled again has no layout and no metadata, and equals one that was written by hand. And with a backend that named a stage of ours, neither `transpile(target=backend.target)` nor `transpile(basis_gates=...)` called that stage. So no fix is possible for those. A call with the backend and a `translation_method` does reach a stage of ours, and [is now refused](another-translation-ignored-a-backends-start.md), unless it replaces that stage too.
 
-**Test.** `second_transpiling_loses_the_layout.py` and `other_ways_to_transpile_ignore_the_start.py` in `tests/open_bugs/connectors/`.
+**Test.** `tests/frontend/test_indistinguishable_inputs.py` shows that each equals a sound circuit, and that Aer gives our counts. It shows the same of an OpenQASM file whose qubits a transpiler has only permuted, and of a served shard of b0c0a14 that its user has renamed. P99 now speaks of shards under their own names.

@@ -30,3 +30,5 @@ Smaller caps share the loss: in the tuned circuit, caps 1 to 4 are all off by 0.
 
 We measured the overlap of successive cuts on a state vector, for the bond that lost most, as a mean weighted by amplitude. Its median is 1.00 in 20 masked turns, and 0.70 in 11 quenches (0.02 to 0.97).
 But it is 1.00 in each of 8 circuits of small steps too, whose estimates hold. So it does not tell the trap from an ordinary run, and would bring the estimates of fine steps near their bars.
+
+**The verdict.** With alternating signs, the same twelve turns cancel. The two circuits then have the same values and discarded weights at both caps, to three digits, while one is off by 2.0e-2 and the other by 5.8e-5. No figure can be tight for one and safe for the other, so this is a limit of any estimate, which the manual states. `test_the_bar_holds_two_circuits_that_no_estimate_can_tell_apart` shows that, and that the bar of 0.025 holds both.
