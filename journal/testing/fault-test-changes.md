@@ -1161,6 +1161,13 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `results/test_moving_cuts.py`, `results/test_shared_errors.py`, `readout/test_stretches.py` | One bar or tolerance, for two to eight; an allowance of 1e-11 | The fixes | Stricter. The removed test was of a warning that is gone, and its successor has one. By reading |
 | `test_weights_far_below_the_rounding_of_the_largest_are_still_told_apart` | It expects no gate in single precision | [Such weights were put out of order](../bugs/gates/single-precision-dropped-a-heavier-state.md) | Right, but it now checks the fallback, and no longer light weights in single precision. By reading |
 
+## Since release 0.3: tests that turned on the processor, or on chance
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | Not yet |
+| `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | Not yet |
+
 ## Tests that failed by chance
 
 | Test | Change | Reason | Independent check |

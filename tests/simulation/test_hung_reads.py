@@ -8,10 +8,17 @@ from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.scripted import scene
 
 
-def let_reads_hang(machine, hangs=True, part=""):
-    for name, inode in machine.volume.entries.items():
-        if part in name:
-            inode.hangs = hangs
+def let_reads_hang(machine, part=""):
+    """Returns a function that lets those reads return, even of files that have been erased meanwhile."""
+    inodes = [inode for name, inode in machine.volume.entries.items() if part in name]
+    for inode in inodes:
+        inode.hangs = True
+
+    def let_reads_return():
+        for inode in inodes:
+            inode.hangs = False
+
+    return let_reads_return
 
 
 def is_named(cluster, machine):
@@ -22,7 +29,7 @@ def test_a_worker_is_named_and_gets_no_sites_until_its_reads_return():
     with scene(machine_count=3, grace_s=10.0) as cluster:
         cluster.submit(depth=2500)
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
-        let_reads_hang(cluster.machines["m1"])
+        let_reads_return = let_reads_hang(cluster.machines["m1"])
         cluster.crash(cluster.processes["n1"])
         cluster.until(lambda: is_named(cluster, "m1"), within_s=30)
         cluster.until(lambda: cluster.run.plan and "n1" not in cluster.run.plan.participants, within_s=30)
@@ -31,8 +38,22 @@ def test_a_worker_is_named_and_gets_no_sites_until_its_reads_return():
             cluster.world.run_for(1)
             assert cluster.run.attempt == attempt and "n1" not in cluster.run.plan.participants
         assert cluster.run.checkpoint_count > count
-        let_reads_hang(cluster.machines["m1"], hangs=False)
+        let_reads_return()
         cluster.until(lambda: "n1" in cluster.run.plan.layout.by_node, within_s=15)
+
+
+def test_a_worker_stays_named_while_a_read_of_an_erased_file_hangs():
+    with scene(machine_count=3, grace_s=10.0) as cluster:
+        save(cluster, "suspended")
+        volume, node = cluster.machines["m1"].volume, cluster.processes["n1"]
+        let_reads_return = let_reads_hang(cluster.machines["m1"], part="/checkpoint-")
+        command(cluster, Retune("r1", held=False))
+        cluster.until(lambda: is_named(cluster, "m1"), within_s=30)
+        cluster.until(lambda: node._hung_reads.keys().isdisjoint(volume.entries.values()))
+        cluster.world.run_for(10)
+        assert is_named(cluster, "m1")
+        let_reads_return()
+        cluster.until(lambda: not is_named(cluster, "m1"), within_s=5)
 
 
 def test_a_leader_lets_another_lead():
@@ -68,9 +89,9 @@ def test_a_read_that_is_only_late_is_held_against_nobody():
     with scene(machine_count=3, grace_s=10.0) as cluster:
         save(cluster, "suspended")
         roster, copies = cluster.leader().core.roster, cluster.saved.copies
-        let_reads_hang(cluster.machines["m1"])
+        let_reads_return = let_reads_hang(cluster.machines["m1"])
         cluster.until(lambda: roster.nodes["n1"].report.hung_read_s > 10)
-        let_reads_hang(cluster.machines["m1"], hangs=False)
+        let_reads_return()
         assert not (roster.is_backed_off("m1") or cluster.status().warnings)
         assert cluster.saved.copies == copies
 

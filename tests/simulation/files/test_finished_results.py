@@ -13,6 +13,7 @@ from bondchain.results import policies
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.refusals import NotLeader, Refused
+from bondchain.schemas.shards import content_of
 from bondchain.service.checkpoints import newest_checkpoint
 from bondchain.service.kept_states import kept_shards
 from tests.simulation.files.test_taking_back import history
@@ -72,6 +73,23 @@ def test_accepting_ends_a_waiting_extension_at_once_and_cancelling_then_takes_no
     for command in ACCEPT, CANCEL:
         at_once.apply(carry_out(command, at_once, 0.0, lambda _: True)[0])
     assert kept_shards(at_once, "r1") == state
+
+
+def test_a_kept_state_is_computed_again_when_it_shares_its_lost_bytes_with_a_lower_rung():
+    with owner_of(climb()) as owner:
+        lower = [shard.file for shard in finish(owner, BY_ESTIMATE)]
+        owner.submit(BY_BARS)
+        owner.cluster.until(lambda: (saved := owner.saved_at(48)) and saved.is_read)
+        top = files_of(owner.saved_at(48).manifests[:1])
+        assert set(map(content_of, lower)) & set(map(content_of, top))
+        owner.lose(lower)
+        digest = owner.result().state_digest
+        owner.cluster.until(lambda: owner.saved_at(48).given_up.manifests)
+        owner.wait_until("done")
+        state = kept_shards(owner.ledger, "r1")
+        assert sorted(site for shard in state for site in shard.sites) == list(range(12))
+        assert all(len(owner.cluster.files(shard.file)) >= 2 for shard in state)
+        assert owner.result().state_digest == digest
 
 
 @pytest.mark.parametrize("way_back", ["both turn up", "it is submitted again"])

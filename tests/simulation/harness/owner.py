@@ -63,12 +63,16 @@ class Owner:
         )
 
     def lose(self, names):
-        """These files go missing, and all machines are wrongly said to be gone."""
+        """These files go missing, and all machines are wrongly said to be gone.
+
+        So do other files with the same bytes, such as another rung's shard of sites that neither cap has cut.
+        """
         contents = set(map(content_of, names))
         self._watcher.harmed.update(run_of(name) for name in names if "/input/" not in name)
         for machine, name in self.cluster.files("r1"):
             if content_of(name) in contents:
                 self._away.append((machine.volume, name, machine.volume.take_away(name)))
+                self._watcher.taken_away.add(name)
         self.cluster.world.run_for(3)
         for machine in self.cluster.machines:
             self.say(Declare(machine, "gone"))
