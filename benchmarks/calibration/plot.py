@@ -9,7 +9,7 @@ from matplotlib.colors import LogNorm
 from matplotlib.figure import Figure
 
 from benchmarks.calibration.scoring import Cases
-from bondchain.report.figures import COLOURS, INK, MUTED, STYLE
+from bondchain.report.drawing import COLOURS, INK, MUTED, STYLE
 
 LIMITS = 1e-7, 1.0
 

@@ -5,7 +5,8 @@ import pytest
 from qiskit import QuantumCircuit
 
 import bondchain
-from bondchain.report.figures import group_observables, plates
+from bondchain.report.families import group_observables
+from bondchain.report.figures import plates
 from tests.circuits import brickwork
 
 

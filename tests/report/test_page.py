@@ -23,6 +23,7 @@ from bondchain.results.assembly import assemble
 from bondchain.results.result import Frame, Origin
 from tests.circuits import brickwork
 from tests.command import BONDCHAIN, bondchain, result_of, workload
+from tests.report.test_figures_against_results import check_figures
 
 FIGURES = {"series", "observables", "caps", "convergence", "correlations"}
 FIGURES |= {"entropies", "spectra", "bonds", "error"}
@@ -90,22 +91,13 @@ def test_runs_of_a_dynamic_circuit_at_two_caps_each_have_their_command(shots, tm
         assert json.loads((tmp_path / "again.json").read_text())["state_digest"] == rung.state_digest
 
 
-def test_the_figures_show_the_results_numbers():
-    result = package.run(brickwork(8, 4), 16, ["X0 Y1", *(f"Z{i}" for i in range(8))], every_layers=1)
-    drawn = {plate.name: plate.figure.axes[0] for plate in plates(result)}
-    mean, single = (line.get_ydata() for line in drawn["series"].lines)
-    assert np.allclose(mean, result.series.values[:, 1:].mean(axis=1))
-    assert np.array_equal(single, result.series.values[:, 0])
-    assert np.array_equal(drawn["observables"].collections[0].get_array(), result.series.values[:, 1:])
-    assert np.array_equal(drawn["bonds"].collections[0].get_array(), result.series.bond_dimensions)
-
-
 def test_a_conserved_quantity_is_a_flat_line():
     circuit = QuantumCircuit(6)
     for left in [0, 2, 4, 1, 3] * 4:
         circuit.rxx(0.7, left, left + 1)
         circuit.ryy(0.7, left, left + 1)
-    first_plate = plates(package.run(circuit, 8, start_bits="010101", every_layers=4))[0]
+    total = " + ".join(f"Z{qubit}" for qubit in range(6))
+    first_plate = plates(package.run(circuit, 8, total, start_bits="010101", every_layers=4))[0]
     assert np.ptp(first_plate.figure.axes[0].get_ylim()) >= 0.1
 
 
@@ -128,18 +120,8 @@ def test_page_and_table_agree_with_the_warning_and_name_the_tolerance(not_conver
 
 
 def test_the_figures_mark_exactly_what_has_not_converged(not_converged):
-    drawn = {plate.name: plate.figure.axes[0] for plate in plates(not_converged)}
-    series, qubits = not_converged.series, [0, 1, 34, 35]
-    (table_bars,) = not_converged.correlation_error_bars.values()
-    for name, across, up, bars in [
-        ("observables", range(48), series.layers, series.errors),
-        ("correlations", qubits, qubits, table_bars),
-    ]:
-        veils = drawn[name].collections[1].get_paths()
-        is_veiled = [[any(veil.contains_point((x, y)) for veil in veils) for x in across] for y in up]
-        assert np.array_equal(is_veiled, np.isnan(bars)) and 0 < np.mean(is_veiled) < 1
-    full_line = next(line for line in drawn["series"].lines if line.get_label().startswith("mean"))
-    assert np.array_equal(np.isnan(full_line.get_ydata()), np.isnan(series.errors).any(axis=1))
+    drawn = check_figures(not_converged)
+    assert "Hatched" in drawn["observables"].caption and "Hatched" in drawn["correlations"].caption
 
 
 def test_no_name_is_obeyed_by_a_shell_or_a_terminal():

@@ -13,7 +13,8 @@ from msgspec.structs import asdict
 
 from bondchain.frontend.options import JOB_OPTIONS, SPEED
 from bondchain.frontend.text_files import can_be_listed
-from bondchain.report.figures import Plate, group_observables
+from bondchain.report.drawing import Plate
+from bondchain.report.families import group_observables
 from bondchain.results import tables
 from bondchain.results.ladder import Climb, choose_ladder
 from bondchain.results.result import Result
