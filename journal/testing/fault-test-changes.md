@@ -1253,3 +1253,8 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_member_that_is_down_counts_although_a_node_of_its_machine_answers`, and the two scripts that wiped a drained coordinator | The test tells the roster that the member is down, where it crashed a node. The scripts are gone | [Drains go by the member's state](../../journal/bugs/operating/a-coordinator-without-its-etcd-counts-as-sound.md) | **Weaker.** The test's assertions are the same, and it fails if the roster ignores a member that is down, or never forgets one. But no test is left of the call in `CoordinatorProcess._tick` that tells the roster, which the scripts covered. It and the new unit test also pass if the time of a member's absence starts anew at each tick, which would make `--wait` hang. Both scripts and their controls pass on this code, and one should come back as a test. Read by a model that did not write the change |
 | `test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit` | The collector is off while it notes calls | [It noted other tests' finalisers](tests-that-fail-by-chance.md#another-tests-garbage) | As strict: the jobs and assertions are the same, and what the run frees by counting references is still noted. Only finalisers of garbage in cycles are not, and the run does not call those. Read by a model that did not write the change, which did not run it |
 | `test_each_tick_tells_the_roster_which_members_are_down_and_their_time_runs_on` | It is new | The reader of the change to drains found no test of that call, or of the time | It fails with either of those two bugs planted. Not read by a second model |
+| The simulator's machines, and the clusters of `tests/faults/`, `tests/audit/`, `tests/service/clusters.py`, `tests/cli/test_machines.py` and `tests/open_bugs/` | Each disk is formatted before its first start. The simulator's operators format a disk that they have drained and wiped. The campaign and the audit format an emptied disk only after that fault is over, so the cluster must still get well with an unformatted one. No seed, limit or workload changed, but the new file shifts the simulator's draws | [Disks are formatted](../saving/formatted-disks.md) | Not yet checked |
+| Nine tests of mount points in `test_draining.py`, and `say_that_the_disk_is_new` in `test_renamed_machines.py` | The operator's word is `format`, where it was `machine serve`, and the refusal must name that command. The expected failure must pass. A folder that has served for long must now stay out of the ledger, also after `machine serve`. The case of a note that cannot be written keeps only its lost notes | The same. The notes of folders and the day are gone | Not yet checked |
+| `test_a_damaged_mark_is_written_again_and_then_removed` | It counts six marks, for four | Each folder has a third, which is damaged too | Not yet checked |
+| `host_put_back` and its tests in `test_old_store_and_revocations.py`, and `bare_mount_points_vouch_for_an_old_store.py` | The scene always hides the stamp, and has two finished runs. Every call of the API must get 503 but the list and the status of one's own runs, where three calls had to. The late disk is one of three. The script became a test, also for machines that the store has never seen | The same. P61 names the exception | Not yet checked |
+| Three tests in `tests/runtime/test_folder_note.py` | They are deleted | So is the note of a folder. `tests/simulation/files/test_formatting.py` holds what it was for | Not yet checked |

@@ -235,6 +235,13 @@ def test_a_reboot_does_not_wait_for_a_checkpoint_that_a_hot_spot_is_far_from():
         assert cluster.run.attempt == 1
 
 
+def test_sites_that_race_ahead_at_the_start_retain_a_layer_near_the_hot_spot():
+    with scene(machine_count=3, gate_s=0.002) as cluster:
+        slowest = start_beside_a_hot_spot(cluster, checkpoint_every_s=1000).slowest
+        retained = cluster.leader().core.roster.nodes["n2"].runs["r1"].retained
+        assert any(slowest < layer <= slowest + 8 for layer in retained)
+
+
 def test_stopping_all_workers_saves_a_layer_that_a_hot_spot_reaches_in_time():
     with scene(machine_count=3, gate_s=0.002) as cluster:
         slowest = start_beside_a_hot_spot(cluster, checkpoint_every_s=1000).slowest

@@ -91,6 +91,8 @@ class RunAhead:
             return
         # A notice may come at any time. Nodes that lack room widen the spacing, at most to the safe one.
         notice_layers = NOTICE_CATCH_UP_S * min(1 / slowest_layer_s, layers_per_s)
+        if not progress.layers_per_s:  # Cheap sites reach the first horizon before a hot spot's pace shows.
+            notice_layers = min(notice_layers, LEAST_LEAD_LAYERS)
         least_every = max(2 * layers_per_s / MOST_RETAINED_PER_S, 1)
         every = _power_of_two_below(max(min(safe_layers, notice_layers), least_every))
         safe_every = _power_of_two_below(max(safe_layers, least_every))
