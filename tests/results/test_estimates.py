@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.quantum_info import Pauli, Statevector
 
 import bondchain
 from benchmarks.calibration.search import try_trap
@@ -115,6 +116,22 @@ def test_small_losses_that_add_up_as_amplitudes_count_so(family):
 )
 def test_no_value_is_far_outside_its_estimate_where_the_caps_tell_little(family, seed):
     assert try_trap(family, seed).error_in_estimates < 5
+
+
+@pytest.mark.parametrize("count", [12, 14])
+def test_larger_caps_narrow_the_estimate_of_an_anneal_on_a_ring(count):
+    circuit = QuantumCircuit(count)
+    circuit.h(range(count))
+    for share in (np.arange(100) + 0.5) / 100:
+        circuit.rx(-0.4 * (1 - share), range(count))
+        circuit.rzz(0.4 * share, range(count), [*range(1, count), 0])
+    right = Statevector(circuit).expectation_value(Pauli("ZZ"), [3, 4]).real
+    results = [run(circuit, [cap, 2 * cap], "Z3 Z4") for cap in (12, 16, 24)]
+    estimates = [result.estimated_errors[0] for result in results]
+    assert estimates == sorted(estimates, reverse=True)
+    for result, estimate in zip(results, estimates, strict=True):
+        error = abs(result.values[0] - right)
+        assert error < estimate < max(1000 * error, 20 * result.drift[0])
 
 
 def test_a_pair_that_both_caps_drop_meets_no_tolerance_by_the_estimates():

@@ -14,7 +14,6 @@ from bondchain.results.light_cones import LightCones
 from bondchain.results.losses import Nearby, largest_between, site_total
 
 ALIKE_EXPONENT = 8  # Both caps have lost *alike* on a bond by this power of the ratio of their weights.
-CLIFF = 0.01  # Below this ratio, the step is due to quite other states than the larger cap has lost.
 _NO_WEIGHT = 1e-60  # Keeps a bond that has lost nothing from dividing by zero.
 
 
@@ -53,15 +52,25 @@ class SharedLosses:
     def direct(self) -> Array:
         """The losses that often do their worst.
 
-        Those are what both caps cut alike on a bond; what swaps can have gathered of the cutoff's losses, or
-        of those below a cliff in the spectrum; and a pair, if a qubit of the string is the same at both caps.
+        Those are what both caps cut alike on a bond; what swaps can have gathered of lone cuts; and a pair,
+        if a qubit of the string is the same at both caps.
         """
         cones = self._cones
         cut_alike = cones.of_one_bond(cones.amplitudes * self._ratios**ALIKE_EXPONENT * ~self._is_below_cap)
-        apart = cones.amplitudes * (self._is_below_cap | (self._ratios < CLIFF))
-        carried = self._crossed_share * cones.worst_of(cones.total(apart))
+        carried = self._crossed_share * cones.worst_of(cones.total(self._of_lone_cuts()))
         one_pair = cones.of_one_bond(np.sqrt(cones.weights) * ~self._is_below_cap)
         return np.asarray(np.max([cut_alike, carried, self._is_unmoved * one_pair], axis=0))
+
+    def _of_lone_cuts(self) -> Array:
+        """By bond: the part of its amplitude that may be a dropped pair.
+
+        A pair is dropped in one cut or a few, whereas ordinary truncation takes a little at every gate. Of n
+        equal cuts, one counts if they are the cutoff's, and 1/n of one if they are the cap's, whose losses
+        the step shows too: see journal/bugs/error-bars/larger-caps-widened-a-routed-estimate.md.
+        """
+        amplitudes = self._cones.amplitudes
+        cut_count = np.maximum(amplitudes**2 / (self._cones.weights + _NO_WEIGHT), 1)
+        return np.asarray(amplitudes / cut_count ** np.where(self._is_below_cap, 1, 2))
 
     def of_one_full_bond(self) -> Array:
         return self._cones.of_one_bond(self._cones.amplitudes * ~self._is_below_cap)
