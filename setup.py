@@ -11,7 +11,7 @@ from setuptools.command.build_ext import build_ext
 
 SAME_BITS_EVERYWHERE = ["-ffp-contract=off"]
 KERNEL = Path("src/bondchain/mps/kernel")
-KERNEL_SOURCES = "module.c", "single.c", "mixed.c", "work.c", "memory.c"  # They include the rest.
+KERNEL_SOURCES = "module.c", "single.c", "work.c", "memory.c"  # They include the rest.
 KERNEL_FLAGS = ["-O3", "-g0", "-fno-math-errno", "-fno-wrapv", "-fvisibility=hidden", "-pthread"]
 KERNEL_BUILDS = {"portable": []}  # One for each instruction set; bondchain.mps.native chooses among them.
 if platform.machine() == "x86_64":

@@ -29,7 +29,6 @@ RIVALS = ("aer", "quimb", "quimb-eig", "tenpy", "tenpy-qr")
 TIGHT = 1e-10  # The cutoff with which the uneven circuits hold their bonds still.
 
 both_precisions = partial(Case, variants=("", "--precision double"))
-both_updates = partial(Case, variants=("--update auto", "--update full"))
 both_shapes = partial(Case, variants=("", "--nodes {cores}"))
 four_nodes = partial(Case, variants=("", "--nodes 4 --threads {quarter}"))
 both_cuts = partial(Case, variants=("", "--no-balance"))
@@ -60,13 +59,13 @@ CASES = {
     "wide/8192": Case("two_charges", 40, 5, 8192, options="--memory 32G", tolerance=1e-3),
     "wide/hubbard-8192": Case("hubbard", 40, 6, 8192, options="--memory 32G"),
     "wide/hubbard-16384": Case("hubbard", 36, 6, 16384, options="--memory 32G"),
-    # Small Trotter steps, with and without warm gates.
-    "steps/64": both_updates("steps", 256, 2000, 64),
-    "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long: add `-- --update auto`.
+    # Small Trotter steps.
+    "steps/64": Case("steps", 256, 2000, 64),
+    "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long.
     "steps/1024": Case("wide_steps", 44, 44, 1024, tolerance=1e-4),
-    "steps/z2": both_updates("steps_z2", 256, 4002, 64),
-    "steps/u1-64": both_updates("steps_u1", 256, 4002, 64),
-    "steps/u1-256": both_updates("steps_u1", 128, 2000, 256),
+    "steps/z2": Case("steps_z2", 256, 4002, 64),
+    "steps/u1-64": Case("steps_u1", 256, 4002, 64),
+    "steps/u1-256": Case("steps_u1", 128, 2000, 256),
     # One node with all the cores, or a node for each.
     "shapes/lab": both_shapes("lab", 512, 400, 64),
     "shapes/hotspot": both_shapes("hotspot", 1500, 160, 256, TIGHT),

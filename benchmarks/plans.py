@@ -118,7 +118,7 @@ JOBS: dict[str, dict[str, tuple[Files, str]]] = {
         "idle": (new("idle", 240, 200), "--max-bond 200 --nodes 2 --threads 2"),
         "moving-spots": (new("moving", 240, 128), "--max-bond 1024 --cutoff 1e-10"),
         "small-steps": (new("steps_z2", 60, 3200), "--max-bond 4096 --cutoff 1e-12"),
-        "warm-steps": (new("steps_u1", 160, 3000), "--max-bond 96 --update auto"),
+        "capped-steps": (new("steps_u1", 160, 3000), "--max-bond 96"),
         "exact-quench": (new("hopping", 50, 32), "--max-bond 65536"),
         "two-charges": (quench("hubbard", 52, 8192, 10, 7), "--max-bond 8192"),
         "dense": (quench("strong", 34, 900, 6, 7), "--max-bond 900"),

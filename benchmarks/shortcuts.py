@@ -35,7 +35,7 @@ from bondchain.reference.loop import run_job
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import policy_for
 
-SHORTCUTS = ("single", "blocks", "stretches", "warm")
+SHORTCUTS = ("single", "blocks", "stretches")
 MOST_ERROR_RATIO = 1.5
 MOST_EXTRA_MISSES = 0.05  # A share of the values.
 ROUNDING = 1e-11  # Errors are not compared below this.
@@ -177,11 +177,10 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
     if case.has_symmetry and "blocks" not in shortcuts:
         program = without_blocks(program)
     precision = "auto" if "single" in shortcuts else "double"
-    update = "auto" if "warm" in shortcuts else "full"
-    truncation = Truncation(case.cap, case.cutoff, precision, update)
+    truncation = Truncation(case.cap, case.cutoff, precision)
     request = Request(tuple(names), exact_readout="stretches" not in shortcuts)
     result, _ = run_job(program, policy_for(Ladder((case.cap // 2, case.cap)), truncation), request)
-    counts = result.counts.single_precision_gates, result.counts.block_gates, result.counts.warm_gates
+    counts = result.counts.single_precision_gates, result.counts.block_gates
     shares = (f"{count / result.gate_count:.0%}" for count in counts)
     return Run(
         np.array([result.observables[name] for name in names]),
@@ -231,7 +230,7 @@ def main() -> None:
     cases = [case for case in cases if not options.only or case.name in options.only]
 
     print(f"Seed {options.seed}\n")
-    headings = "circuit", "qubits", "layers", "cap", "shortcuts", "single", "blocks", "warm", "discarded"
+    headings = "circuit", "qubits", "layers", "cap", "shortcuts", "single", "blocks", "discarded"
     headings += "worst error", "r.m.s. error", "÷ none", "outside bars", "no bar", ""
     print_row(*headings)
     print_row(*["---"] * len(headings))

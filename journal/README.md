@@ -45,7 +45,8 @@ Release 0.3 added these:
 | [vain-tries.md](gate/vain-tries.md) | What failed tries in single precision cost, and why no forecast replaces them |
 | [mixed-precision.md](gate/mixed-precision.md) | Only the light rows, and the light corner of the eigenproblem, in single precision |
 | [compensated-truncation.md](gate/compensated-truncation.md) | Give each state back the weight that a cut took from it, but not by default |
-| [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [no longer the default](bugs/gates/warm-gate-drops-heavy-states.md) |
+| [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [gone](gate/no-warm-gates.md) |
+| [no-warm-gates.md](gate/no-warm-gates.md) | Why warm gates were deleted, and what is left for the states that had them |
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |

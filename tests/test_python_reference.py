@@ -18,7 +18,9 @@ def test_the_page_is_current():
 
 def test_each_option_of_a_job_has_its_row():
     page = SCRIPT["PAGE"].read_text("utf-8")
-    assert [option.name for option in JOB_OPTIONS if f"| `{option.name}` | " not in page] == []
+    assert [
+        option.name for option in JOB_OPTIONS if option.help and f"| `{option.name}` | " not in page
+    ] == []
 
 
 def test_a_public_name_needs_a_docstring(monkeypatch):

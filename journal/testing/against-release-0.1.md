@@ -78,7 +78,7 @@ These runs had warm gates, which now need `--update auto`. Seconds of gates at 2
 | `steps_u1`, 128 × 3,000, cap 64 | U(1) | 1.1, 1.0, 1.0 | 5.9, 5.9, 5.9 | 5.9 | 1.6 | 1.03 |
 | `steps_u1`, 96 × 2,400, cap 256 | U(1) | 10.3, 10.1, 9.9 | 17.6, 16.4, 16.7 | 1.7 | 1.2 | 1.00 |
 
-We aimed for 1.8 with no symmetry, and miss that at the two larger caps. With a symmetry the aim was 1.4. [Warm gates](../../docs/accuracy.md#warm-gates) give the gain in CPU time, and the
+We aimed for 1.8 with no symmetry, and miss that at the two larger caps. With a symmetry the aim was 1.4. [Warm gates](../gate/warm-gates.md) give the gain in CPU time, and the
 rest comes from keeping more cores busy. The two chains at cap 256 are mostly below it, and are too short for 32 cores. Only a quarter of the gates of `wide_steps` are warm, as it begins with strong ones.
 
 Warm gates have [changed since](../gate/warm-gates-mended.md). They take a tenth longer at cap 64. On 12 cores and shorter chains, the gain over 23a2faa was then 1.68, 2.13 and 2.10 at cap 256, and 1.46, 1.57 and 1.67 at cap 1,024.

@@ -76,7 +76,7 @@ time. In the second it ran as one node of 32 threads, which was faster, so **go 
 
 ### Small steps (`steps`)
 
-[Warm gates](../../docs/accuracy.md#warm-gates) make the gates of a whole run so many times as fast as with `--update full`, which is within 4% of 23a2faa on these runs. These are CPU times on one core of the Xeon,
+[Warm gates](../gate/warm-gates.md) make the gates of a whole run so many times as fast as with `--update full`, which is within 4% of 23a2faa on these runs. These are CPU times on one core of the Xeon,
 for three seeds each. The error was 0.8 to 1.15 times as large, which is worth up to 6% of the time.
 
 | | Cap 64, steps of 0.02 | 256, steps of 0.05 | 1,024, after a quench | The aim |

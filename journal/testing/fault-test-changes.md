@@ -1246,3 +1246,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_member_that_is_down_counts_although_a_node_of_its_machine_answers`, and the two scripts that wiped a drained coordinator | The test tells the roster that the member is down, where it crashed a node. The scripts are gone | [Drains go by the member's state](../../journal/bugs/operating/a-coordinator-without-its-etcd-counts-as-sound.md) | **Weaker.** The test's assertions are the same, and it fails if the roster ignores a member that is down, or never forgets one. But no test is left of the call in `CoordinatorProcess._tick` that tells the roster, which the scripts covered. It and the new unit test also pass if the time of a member's absence starts anew at each tick, which would make `--wait` hang. Both scripts and their controls pass on this code, and one should come back as a test. Read by a model that did not write the change |
 | `test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit` | The collector is off while it notes calls | [It noted other tests' finalisers](tests-that-fail-by-chance.md#another-tests-garbage) | As strict: the jobs and assertions are the same, and what the run frees by counting references is still noted. Only finalisers of garbage in cycles are not, and the run does not call those. Read by a model that did not write the change, which did not run it |
 | `test_each_tick_tells_the_roster_which_members_are_down_and_their_time_runs_on` | It is new | The reader of the change to drains found no test of that call, or of the time | It fails with either of those two bugs planted. Not read by a second model |
+| `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |

@@ -5,7 +5,7 @@ for the ones that were not repeated, and for the aims. "Now" means the commit th
 
 **Figures that are neither compared with release 0.2 nor measured at 9710718b, e558c073 or 7829a695 are from before that release's last fixes.** [The journal](cost-of-the-fixes.md) has what those cost:
 
-- [Warm gates](../../docs/accuracy.md#warm-gates) were the default, and now need `--update auto`. Without them, small Trotter steps take about 40% longer.
+- [Warm gates](../gate/warm-gates.md) were the default, and now need `--update auto`. Without them, small Trotter steps take about 40% longer.
 - A gate in single precision now checks its weights. That leaves `lab`'s gates as they were, but sends more of those of Trotter circuits to double precision:
   in small runs, `ising` and `parity` took [up to a third longer](../bugs/gates/single-precision-lost-a-little-more.md).
 - Dynamic circuits take more steps, and a tolerance often takes a larger cap.
@@ -154,7 +154,7 @@ One gate with two charges at **bond 65,536 took 169 s** on 32 threads, with a pe
 
 ### Small Trotter steps
 
-These are seconds of gates with [warm gates](../../docs/accuracy.md#warm-gates), which need `--update auto`. Each cell has three runs at 2e432d9, on 32 virtual cores of an AMD EPYC. Every ⟨Z⟩ was held against the exact answer.
+These are seconds of gates with [warm gates](../gate/warm-gates.md), which need `--update auto`. Each cell has three runs at 2e432d9, on 32 virtual cores of an AMD EPYC. Every ⟨Z⟩ was held against the exact answer.
 
 | Circuit, qubits × layers | Symmetry | Seconds |
 |---|---|---|

@@ -178,7 +178,7 @@ Each point is now the end of a step, or the circuit is refused.
 ## What is slower or wider
 Most of this is the price of the fixes. The times are against `b0c0a14`, and [the journal](../testing/cost-of-the-fixes.md) has the measurements.
 
-- **Small Trotter steps take about 40% longer,** as [warm gates](../../docs/accuracy.md#warm-gates) are no longer the default. `--update auto` turns them on.
+- **Small Trotter steps take about 40% longer,** as [warm gates](../gate/warm-gates.md) are no longer the default. `--update auto` turns them on.
 - **Circuits with steep Schmidt spectra take up to a third longer,** as single precision falls back to double more often. Random circuits take about as long as before.
 - Dynamic circuits take more steps. A long transpiled circuit may lose its blocks, and then runs several times slower. A dense `initialize` has twice as many gates.
 - A busy leader needs about 40% more CPU time, and each commit that saves something costs one more sync.
@@ -230,7 +230,7 @@ Most of this is the price of the fixes. The times are against `b0c0a14`, and [th
   and count the gates (`counts.block_gates`).
 - Blocks [survive](../../docs/symmetry.md) transpiling, singlet, GHZ and cat starts, saved states, and Hubbard by Jordan-Wigner. The result
   names each charge, and warns when a symmetry was lost. `for` loops that do not use their variable compile seven to nine times as fast.
-- With `--update auto`, weak gates are [warm](../../docs/accuracy.md#warm-gates): they start from the old basis, and are quicker.
+- With `--update auto`, weak gates are [warm](../gate/warm-gates.md): they start from the old basis, and are quicker.
 - Gates in single precision are about twice as fast, and their sites take half the room (`counts.single_precision_gates`).
 - A reading works on all stretches of the chain at once, and by blocks. The last one no longer gathers the state on one node.
 - A node's cores form one pool: idle cores help running gates. Threads share

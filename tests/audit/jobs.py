@@ -15,7 +15,6 @@ import numpy as np
 
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 QASM2, QASM3 = 'OPENQASM 2.0;\ninclude "qelib1.inc";', 'OPENQASM 3.0;\ninclude "stdgates.inc";'
-WARM = "hot spots", "continued"  # Their gates are weak. Other jobs allow warm gates in every other seed.
 FLAGS = {"observables": "observe", "spectra": "spectrum", "amplitudes": "amplitude"}
 FLAGS |= {"density_matrices": "density_matrix", "charge_distributions": "charge_distribution"}
 
@@ -27,7 +26,6 @@ class Job:
     caps: tuple[int, ...]
     request: dict = field(default_factory=dict)
     cutoff: float = 1e-14
-    update: str = "full"  # With "auto", weak gates may be warm.
     rule: str = "plain"  # Of truncation.
     precision: str = "auto"
     tolerance: float | None = None
@@ -47,7 +45,7 @@ class Job:
     def options(self, is_for_cluster: bool = False) -> list[str]:
         """For `reference` and `submit`."""
         words = [*map(str, self.circuits), "--max-bond=" + ",".join(map(str, self.caps))]
-        others = {"cutoff": self.cutoff, "update": self.update, "tolerance": self.tolerance}
+        others = {"cutoff": self.cutoff, "tolerance": self.tolerance}
         others |= {"noise": self.noise, "parameters": self.parameters, "start_state": self.start}
         others |= {
             "truncation": self.rule,
@@ -66,7 +64,7 @@ class Job:
 
     def form(self, key: str, name: str, tuning: dict) -> list[tuple[str, bytes]]:
         """The parts of `POST /runs`, as docs/api.md tells of them."""
-        truncation = {"max_bond": self.caps[-1], "cutoff": self.cutoff, "update": self.update}
+        truncation = {"max_bond": self.caps[-1], "cutoff": self.cutoff}
         settings = {
             "key": key,
             "name": name,
@@ -170,7 +168,7 @@ def kicked(rng: Random, qubits: int, steps: int, kick: str = "", head: str = "")
 
 
 def heisenberg(rng: Random, qubits: int, layers: int, step: float) -> Iterator[str]:
-    """It conserves a charge, so it goes by blocks. Small steps are warm gates."""
+    """It conserves a charge, so it goes by blocks."""
     turn = "rx(pi/2) a; rx(pi/2) b; rzz(t) a,b; rx(-pi/2) a; rx(-pi/2) b;"
     yield f"{QASM2}\ngate hop(t) a,b {{ rxx(t) a,b; {turn} rzz({rng.uniform(0.4, 1)}*t) a,b; }}"
     yield f"qreg q[{qubits}];"
@@ -257,8 +255,7 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
         return path
 
     def make(kind: str, circuits: list[Iterator[str]], *caps: int, **fields: object) -> Job:
-        update = "auto" if kind in WARM else Random(f"{seed} {kind}").choice(["full", "auto"])
-        return Job(kind, tuple(map(save, circuits)), caps, update=update, **fields)
+        return Job(kind, tuple(map(save, circuits)), caps, **fields)
 
     def add(*arguments: object, **fields: object) -> Job:
         job = make(*arguments, **fields)

@@ -42,7 +42,7 @@ class Caller:
         submission = {
             "key": key,
             "name": key,
-            "truncation": {"max_bond": job.max_bond, "cutoff": 1e-14, "update": job.truncation.update},
+            "truncation": {"max_bond": job.max_bond, "cutoff": 1e-14},
             "request": {"every_layers": job.every_layers, "seed": seed, "shots": job.shots},
             "tuning": tuning,
         }

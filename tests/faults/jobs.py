@@ -45,8 +45,7 @@ class Job(NamedTuple):
 
     @property
     def truncation(self) -> Truncation:
-        """With warm gates, whose counters must survive a fault too."""
-        return Truncation(self.max_bond, 1e-14, update="auto")
+        return Truncation(self.max_bond, 1e-14)
 
     @property
     def is_in_batches(self) -> bool:
@@ -179,7 +178,7 @@ def digest_until(job: Job, gate_index: int) -> str:
     with tempfile.TemporaryDirectory() as scratch:
         source, out = Path(scratch) / "circuit.qasm", Path(scratch) / "result.json"
         source.write_bytes(job.source())
-        options = [f"--max-bond={job.max_bond}", "--update=auto", f"--until={gate_index}", f"--out={out}"]
+        options = [f"--max-bond={job.max_bond}", f"--until={gate_index}", f"--out={out}"]
         options += [f"--every-layers={job.every_layers}"] * (job.every_layers is not None)
         options += [f"--seed={job.seed}"] * job.is_trajectory
         subprocess.run([*BONDCHAIN, "reference", source, *options], check=True, capture_output=True)

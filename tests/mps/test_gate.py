@@ -30,7 +30,7 @@ SPECTRA = {
 
 
 def assert_truncated_as_by_svd(left, right, matrix, truncation, threads=1):
-    truncation = replace(truncation, precision="double", update="full")
+    truncation = replace(truncation, precision="double")
     new_left, new_right = apply_gate(left, right, matrix, 0, truncation, threads)
     a, b, kept = len(left.schmidt), right.tensor.shape[2], len(new_right.schmidt)
     pair = matrix @ np.tensordot(left.tensor, right.tensor, 1).reshape(a, 4, b) * left.schmidt[:, None, None]

@@ -1,6 +1,6 @@
 """A gate claims what it touches, needs little beyond its new sites, and keeps its bits with less."""
 
-from functools import cache, partial
+from functools import partial
 
 import numpy as np
 import pytest
@@ -13,20 +13,12 @@ from bondchain.mps.memory import SITES_PER_GATE, WIDEST_UNPLANNED, any_gate_byte
 from bondchain.system.claims import granting
 from tests.mps.dynamic.chains import MEASURE, Chain, on_left, on_right
 from tests.mps.oracles import program_of
-from tests.mps.pairs import bits, dense_site, knob_set_to, noise, random_gate
+from tests.mps.pairs import bits, knob_set_to, random_gate
 from tests.mps.symmetries import charged_gate
 from tests.peaks import ROUNDING_BYTES, UNCOUNTED_BYTES, measuring, peak_of
 
 U1 = (9, 80, 290, 470, 520, 380, 170, 30)
 MANY = tuple(np.round(90 * np.exp(-(np.linspace(-1.5, 1.5, 100) ** 2))).astype(int).tolist())
-
-
-@cache
-def weak_gate(bond):
-    """Its middle bond's weights fade, so that a warm split stands."""
-    rng, fading = np.random.default_rng(0), np.cumprod(np.full(bond, 1 - 4 / bond))
-    left = dense_site(0, noise(rng, bond, 2, bond) * fading, np.ones(bond))
-    return left, dense_site(1, noise(rng, bond, 2, bond), np.ones(bond)), np.eye(4) + 1e-5 * noise(rng, 4, 4)
 
 
 GATES = {
@@ -81,17 +73,6 @@ def test_the_slack_of_these_tests_is_what_a_gate_with_next_to_no_entries_claims(
 @measuring
 def test_a_gate_far_below_the_cap_claims_what_it_touches():
     peak_of(applying(random_gate(500, 4, 500), Truncation(4096), 1)).assert_close()
-
-
-@pytest.mark.parametrize("threads", [1, 3])
-@measuring
-def test_a_warm_gate_claims_what_it_touches(threads):
-    apply = applying(weak_gate(700), Truncation(700, precision="double", update="auto"), threads)
-    peaks = peak_of(apply), peak_of(apply, is_short=True)
-    for peak in peaks:
-        peak.assert_close()
-        assert peak.result[1].warm_gates == 1
-    assert bits(peaks[0].result) == bits(peaks[1].result)
 
 
 @pytest.mark.parametrize("name", ["dense", "U(1)"])

@@ -35,39 +35,16 @@ def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0, pre
     return outcome((left, right, matrix), cap, cutoff, precision)
 
 
-def warm_gate(bond, cap, cutoff=1e-14):
-    """The middle bond's weights fade, and the gate is the identity but for a little."""
-    fading = np.cumprod(np.full(bond, 1 - 4 / bond))
-    left = dense_site(0, noise(bond, 2, bond, seed=1) * fading, np.ones(bond))
-    right = dense_site(1, noise(bond, 2, bond, seed=2), np.ones(bond))
-    return outcome(
-        (left, right, np.eye(4) + 1e-4 * noise(4, 4)),
-        cap,
-        cutoff,
-        update="auto",
-    )
-
-
-def graded_warm_gate(bond):
-    """The outer bond's weights fade too, so that most rows of the pair are light."""
-    fading = np.cumprod(np.full(bond, 1 - 8 / bond))
-    left = dense_site(0, noise(bond, 2, bond, seed=1) * fading, fading)
-    right = dense_site(1, noise(bond, 2, bond, seed=2) * fading, fading)
-    matrix = np.diag(1 + 0.01j * np.array([1, -1, -1, 1])) / np.sqrt(1.0001)
-    return outcome((left, right, matrix), 2 * bond, 1e-9, precision="auto", update="auto")
-
-
 def compensated(sizes, cap, modulus=99, precision="double"):
     return outcome(charged_gate(sizes, modulus), cap, precision=precision, rule="compensated")
 
 
-def outcome(gate, cap, cutoff=1e-14, precision="double", update="full", rule="plain"):
+def outcome(gate, cap, cutoff=1e-14, precision="double", rule="plain"):
     left, right, matrix = gate
     right = replace(right, discarded=1.0) if precision == "auto" else right
-    truncation = Truncation(cap, cutoff, precision, update, rule)
+    truncation = Truncation(cap, cutoff, precision, rule=rule)
     left, right = apply_gate(left, right, matrix, 0, truncation, threads=2)
-    assert right.warm_gates == (update == "auto")
-    assert right.single_precision_gates == (precision == "auto" and update == "full")
+    assert right.single_precision_gates == (precision == "auto")
     errors = np.array([right.discarded, right.discarded_amplitude])  # The log is the C library's.
     return left.tensor.dense(), right.tensor.dense(), right.schmidt, errors
 
@@ -102,10 +79,6 @@ ROUTES = {
     "single: a wide band": partial(one_gate, 1130, 370, 1503, cap=100, precision="auto"),
     "single: U(1)": lambda: outcome(charged_gate((1, 9, 60, 131, 90, 20, 2)), cap=300, precision="auto"),
     "single: Z2": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357, precision="auto"),
-    "warm: at the cap": partial(warm_gate, 41, cap=41),
-    "warm: with spare vectors": partial(warm_gate, 70, cap=100, cutoff=1e-6),
-    "warm: on threads": partial(warm_gate, 300, cap=300),
-    "warm: light rows in single": partial(graded_warm_gate, 150),
     "compensated: tiny blocks": partial(compensated, (1, 2, 3, 1), cap=7),
     "compensated: Z2": partial(compensated, (180, 177), cap=357, modulus=2),
     "compensated: U(1), in single": partial(compensated, (1, 9, 60, 131, 90, 20, 2), 300, precision="auto"),

@@ -21,7 +21,6 @@ SHORTCUTS = {
     "cutoff": Truncation(64, precision="double"),
     "stretches": Truncation(8, precision="double"),
     "single": Truncation(32),
-    "warm": Truncation(32, update="auto"),
 }
 
 
@@ -50,7 +49,6 @@ def test_a_state_is_within_what_was_counted_and_is_read_as_it_is(shortcut, power
     names = tuple(f"{p}{q}{more}" for q in range(QUBITS - 1) for p in "XYZ" for more in ("", f" Z{q + 1}"))
     result, sites = run_reference(program, SHORTCUTS[shortcut], Request(names))
     assert shortcut != "single" or result.counts.single_precision_gates
-    assert shortcut != "warm" or power < 4 or result.counts.warm_gates
 
     held = dense(sites)
     overlap = np.vdot(exact, held)

@@ -12,6 +12,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tensor import BlockTensor
+from bondchain.readout.request import Request
 from bondchain.reference import state
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import (
@@ -21,7 +22,7 @@ from bondchain.reference.state import (
     save_state,
     stream_state,
 )
-from tests.mps.oracles import brickwork, program_of
+from tests.mps.oracles import brickwork, dense, program_of
 
 GATES = brickwork(8, 12)
 SITES = run_reference(program_of(8, [gate for gate in GATES if gate[0] < 6]), Truncation(4))[1]
@@ -169,3 +170,16 @@ def test_damage_is_refused_or_harmless():
                 site.tensor.data.tobytes() for site in SITES
             ]
     assert refused > 1000
+
+
+def test_a_run_that_is_continued_makes_the_choices_of_an_unbroken_one(tmp_path):
+    truncation, gates = Truncation(32), brickwork(12, 24, 0)
+    unbroken = run_reference(program_of(12, gates), truncation, Request())[1]
+    assert any(site.single_precision_gates for site in unbroken)
+    sites = None
+    for first, stop in (0, 10), (10, 16), (16, 24):
+        part = [(layer - first, *rest) for layer, *rest in gates if first <= layer < stop]
+        sites = run_reference(program_of(12, part), truncation, Request(), start=sites)[1]
+        save_state(tmp_path / str(stop), sites)
+        sites = load_state(tmp_path / str(stop))
+    assert abs(dense(sites) - dense(unbroken)).max() < 1e-12

@@ -139,7 +139,7 @@ def test_another_circuit_or_other_settings_are_still_refused(release, tmp_path):
 def test_a_folder_that_has_saved_nothing_is_computed_as_a_new_one(release, tmp_path):
     folder = OldFolder(release, "waiting", tmp_path)
     new = folder.run()
-    expected = folder.reference("--update", new["settings"]["update"])
+    expected = folder.reference()
     assert (new["state_digest"], new["arithmetic"]) == (expected["state_digest"], expected["arithmetic"])
     assert not new["arithmetic_changes"]
 

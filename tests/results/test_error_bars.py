@@ -217,13 +217,3 @@ def test_a_value_that_has_not_converged_never_gets_its_bar_back():
     circuit, _ = weak_link(40, 300, 0.08)
     withheld = np.isnan(run(circuit, 8, every_layers=20).series.errors)
     assert withheld.any() and np.array_equal(withheld, np.maximum.accumulate(withheld))
-
-
-def test_warm_gates_are_not_mistaken_for_a_lost_branch():
-    """They leave a bond's Schmidt values slightly off its true weights, though nothing has been discarded."""
-    circuit = QuantumCircuit(40)
-    circuit.x(range(0, 40, 2))
-    hopping(circuit, 60, np.full(40, 0.04))
-    warm, full = run(circuit, 64, update="auto"), run(circuit, 64, update="full")
-    assert warm.counts.warm_gates > 0
-    assert np.median(warm.errors) < 3 * np.median(full.errors)

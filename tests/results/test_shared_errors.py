@@ -47,13 +47,12 @@ def cat_with_a_patch(qubits: int, patch: int) -> QuantumCircuit:
     return circuit
 
 
-@pytest.mark.parametrize("update", ["full", "auto"])
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["lost on the left", "lost on the right"])
-def test_a_branch_that_is_lost_far_away_is_known_after_gates_have_erased_its_trace(is_mirrored, update):
+def test_a_branch_that_is_lost_far_away_is_known_after_gates_have_erased_its_trace(is_mirrored):
     circuit = cat_with_a_patch(150, 24)
     hopping(circuit, 130, np.full(150, 0.15))
     circuit, name = (circuit.reverse_bits(), "Z0") if is_mirrored else (circuit, "Z149")
-    assert_not_confident(run(circuit, 8, name, tolerance=0.01, update=update), 0, least_error=0.5)
+    assert_not_confident(run(circuit, 8, name, tolerance=0.01), 0, least_error=0.5)
 
 
 def test_a_lost_branch_is_known_where_the_schmidt_vectors_mix_the_branches():
@@ -86,14 +85,13 @@ def test_so_is_one_that_differs_from_the_other_in_no_single_qubit(is_mirrored):
     assert_not_confident(run(circuit, [2, 4], name), 0, least_error=0.5)
 
 
-def test_warm_gates_do_not_hide_the_loss_of_a_small_branch():
+def test_weak_gates_do_not_hide_the_loss_of_a_small_branch():
     share, circuit = 0.014, QuantumCircuit(600)
     circuit.ry(2 * np.arcsin(np.sqrt(share)), 0)
     circuit.cx(range(599), range(1, 600))
     circuit.cx(range(0, 600, 2), range(1, 600, 2))
     exact = 1 - 2 * share * hopping(circuit, 150, np.full(600, 0.02))[300, ::2].sum()
-    result = run(circuit, [8, 16], "Z300", update="auto")
-    assert result.counts.warm_gates > 0
+    result = run(circuit, [8, 16], "Z300")
     assert_not_confident(result, exact, least_error=3e-3)
 
 

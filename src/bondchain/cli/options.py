@@ -61,7 +61,7 @@ _PANELS = {
     "Where to start, and when to read": START_AND_TIMES,
     _SPEED: SPEED,
 }
-_CHOICES = {"precision": "auto|double|mixed", "update": "auto|full", "truncation": "plain|compensated"}
+_CHOICES = {"precision": "auto|double|mixed", "truncation": "plain|compensated"}
 _speed = partial(Option, rich_help_panel=_SPEED)
 _count = partial(_speed, min=1, max=1024)
 _read = partial(Option, rich_help_panel=_READINGS)
@@ -77,6 +77,7 @@ def _as_parameter(option: JobOption, panel: str) -> Parameter:
         help=option.help + (" May be repeated." if option.default == () else ""),
         metavar=_CHOICES.get(option.name),
         rich_help_panel=panel,
+        hidden=not option.help,
         show_default=str(option.default) if option.default else False,
     )
     # As lists, so that a second file or start is noticed.

@@ -98,7 +98,7 @@ def _check_reads_alike(state: State, result: Result) -> None:
 def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
     """The caps and the options, with those of the earlier run for any that are not given."""
     settings = earlier.settings
-    own = {name: getattr(settings, name) for name in ("cutoff", "precision", "update", "truncation")}
+    own = {name: getattr(settings, name) for name in ("cutoff", "precision", "truncation")}
     own |= {
         name: each
         for name, each in asdict(settings.request).items()

@@ -23,7 +23,7 @@ from bondchain.frontend.job import JobDescription, is_dynamic, storable
 from bondchain.frontend.overlap import in_order_of_run
 from bondchain.frontend.state import Connect, KeptState, State, state_named
 from bondchain.mps.gate import Truncation
-from bondchain.readout.request import Request
+from bondchain.readout.request import Request, check_update
 from bondchain.results.ladder import choose_ladder
 from bondchain.results.past import Past
 from bondchain.schemas.submission import MAX_NOISE_TEXT
@@ -35,7 +35,7 @@ class JobOption(NamedTuple):
     name: str
     kind: Any
     default: object
-    help: str
+    help: str  # An option with none is shown nowhere.
     flag_name: str = ""  # If it differs, as where a flag is repeated to give a list.
 
     @property
@@ -54,11 +54,7 @@ ACCURACY = [
         "auto",
         "auto: single precision where truncation hides it. double: never. mixed: the same as auto.",
     ),
-    # Warm gates ("auto") gain on circuits of small Trotter steps, where "full" takes 1.2 to 1.7 times the CPU
-    # time. Other circuits gain nothing. They are off because their checks have had gaps again and again: one
-    # case had 26,750 times the error of "full". Turn them on for long runs of weak gates, once a shorter run
-    # has agreed with "full". Journal: journal/bugs/gates/warm-gate-drops-heavy-states.md.
-    JobOption("update", str, "full", "auto: a weak gate may start from its bond's old basis. full: never."),
+    JobOption("update", str, None, ""),  # See `check_update`.
     # Compensation gains accuracy at the same cap and cost: local values of kicked and two-dimensional Ising
     # circuits have 2 to 5 times less error. It is off because weak links can lose much, small steps gain
     # nothing, the true fidelity is a little lower, and it has not been tried at large caps. Turn it on for
@@ -190,8 +186,10 @@ def make_job(
         raise BadInput("a run needs a bond cap.", "give max_bond (--max-bond), such as 64, or a tolerance.")
     max_bond = DEFAULT_LARGEST_CAP if max_bond is None else max_bond
     caps = _convert("the bond cap", list[int], max_bond)
-    of_gates = (values[name] for name in ("cutoff", "precision", "update", "truncation"))
-    truncation = Truncation(max(caps, default=0), *of_gates)
+    check_update(values["update"])
+    truncation = Truncation(
+        max(caps, default=0), values["cutoff"], values["precision"], rule=values["truncation"]
+    )
     names_a_shot, values["trajectory"] = values["trajectory"] is not None, values["trajectory"] or 0
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
     of_request = {

@@ -120,9 +120,10 @@ def run(
 
 # For `help` and for a notebook's completion, each option of a job stands in place of `**options`.
 _own = list(signature(run).parameters.values())[:-1]
-_added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in JOB_OPTIONS]
+_shown = [option for option in JOB_OPTIONS if option.help]
+_added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in _shown]
 vars(run)["__signature__"] = signature(run).replace(parameters=_own + _added)
-run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in JOB_OPTIONS)
+run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in _shown)
 
 
 def describe_job(

@@ -29,15 +29,13 @@ SitePair = tuple[Site, Site]
 # With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
 # "mixed" is another name for that, which stored jobs may hold.
 PRECISIONS = ("auto", "double", "mixed")
-# With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
-UPDATES = ("auto", "full")
 # With "compensated", the states that lose weight to the cap get it back: see update.py.
 RULES = ("plain", "compensated")
 
 _SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
 _RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
-_BATCH = struct.Struct("nd4i4d8x")  # And this is its Batch, with no script.
+_BATCH = struct.Struct("nd3i4d8x")  # And this is its Batch, with no script.
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
     4: (MemoryError, "no room for the gate on bond {}"),
@@ -51,9 +49,7 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     max_bond: int
     cutoff: float = 1e-14
     precision: str = "auto"  # One of PRECISIONS.
-    # Warm gates ("auto") are off by default. frontend/options.py says what they gain, why they are off and
-    # when to turn them on. Journal: journal/bugs/gates/warm-gate-drops-heavy-states.md.
-    update: str = "full"  # One of UPDATES.
+    update: str = "full"  # It steers nothing. A job that release 0.3 stored has "auto" if it had warm gates.
     # Compensation is off by default. frontend/options.py says what it gains, why it is off and when to turn
     # it on. Journal: journal/gate/compensated-truncation.md.
     rule: str | UnsetType = UNSET  # One of RULES. "plain" is held as UNSET, so that it is never stored.
@@ -130,9 +126,8 @@ def _follow_recipe(
     )
     left, right = drawing.hand_out(recipe, ones, left, right)
     right = replace(right, surprise=right.surprise - math.log(chance))
-    if recipe.staircase or any(action.draws_from_state for action in recipe.actions):
-        truncation = replace(truncation, update="full")  # A warm gate trusts the old Schmidt vectors.
-    elif matrix == drawing.IDENTITY:
+    needs_true_schmidt_values = recipe.staircase or any(action.draws_from_state for action in recipe.actions)
+    if matrix == drawing.IDENTITY and not needs_true_schmidt_values:
         return _passed(left, page, step), _passed(right, page, step)
     slot = drawing.one_site_mark(recipe.staircase, matrix)
     pages = _pages_of_one_step(left, right, as_array(matrix)[0], page.layers.item(step), slot)
@@ -168,7 +163,7 @@ def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     if truncation.max_bond < 1:
         raise ValueError("gates need a positive cap")
     allows_single = truncation.precision != "double"
-    switches = allows_single, truncation.update == "auto", truncation.rule == "compensated"
+    switches = allows_single, truncation.rule == "compensated"
     costs = *COST_TERMS_S, SINGLE_PRECISION_COST
     return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *switches, *costs)
 

@@ -39,10 +39,11 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     single_precision_gates: float = 0.0
     single_precision_misses: float = 0.0  # Vain tries. The kernel tries less often after them.
     blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
-    warm_gates: float = 0.0  # How many gates started from the old basis.
-    warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
+    # Gates up to release 0.3 could be *warm*: they started from the old basis, which left `schmidt` rough.
+    warm_gates: float = 0.0  # How many were. No gate adds to this any more.
+    warm_caution: float = 0.0  # Unused. Stored shards have it.
     earlier_gates: float = 0.0  # The clocks of the runs that this one continues,
-    earlier_warm_gates: float = 0.0  # and their warm gates. The kernel's choices go by the sums.
+    earlier_warm_gates: float = 0.0  # and their warm gates.
     path_amplitude: float = 0.0  # The largest sum of amplitudes along a chain of gates that ends here.
     interference: float = 0.0  # Of the left bond's cuts with earlier ones on other bonds: see fidelity.py.
     reweighted: float = 0.0  # Weight that cuts elsewhere have moved within the left bond: see point.py.
@@ -62,11 +63,15 @@ def zero_site(index: int, start_bits: str = "") -> Site:
     return Site(index, BlockTensor.from_dense(np.reshape(amplitudes, (1, 2, 1))), np.ones(1))
 
 
+def has_had_warm_gates(site: Site) -> bool:
+    """On its left bond, in this run or an earlier one. Then the chain is only roughly in canonical form."""
+    return bool(site.warm_gates or site.earlier_warm_gates)
+
+
 def steering_of(site: Site) -> dict[str, Any]:
     """What a run that starts from this site takes over, to do each gate as an unbroken run would."""
     return {
         "single_precision_misses": site.single_precision_misses,
-        "warm_caution": site.warm_caution,
         "earlier_gates": site.earlier_gates + site.clock,
         "earlier_warm_gates": site.earlier_warm_gates + site.warm_gates,
     }

@@ -22,35 +22,8 @@ and the two new sites hold no more. `may_suit_single` is its guess, and `stands_
 Rounding can repeat itself from gate to gate, and an observable feels it in first order, while it may feel
 truncation only in second. So the *amplitudes* that a bond's gates blur are added up, and their sum must stay
 far below the *weight* that the bond has discarded.
-
-A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
-subspace iteration from the old left ones finds V, and the norms of the new left site's columns serve as
-Schmidt values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly.
-Three things make it about as good as the SVD's choice (journal/gate/warm-gates.md):
-
-- The heaviest states, the *head*, start half a step earlier, from their old right vectors.
-- Later gates take the bond's states for Schmidt vectors, and an observable feels in first order how far the
-  heavy ones overlap. A step hardly parts states of like weight, so those are rotated apart.
-- A few *spare* vectors start as noise. They let a bond grow, or replace states that have become too light.
-
-All states belong to the head, except in every second gate of a large sector. At the cap most gates have no
-spare vectors. At intervals, which are shorter for stronger gates, a *thorough* one has them, takes all states
-into the head, and rotates more of them.
-
-The SVD loses nothing that lies along a left vector which it keeps. What a warm gate loses there is its *lag*:
-another half step would win that weight back. The gate stands only if the lag is a small share of its loss.
-The lag says nothing of new states that are orthogonal to all old ones. So the loss must also be well below
-the lightest Schmidt weight of what is kept: then the SVD would not have kept any of them either.
-
-Runs have warm gates only on request, as their checks have had gaps again and again (journal/bugs/gates/).
-
-Rounding is in proportion to each row of the pair, and most rows are *light*. A warm gate multiplies those in
-single precision, and only the heavy ones in double. That moves the state by far less than the loss does. The
-last product shows how much was lost, so it rounds only still *lighter* rows, which moves that weight by about
-1% either way. The head's guess may be rounded in all rows (journal/gate/cheaper-warm-gates.md).
 """
 
-from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -60,17 +33,9 @@ from scipy.sparse.csgraph import connected_components
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 
-LIGHT_FROM_LOST = 4e-6  # A bond that has discarded less hides no rounding of a warm gate.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
 LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
-STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
-LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
-ALL_HEAD_UNTIL = 128  # The weights of a smaller sector can fall steeply, and then all need the half step.
-LEAST_ROTATED, MOST_ROTATED = 32, 128
-LAG_PER_LOST = 0.15
-LOST_PER_LIGHTEST = 0.5
-LIGHT_PER_LOST, LIGHTER_PER_LOST = 3e7, 2e5  # The Schmidt weight of such rows, over the expected loss.
 
 
 class Update(NamedTuple):
@@ -135,7 +100,7 @@ def components(pair: Array) -> list[tuple[Array, Array]]:
 
 
 def effective_rank(matrix: Array) -> float:
-    """Into how many a gate turns each Schmidt value: from 1 to 4. Its *strength* is this less 1."""
+    """Into how many a gate turns each Schmidt value: from 1 to 4."""
     values = np.linalg.svd(matrix.reshape(2, 2, 2, 2).swapaxes(1, 2).reshape(4, 4), compute_uv=False)
     return float(16 / np.sum(values**4))
 
@@ -170,94 +135,3 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-7
     discards_enough = found.discarded >= to_discard_for_single(right, max_bond)
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
-
-
-def strength(matrix: Array) -> float:
-    return max(effective_rank(matrix) - 1, 1e-5)
-
-
-def may_be_warm(right: Site, matrix: Array, max_bond: int) -> bool:
-    """Whether a gate is tried warm. The bond's caution doubles at a failed try, and fades with each gate."""
-    is_weak = strength(matrix) <= STRONGEST_WARM
-    is_cautious = 0.96 * right.warm_caution * strength(matrix) > 1
-    return is_weak and 8 <= len(right.schmidt) <= max_bond and not is_cautious
-
-
-def warm_age(right: Site) -> float:
-    return right.earlier_warm_gates + right.warm_gates
-
-
-def is_thorough(right: Site, matrix: Array) -> bool:
-    period = int(min(LONGEST_PERIOD, STRONGEST_WARM / strength(matrix)))
-    has_failed_lately = 0.96 * right.warm_caution * strength(matrix) > 0.1
-    return warm_age(right) % period == 0 or has_failed_lately
-
-
-def head_count(right: Site, matrix: Array, count: int) -> int:
-    """Of a sector of `count` states."""
-    is_all_head = count < ALL_HEAD_UNTIL or warm_age(right) % 2 == 0 or is_thorough(right, matrix)
-    return count if is_all_head else count // 3
-
-
-def rotated_count(right: Site, matrix: Array, count: int, max_bond: int) -> int:
-    """A third of a large sector, but all of one so far below the cap that all its states may be heavy."""
-    usual = max(count // 3, min(LEAST_ROTATED, max_bond // 2))
-    return min(usual * 3 // 2 if is_thorough(right, matrix) else usual, count, MOST_ROTATED)
-
-
-def expected_loss(right: Site, matrix: Array, cutoff: float) -> float:
-    """A low guess at the weight that a warm gate will lose. With 0, it stays in double precision.
-
-    A gate loses in proportion to its strength, whether the cap cuts its bond or the cutoff does. The mean
-    so far keeps all rounding small beside what the bond has really lost.
-    """
-    if right.discarded < LIGHT_FROM_LOST:
-        return 0.0  # Too little to hide any rounding.
-    by_strength = (effective_rank(matrix) - 1) * max(20 * right.schmidt.min() ** 2, 2e3 * cutoff)
-    age = right.earlier_gates + right.clock
-    mean_so_far = 2 * right.discarded / (age + 2)  # About half of a site's gates are on this bond.
-    lost = float(min(by_strength, mean_so_far))
-    return lost if lost > 1e-15 else 0.0  # Less than that may be only rounding.
-
-
-class WarmSplit(NamedTuple):
-    vectors: Array  # The rows of V†, heaviest first.
-    weights: Array
-    lost: float
-    lag: float
-    lightest: float  # The least Schmidt weight of what is kept. It can be far below all of `weights`.
-
-
-def split_warm(
-    weighted: Array, old_left: Array, old_right: Array, head: int, rotated: int, spare: int
-) -> WarmSplit:
-    """Split one component of the weighted pair, keeping as many states as before.
-
-    The old left vectors are columns, times their Schmidt values, and the old right ones are rows. Both have
-    been turned as the gate turns their qubit.
-    """
-    count = len(old_right)
-    noise = np.random.default_rng(0).normal(size=(len(weighted), spare))
-
-    guess = np.hstack([weighted @ old_right[:head].conj().T, old_left[:, head:], noise])
-    columns = weighted.conj().T @ guess
-    for two in combinations(range(rotated), 2):  # One sweep of Jacobi's method.
-        directions, lengths, _ = np.linalg.svd(columns[:, two], full_matrices=False)
-        columns[:, two] = directions * lengths
-    vectors = np.linalg.qr(columns).Q
-    weights = np.sum(abs(weighted @ vectors) ** 2, axis=0)
-    order = np.argsort(-weights, kind="stable")[:count]
-    vectors, weights = vectors[:, order], weights[order]
-
-    left = weighted @ vectors
-    lost = weighted - left @ vectors.conj().T
-    directions, values, _ = np.linalg.svd(left, full_matrices=False)
-    lag = np.sum(abs(lost.conj().T @ directions) ** 2)  # The kernel estimates this from probes.
-    return WarmSplit(vectors.conj().T, weights, np.sum(abs(lost) ** 2), lag, values[-1] ** 2)
-
-
-def stands_warm(found: WarmSplit, max_bond: int, cutoff: float) -> bool:
-    """If not, the gate is done again in full. This is for a pair of weight 1 that is one component."""
-    is_at_cap = len(found.weights) >= max_bond
-    has_lost_no_better_state = is_at_cap and found.lost <= LOST_PER_LIGHTEST * found.lightest
-    return bool(found.lost <= cutoff or (has_lost_no_better_state and found.lag <= LAG_PER_LOST * found.lost))

@@ -16,7 +16,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import PRECISIONS, RULES, UPDATES, Truncation
+from bondchain.mps.gate import PRECISIONS, RULES, Truncation
 from bondchain.mps.program import ConeLetters, Header
 from bondchain.readout import ladders
 
@@ -622,15 +622,19 @@ def check_truncation(truncation: Truncation) -> None:
             f"the precision cannot be {_quote(truncation.precision)}.",
             'choose "auto", which uses single precision only where that is harmless, or "double".',
         )
-    if truncation.update not in UPDATES:
-        raise BadInput(
-            f"the update cannot be {_quote(truncation.update)}.",
-            'choose "auto", which lets weak gates start from the old basis, or "full".',
-        )
     if truncation.rule_name not in RULES:
         raise BadInput(
             f"the truncation cannot be {_quote(truncation.rule_name)}.",
             'choose "plain", or "compensated", which gives back the weight that the cap takes.',
+        )
+
+
+def check_update(update: str | None) -> None:
+    """Of a new job. Scripts and clients of release 0.3 name the update, of which only "full" is left."""
+    if update not in (None, "full"):
+        raise BadInput(
+            f"the update cannot be {_quote(str(update))}: there are no warm gates any more.",
+            "leave it out, also to go on with a run that had them. For speed, give a threshold.",
         )
 
 

@@ -12,7 +12,7 @@ from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.readout.numbering import sorting_swaps
 
 LARGEST_BOND = 2048  # That swaps may make. One swap at this size takes about half a minute.
-EXACT = Truncation(2 * LARGEST_BOND, 1e-24, "double", "full")  # It discards no more than rounding would.
+EXACT = Truncation(2 * LARGEST_BOND, 1e-24, "double")  # It discards no more than rounding would.
 
 
 def reordered(sites: Sequence[Site], order: Sequence[int], wanted: Sequence[int] = ()) -> list[Site]:

@@ -31,6 +31,7 @@ from bondchain.mps.site import (
     ERRORS,
     SHARD_PATTERN,
     Site,
+    has_had_warm_gates,
     may_be_raw,
     may_hide_warm_gates,
     read_order,
@@ -575,7 +576,7 @@ class FormCheck:
             self._rounding = GATES_TOLERANCE
         elif site.tensor.data.dtype == np.complex64:
             self._rounding = max(self._rounding, SINGLE_PRECISION_TOLERANCE)
-        if site.earlier_warm_gates:
+        if has_had_warm_gates(site):
             self._warm_room = WARM_TOLERANCE
 
     def finish(self) -> None:

@@ -79,7 +79,7 @@ def command(result: Result) -> list[str]:
     given = {name: value for name, value in given.items() if value is not UNSET}
     given["noise_model"] = "NOISE_MODEL" if result.has_noise_model or result.origin.has_noise_model else None
     given["trajectory"] = given["trajectory"] or None
-    for option in (each for each in JOB_OPTIONS if each not in SPEED):
+    for option in (each for each in JOB_OPTIONS if each.help and each not in SPEED):
         value = given.get(option.name, option.default)
         if value is True:
             words.append(option.flag)

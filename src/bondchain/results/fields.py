@@ -176,7 +176,7 @@ class Counts(Struct, frozen=True):
     layout_epochs: int = 1
     block_gates: int = 0  # Gates that a symmetry split into smaller problems.
     single_precision_gates: int = 0
-    warm_gates: int = 0  # Gates that started from their bond's old basis.
+    warm_gates: int = 0  # Gates that started from their bond's old basis, which only those up to 0.3 could.
     lent_tasks: int = 0  # Parts of large gates that other nodes computed.
 
 
@@ -187,7 +187,7 @@ class Settings(Struct, frozen=True):
     cutoff: float
     request: Request
     precision: str = "double"  # Release 0.1 knew no other precision,
-    update: str = "full"  # no other update,
+    update: str = "full"  # no warm gates ("auto", which only 0.2 and 0.3 had),
     truncation: str = "plain"  # and, like 0.2, no other truncation.
 
 

@@ -317,7 +317,7 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
         "symmetry": result.symmetry.describe(),
         "gates by blocks": f"{result.counts.block_gates:,}",
         "in single precision": f"{result.counts.single_precision_gates:,}",
-        "warm gates": f"{result.counts.warm_gates:,}",
+        **({"warm gates": f"{result.counts.warm_gates:,}"} if result.counts.warm_gates else {}),
         "truncation": result.settings.truncation,
         "readout mismatch": f"{result.readout_mismatch:.1e}",
     }

@@ -6,7 +6,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.readout.request import Request, check_truncation
+from bondchain.readout.request import Request, check_truncation, check_update
 from bondchain.results.ladder import Ladder
 from bondchain.results.past import Past
 
@@ -72,6 +72,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)
+        check_update(self.truncation.update)
         if self.ladder:
             self.ladder.check(self.truncation, self.request)
         if self.keep_state is not False and self.request.light_cone:

@@ -15,7 +15,7 @@ from tests.faults.promises.trial import ENDED, Trial
 from tests.faults.record import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WORKERS_CUT, Line
 
 NOT_OF_THE_ANSWER = ("settings", "timing", "counts")  # Every other field of a result must be the reference's.
-KERNEL_COUNTS = ("block_gates", "single_precision_gates", "warm_gates")  # And so must these counts.
+KERNEL_COUNTS = ("block_gates", "single_precision_gates")  # And so must these counts.
 
 # The ways of computing that only some circuits take, and how a result shows that it took them.
 ROUTES: dict[str, Callable[[Line], bool]] = {

@@ -118,7 +118,6 @@ def test_everything_dies_and_the_same_command_resumes(tmp_path: Path, nodes: int
     circuit.write_text(JOB.qasm())
     options = [
         f"--max-bond={JOB.max_bond}",
-        f"--update={JOB.truncation.update}",
         f"--dir={tmp_path / 'run'}",
         f"--out={out}",
         "--checkpoint-every=0",

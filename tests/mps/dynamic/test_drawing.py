@@ -24,7 +24,7 @@ PACE = TilePace(1, 1, 1, 1, 0)
 
 def run(program, number=0, max_bond=64, start_bits=""):
     sites = [zero_site(index, start_bits) for index in range(program.site_count)]
-    return run_to_end(program.for_trajectory(1, number), sites, Truncation(max_bond, update="auto"), PACE)
+    return run_to_end(program.for_trajectory(1, number), sites, Truncation(max_bond), PACE)
 
 
 def ones_of(sites):
@@ -138,7 +138,6 @@ def test_teleportation_down_a_long_chain_has_fidelity_one():
 
 
 def weak_chain(hop, between):
-    """Its gates are weak enough to be warm."""
     chain = Chain(10)
     for step in range(60):
         for bond in [*range(0, 9, 2), *range(1, 9, 2)]:
@@ -148,10 +147,9 @@ def weak_chain(hop, between):
     return chain
 
 
-def test_staircases_leave_the_chain_canonical_among_warm_gates():
+def test_staircases_leave_the_chain_canonical_among_weak_gates():
     hop = np.kron(Z, Z) + np.kron(X, ONE) + 0.7 * np.kron(ONE, Y)
     sites = run(weak_chain(hop, lambda chain: chain.channels([3, 6], damping(0.4))).program())
-    assert sum(site.warm_gates for site in sites) > 0
     vector = vector_of(sites)
     for site in sites:
         values = np.linalg.svd(vector.reshape(2**site.index, -1), compute_uv=False)

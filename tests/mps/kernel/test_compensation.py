@@ -20,7 +20,7 @@ from bondchain.readout.request import check_truncation
 from bondchain.reference.loop import run_reference
 from tests.mps.dynamic.chains import Chain, X, Z, damping, haar
 from tests.mps.oracles import dense, program_of
-from tests.mps.pairs import bits, branching_state, canonical_sites, dense_site, noise, random_gate
+from tests.mps.pairs import bits, branching_state, canonical_sites, noise, random_gate
 from tests.mps.symmetries import KINDS, charged_gate, evolved, symmetric_brickwork
 
 compensated = partial(Truncation, rule="compensated")
@@ -73,22 +73,6 @@ def test_in_single_precision():
     left, right, matrix = random_gate(48, 48, 48)
     new = assert_follows_the_rule(left, replace(right, discarded=1.0), matrix, compensated(48), 1e-4)
     assert new[1].single_precision_gates == 1
-
-
-def test_a_warm_gate_gives_the_weight_back_too():
-    rng, fading = np.random.default_rng(0), np.cumprod(np.full(40, 0.9))
-    left = dense_site(0, noise(rng, 40, 2, 40) * fading, np.ones(40))
-    right = dense_site(1, noise(rng, 40, 2, 40), np.ones(40))
-    matrix = expm(-1e-3j * np.kron(X, X))
-    before = np.linalg.norm(
-        np.tensordot(left.tensor.dense(), right.tensor.dense(), 1).reshape(40, -1), axis=1
-    )
-    changes = {}
-    for rule in RULES:
-        new = apply_gate(left, right, matrix, 0, Truncation(40, 1e-14, "double", "auto", rule))
-        assert new[1].warm_gates == 1
-        changes[rule] = np.ptp(np.linalg.norm(new[0].tensor.dense().reshape(40, -1), axis=1) / before)
-    assert changes["compensated"] < 1e-5 * changes["plain"]
 
 
 @pytest.mark.parametrize("cap", [2, 5, 12])

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from bondchain.mps.gate import Truncation, apply_gate
-from tests.mps.pairs import bits, dense_site, matmul, noise, random_gate
+from tests.mps.pairs import bits, matmul, noise, random_gate
 from tests.mps.symmetries import charged_gate
 
 # The terms of a reserve that are not quadratic could make up for one that is too low, but only in a narrow
@@ -23,20 +23,6 @@ def test_a_full_split_of_full_rank_fits(set_knob, bonds, spoiled, threads, scale
     bonds = [scale * each for each in bonds]
     _, right = apply_gate(*random_gate(*bonds), 0, Truncation(4096, precision="double"), threads)
     assert len(right.schmidt) == 2 * min(bonds[0], bonds[2])
-
-
-@pytest.mark.parametrize(("threads", "cutoff", "outer"), [(1, 1e-12, 600), (2, 0, 600), (2, 0, 1200)])
-def test_a_warm_split_of_full_rank_fits(threads, cutoff, outer):
-    """With no cutoff, the gate also goes through the checks of one at the cap."""
-    rng = np.random.default_rng(0)
-    left, right = (np.linalg.qr(noise(rng, 2 * outer, 2 * outer)).Q for _ in range(2))
-    sites = (
-        dense_site(0, left.reshape(outer, 2, -1) / 2**0.5, np.full(outer, outer**-0.5)),
-        dense_site(1, right.reshape(-1, 2, outer), np.full(2 * outer, (2 * outer) ** -0.5)),
-    )
-    matrix = np.diag(np.exp(0.01j * np.array([1, -1, -1, 1])))
-    _, right = apply_gate(*sites, matrix, 0, Truncation(4096, cutoff, update="auto"), threads)
-    assert right.warm_gates == 1 if cutoff else right.warm_gates or right.warm_caution
 
 
 @threads_and_scales

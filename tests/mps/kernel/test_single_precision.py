@@ -51,7 +51,7 @@ def infidelity(schmidt, *pairs):
 
 def assert_as_good_as_double(left, right, matrix, cap):
     """Where weights are nearly equal the two may keep different states, so compare what each loses."""
-    new_left, new_right = apply_gate(left, right, matrix, 0, Truncation(cap, update="full"))
+    new_left, new_right = apply_gate(left, right, matrix, 0, Truncation(cap))
     expected, whole = by_the_rule(left, right, matrix, cap), by_the_rule(left, right, matrix, 10**6)
     lost = infidelity(left.schmidt, (new_left.tensor.dense(), new_right.tensor.dense()), whole[:2])
     assert lost == pytest.approx(expected.discarded, rel=1e-4, abs=1e-10)
@@ -134,7 +134,7 @@ def test_a_vain_try_leaves_the_bits_of_double_precision(scale, cutoff):
 def test_a_bond_that_keeps_trying_in_vain_tries_seldom():
     left, right, _ = after_truncation(*random_gate(48, 40, 48))
     for layer in range(200):  # The cutoff takes all but a few values, so the cap never cuts.
-        _, new_right = apply_gate(left, right, np.eye(4), layer, Truncation(40, 0.1, update="full"))
+        _, new_right = apply_gate(left, right, np.eye(4), layer, Truncation(40, 0.1))
         right = replace(
             right, clock=new_right.clock, single_precision_misses=new_right.single_precision_misses
         )

@@ -157,13 +157,6 @@ def test_so_does_a_pair_that_is_wiped_out():
     assert lent(gate, truncation, 3)[0] is None
 
 
-def test_a_gate_that_is_tried_warm_cannot_be_lent():
-    left, right, strong = random_gate(20, 20, 20)
-    truncation = Truncation(20, update="auto")
-    assert plan_gate(*as_program((left, right, np.eye(4))), truncation, 1, 2) is None
-    assert plan_gate(*as_program((left, right, strong)), truncation, 1, 2) is not None
-
-
 def test_the_new_site_counts_the_time_of_its_lenders():
     round_, held, lent_s = plan_gate(*as_program(U1()), Truncation(300), 1, 2), {}, 0.0
     while isinstance(round_, Round):

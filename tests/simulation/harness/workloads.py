@@ -75,7 +75,7 @@ class Workload:
 
         `data` is the program, if it is not to be made here.
         """
-        self.request, self.truncation = request, Truncation(max_bond, update="auto")
+        self.request, self.truncation = request, Truncation(max_bond)
         self.program_bytes = data or _program(qubit_count, places, seed, symmetry)
         self.request_bytes = msgspec.msgpack.encode(request)
         program = Program(io.BytesIO(self.program_bytes))
@@ -138,7 +138,7 @@ class LadderWorkload:
         first = self.at(ladder.first_cap)
         self.ladder, self.truncation, self.start_shards = (
             ladder,
-            Truncation(ladder.max_bond, update="auto"),
+            Truncation(ladder.max_bond),
             [],
         )
         self.program_bytes, self.request_bytes = first.program_bytes, msgspec.msgpack.encode(request)
@@ -146,7 +146,7 @@ class LadderWorkload:
         program = Program(io.BytesIO(self.program_bytes))
         self.first_ladder = first_ladder
         self.results = {
-            each: run_job(program, policy_for(each, Truncation(each.max_bond, update="auto")), request)[0]
+            each: run_job(program, policy_for(each, Truncation(each.max_bond)), request)[0]
             for each in filter(None, [first_ladder, ladder])
         }
         self.request, self.result = request, self.results[ladder]
@@ -179,7 +179,7 @@ class ShotsWorkload(ListWorkload):
     """
 
     def __init__(self, chains, request, group_size, is_large, start=None):
-        self.truncation, file, self.start_shards = Truncation(3, update="auto"), io.BytesIO(), []
+        self.truncation, file, self.start_shards = Truncation(3), io.BytesIO(), []
         circuits = [ListedCircuit("", request, None, chain.to_bytes()) for chain in chains]
         with (
             patch("bondchain.results.members._group_size", lambda *_: 1 if is_large else group_size),

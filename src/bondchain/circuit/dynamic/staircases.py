@@ -128,7 +128,7 @@ class StepScheduler:
         """They span the open bonds around one on which a draw is ready."""
         self._restore_isometries()
         bond = drawing_bond
-        while self._will_be_open(bond - 1):  # Warm gates leave the Schmidt values rough, so begin at its end.
+        while self._will_be_open(bond - 1):  # Cuts leave the Schmidt values rough, so begin at its end.
             bond -= 1
         while True:
             self._step(bond, Staircase.RIGHTWARD)

@@ -22,9 +22,9 @@ from bondchain.mps.tensor import Array, BlockTensor, read_pattern
 from bondchain.system.claims import claim, spend
 
 IDENTITY = np.eye(4, dtype="<c16").tobytes()
-# A warm gate would leave a bond in its old basis, so no step of a staircase may be one. The kernel judges a
-# gate's strength as if it were unitary, and normalises what comes out. This factor makes any gate too strong.
-_NEVER_WARM = (np.eye(4, dtype="<c16") * (63 / 64)).tobytes()
+# The kernel normalises what comes out of a gate, so this factor on a staircase's steps changes only how they
+# round. Without it, a seed would no longer give the trajectories that it has given since release 0.2.
+_STEP_SCALE = (np.eye(4, dtype="<c16") * (63 / 64)).tobytes()
 # For a product of two sites, the weights that hold the left qubit at 0 or at 1, and keep the right one's leg.
 _LEFT_QUBIT_AT = [weights_of(np.outer(value, [1, 0]), np.outer(value, [0, 1])) for value in np.eye(2)]
 
@@ -129,7 +129,7 @@ def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
         else:
             matrix, _ = follow(page, step, trajectory, set())
             if staircase := table.recipes[number].staircase:
-                matrix = _product(_NEVER_WARM, matrix)
+                matrix = _product(_STEP_SCALE, matrix)
             slot = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))
             slots[step] = slot + one_site_mark(staircase, matrix) if staircase else slot
     matrices = np.concatenate([page.matrices, as_array(b"".join(new_slots))])

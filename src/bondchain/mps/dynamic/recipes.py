@@ -31,7 +31,7 @@ canonical around them, and a matrix that is not unitary spoils that everywhere. 
 
 A truncation spoils the isometries too, so one more staircase < goes first if there may have been any.
 No other gate may come between the two staircases on a site, but a step may have any matrix and actions. Both
-may end at a bond that is sure to be 1. The first begins before the first draw, because warm gates leave the
+may end at a bond that is sure to be 1. The first begins before the first draw, because truncation leaves the
 Schmidt values rough (journal/gate/trajectories.md).
 
 **Most steps split only one site.** If a step's matrix leaves the site ahead alone, that site need only follow

@@ -1,8 +1,8 @@
 /* A batch: all the gates that are ready in a row of sites. A tiny gate takes less time than a Python call.
  *
- * Whether a gate is tried warm is chosen here, and so is its precision. Where the cap discards much, rounding
- * to 24 bits adds nothing that matters, and a register holds twice as many numbers. These rules only guess.
- * The gate then checks what it really discards and keeps (choose_kept), and its vectors. See update.py. */
+ * A gate's precision is chosen here. Where the cap discards much, rounding to 24 bits adds nothing that matters,
+ * and a register holds twice as many numbers. These rules only guess. The gate then checks what it really
+ * discards and keeps (choose_kept), and its vectors. See update.py. */
 #include "gate.c"
 #include "reweighting.c"
 
@@ -12,13 +12,6 @@
 #define CLEAR_WEIGHT 2e-7     /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
 #define STRONG_WEIGHT 2e-4    /* Divided by the cap. If such weights overflow, a gate discards enough. */
 #define CLOCKS_PER_MISS 32    /* A vain try in single precision costs about a third of a gate. */
-#define WARM_BOND_FROM 8      /* Below, a warm split gains little. */
-#define WEAKEST 1e-5          /* Gates count as at least so strong, */
-#define STRONGEST_WARM 4e-3   /* and no stronger ones than this are tried warm. */
-#define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
-#define LIGHT_FROM_LOST 4e-6  /* A bond that has discarded less hides no rounding of a warm gate. */
-#define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
-#define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
 #define LEAST_CARRYING_SHARE 0.08 /* With less, no Pauli keeps a quarter of its weight in a move. */
 #define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
@@ -34,9 +27,8 @@ typedef struct {
     double undone, mixed_gates, mixed_misses;
 } Record;
 
-/* These two count the runs that this one continues as well, so that it chooses as an unbroken run would. */
+/* This counts the runs that this one continues as well, so that it chooses as an unbroken run would. */
 INLINE double age(const Record *bond) { return bond->earlier_gates + bond->clock; }
-INLINE Size warm_age(const Record *bond) { return bond->earlier_warm_gates + bond->warm_gates; }
 
 typedef enum { ABSENT, WAITING, CLAIMED, LEAVING } State; /* Of a site in the loop of tiles.c. */
 
@@ -56,7 +48,7 @@ typedef struct {
 typedef struct {
     Size max_bond;
     double cutoff;
-    int threads, allows_single, allows_warm, compensates;
+    int threads, allows_single, compensates;
     double cost_s[4]; /* The three terms of cost.py, and the factor for single precision. */
     Script *script;   /* Only for a lent gate. */
 } Batch; /* What all its gates have in common, as gate.settings_for_kernel packs it. */
@@ -88,14 +80,6 @@ static double effective_rank(const double (*matrix)[2][2][2][2]) {
 /* The amplitude by which one gate in single precision may move the state. Longer sums are rounded more often. */
 INLINE double single_blur(Size bond) { return SINGLE_BLUR * sqrt(sqrt(bond)); }
 
-/* The same for a gate that rounds only the rows of less weight than `light`. */
-static double light_blur(Tensor left, double light) {
-    double weight = 0;
-    for (Size i = 0; i < left.left; i++)
-        if (left.schmidt[i] * left.schmidt[i] < light) weight += left.schmidt[i] * left.schmidt[i];
-    return single_blur(left.left) * sqrt(weight);
-}
-
 static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size cap, double to_discard) {
     bool can_overflow = 2 * MIN(left.left, right.right) > cap;
     if (!can_overflow || right.entry_count < 2 * SINGLE_FROM * right.left) return false;
@@ -110,43 +94,11 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
     return has_overflowed || strong_count * growth > 1.1 * cap;
 }
 
-/* A low guess at the weight that a warm gate will lose. update.py explains it. */
-static double expected_loss(Tensor right, const void *matrix, const Record *bond, double cutoff) {
-    if (bond->discarded < LIGHT_FROM_LOST) return 0;
-    double strength = effective_rank(matrix) - 1, least = 1;
-    for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i] * right.schmidt[i]);
-    double lost = MIN(strength * MAX(20 * least, 2e3 * cutoff), 2 * bond->discarded / (age(bond) + 2));
-    return lost > 1e-15 ? lost : 0; /* Less than that may be only rounding. */
-}
-
-/* Try a weak gate warm. A failed try makes the bond cautious: after two in a row, gates of that strength wait
- * a dozen turns, while weaker ones still try. */
-static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond) {
-    double strength = MAX(effective_rank(matrix) - 1, WEAKEST), *caution = &bond->warm_caution;
-    *caution *= 0.96;
-    if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
-    Size period = MIN(LONGEST_PERIOD, STRONGEST_WARM / strength);
-    double lost = b->allows_single ? expected_loss(right, matrix, bond, b->cutoff) : 0;
-    Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
-    settings.is_warm = true, settings.script = b->script;
-    settings.light = LIGHT_PER_LOST * lost, settings.lighter = LIGHTER_PER_LOST * lost;
-    settings.is_thorough = warm_age(bond) % period == 0 || strength * *caution > 0.1;
-    settings.is_all_head = settings.is_thorough || warm_age(bond) % 2 == 0;
-    Outcome out = apply_gate(left, right, matrix, settings);
-    out.blur = light_blur(left, settings.light);
-    *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
-    return out;
-}
-
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond,
                              bool finds_reweighting) {
     Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
     settings.finds_reweighting = finds_reweighting, settings.script = b->script;
-    if (b->allows_warm && right.left >= WARM_BOND_FROM && right.left <= settings.max_bond) {
-        Outcome out = try_warm(left, right, matrix, b, bond);
-        if (out.route != NO_ROUTE_PASSED) return out;
-    }
     double blur = single_blur(settings.max_bond);
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + blur) - bond->discarded;
     if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= age(bond) &&
@@ -272,9 +224,7 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     bool is_large = pair[1].left >= THREADS_FROM;
     Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record, is_large);
     if (out.route >= NO_ROUTE_PASSED) return out;
-    /* Warm gates leave the Schmidt values too rough to show a reweighting, so it may have been anything. */
-    double moved = 1;
-    if (!out.is_warm) moved = out.has_reweighting ? out.strayed[0] + out.strayed[1] : reweighting(pair, pair + 1);
+    double moved = out.has_reweighting ? out.strayed[0] + out.strayed[1] : reweighting(pair, pair + 1);
     if (isnan(moved)) return free_data(out.left.data), free_data(out.right.data), (Outcome){OUT_OF_MEMORY};
     right->record.reweighted += moved;
     note_exposure(&right->record, left->matrices + slot, out.discarded, b->max_bond);
@@ -300,7 +250,7 @@ static void add_totals(Record *left, Record *right, const Outcome *out, Times be
     right->log_fidelity += out->is_wiped_out ? LOG_OF_NOTHING : log1p(-out->discarded);
     right->wipeouts += out->is_wiped_out;
     if (out->is_by_blocks) right->block_gates++, right->last_block_layer = right->layer;
-    right->single_gates += out->right.is_single, right->warm_gates += out->is_warm;
+    right->single_gates += out->right.is_single;
     right->cpu_s += now.cpu_s - before.cpu_s;
     left->path_s = right->path_s = MAX(left->path_s, right->path_s) + (now.path_s - before.path_s);
 }

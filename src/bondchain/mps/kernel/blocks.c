@@ -22,7 +22,6 @@ typedef struct {
     Size rows, columns, kept;
     Size sector, first_state, offset; /* In the new bond, and in the new right site. */
     Size count;                       /* The most states that it may keep. */
-    Size old_sector, old_count, head; /* Only for a warm split: what it starts from. See warm.c. */
     Size lasting_doubles, weighing_doubles; /* See needs.c. */
 } Component;
 typedef struct {

@@ -25,7 +25,6 @@
 #include "eigen/tridiagonal.c"
 #include "eigen/way_back.c"
 #include "split.c"
-#include "warm.c"
 #include "blocks.c"
 #include "weights.c"
 #include "contract.c"
@@ -67,9 +66,9 @@ typedef struct {
     Size first_of_turn; /* In the plan's order. */
     const char *wanted_rows; /* If a loan merges only some rows of its component: a flag for each. */
     Size tile_rows, tiles_down, tiles_across;
-    double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */
-    double *row_factors;               /* Scratch memory for compensation.c. */
-    bool is_loss_unseen;               /* Its weights cannot resolve it, so residual.c measures it. */
+    double kept_weight;
+    double *row_factors; /* Scratch memory for compensation.c. */
+    bool is_loss_unseen; /* Its weights cannot resolve it, so residual.c measures it. */
     Outcome out;
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
@@ -127,17 +126,10 @@ INLINE bool is_product_used(const Gate *g, int rows, int st) {
 
 typedef struct {
     Size sector, right_sector, top, left, height, width;
-    const double *schmidt; /* Of its rows. */
 } PairTile;
 
-INLINE const double *schmidt_of_sector(const Gate *g, Size sector) {
-    const double *schmidt = g->left.schmidt;
-    for (Size i = 0; i < sector; i++) schmidt += g->plan.left->lists[i];
-    return schmidt;
-}
-
 /* Those of a tile's four products that the `wanted` rows of the gate use. Returns a bit for each that it has. */
-static int multiply_blocks(Work work, const Gate *g, PairTile t, int wanted, Matrix products, double light) {
+static int multiply_blocks(Work work, const Gate *g, PairTile t, int wanted, Matrix products) {
     const Plan *plan = &g->plan;
     int found = 0;
     for (Block *x = plan->left_blocks[t.sector]; g->matrix && x < plan->left_blocks[t.sector + 1]; x++)
@@ -147,7 +139,7 @@ static int multiply_blocks(Work work, const Gate *g, PairTile t, int wanted, Mat
             Matrix to = block(products, st * t.height, 0, t.height, t.width);
             Matrix a = view(g->left_reals, x->offset + t.top * x->down, t.height, y->rows, x->down);
             Matrix b = view(g->right_reals, y->offset + t.left, y->rows, t.width, y->down);
-            found >> st & 1 ? multiply(work, to, ADD, a, b) : multiply_graded(work, to, a, b, t.schmidt, sqrt(light));
+            multiply(work, to, found >> st & 1 ? ADD : SET, a, b);
             found |= 1 << st;
         }
     return found;
@@ -167,8 +159,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     }
     if (!wanted) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
-    PairTile tile = {sector, right_sector, top, left, height, width, schmidt_of_sector(g, sector) + top};
-    int found = multiply_blocks(work, g, tile, wanted, before, g->settings.light);
+    int found = multiply_blocks(work, g, (PairTile){sector, right_sector, top, left, height, width}, wanted, before);
     Mixture mixtures[4], *end = mixtures;
     for (int pq = 0; pq < 4; pq++) {
         const Strip *row = plan->strips + row_strip(sector, pq / 2);
@@ -234,68 +225,6 @@ INLINE Size largest_bond(const Gate *g) {
     return MIN(g->settings.max_bond, 2 * MIN(g->left.left, g->right.right));
 }
 
-static void add_turned(Matrix to, Complex turn, Matrix old) {
-#define ADD_TURNED(a, j, z)                                                                                  \
-    store_until(at(to, a, 0), j, to.columns, plus(load_until(at(to, a, 0), j, to.columns), spread(turn), z))
-    FOR_EACH_PACK(old, ADD_TURNED);
-}
-
-/* A gate near u ⊗ v holds u times each entry of v, and v times each of u. These take large entries. */
-INLINE Complex left_turn(const Gate *g, int to, int from) {
-    const Complex(*gate)[2][2][2] = g->matrix;
-    return gate[to][squared_size(gate[0][1][0][0]) + squared_size(gate[1][1][0][0]) > 0.5][from][0];
-}
-INLINE Complex right_turn(const Gate *g, int to, int from) {
-    const Complex(*gate)[2][2][2] = g->matrix;
-    return gate[squared_size(gate[1][0][0][0]) + squared_size(gate[1][1][0][0]) > 0.5][to][0][from];
-}
-
-/* The blocks x of the old left site that the gate turns into strip i, by a factor that is not zero. */
-#define FOR_EACH_OLD_BLOCK(i)                                                                                \
-    for (const Block *x = g->plan.left_blocks[i / 2]; x < g->plan.left_blocks[i / 2 + 1]; x++)               \
-        if (squared_size(left_turn(g, i % 2, x->qubit)))
-
-/* A component gets a warm split if it is one old sector, of a size that suits one. */
-static void choose_warm_splits(Gate *g) {
-    const Plan *plan = &g->plan;
-    for (Size i = 0; i < plan->row_strip_count; i++) {
-        Component *c = plan->strips[i].component;
-        if (!c) continue;
-        FOR_EACH_OLD_BLOCK(i) {
-            bool is_other = c->old_count && c->old_sector != x->right;
-            bool suits = x->columns >= WARM_FROM && x->columns <= MIN(c->rows, c->columns);
-            c->old_sector = suits && !is_other ? x->right : -1, c->old_count = x->columns;
-        }
-    }
-    bool has_spare = g->settings.is_thorough || g->right.left < largest_bond(g);
-    for (Component *c = plan->components; c < plan->components + plan->count; c++) {
-        Size n = c->old_count = c->old_sector < 0 ? 0 : c->old_count;
-        if (n) c->count = MIN(n + (has_spare ? MIN(MOST_SPARE, 1 + n / 20) : 0), MIN(c->rows, c->columns));
-        c->head = n / (g->settings.is_all_head || n < ALL_HEAD_UNTIL ? 1 : 3);
-    }
-}
-
-/* Guess a component's blocks of the new sites: the old ones, turned as the gate turns each qubit. */
-static void guess(Work *kept, Work *work, const Gate *g, const Component *c, Split *s) {
-    const Plan *plan = &g->plan;
-    s->left = take_zeros(kept, c->rows, c->count), s->head = take_zeros(work, c->head, c->columns);
-    for (Size i = 0; i < plan->row_strip_count; i++) {
-        if (plan->strips[i].component != c) continue;
-        FOR_EACH_OLD_BLOCK(i) {
-            add_turned(block(s->left, plan->strips[i].start, 0, x->rows, x->columns),
-                       left_turn(g, i % 2, x->qubit),
-                       view(g->left_reals, x->offset, x->rows, x->columns, x->down));
-        }
-    }
-    for (const Block *y = plan->right_blocks[c->old_sector]; y < plan->right_blocks[c->old_sector + 1]; y++)
-        for (int q = 0; q < 2; q++) {
-            const Strip *strip = plan->strips + column_strip(plan, q, y->right);
-            if (strip->component != c) continue;
-            add_turned(block(s->head, 0, strip->start, c->head, y->columns), right_turn(g, q, y->qubit),
-                       view(g->right_reals, y->offset, c->head, y->columns, y->down));
-        }
-}
-
 INLINE void weigh_matrix(Work work, const Gate *g, Part *part) {
     Split *s = &part->split;
     double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
@@ -304,17 +233,13 @@ INLINE void weigh_matrix(Work work, const Gate *g, Part *part) {
 }
 
 /* Find the weight of a merged component, and those of its leading states. */
-static bool weigh_component(const Gate *g, const Component *c, Part *part) {
+static bool weigh_component(const Gate *g, Part *part) {
     Split *s = &part->split;
     Work kept = part->lasting, work = part->passing;
     if (!s->gram.rows) weigh_matrix(work, g, part);
     if (!isfinite(s->weight)) return false;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
-    if (IS_SINGLE || !c->old_count)
-        return find_weights(&kept, work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
-    guess(&kept, &work, g, c, s);
-    split_warm(&kept, work, s, c->old_count, g->settings);
-    return isfinite(s->rest);
+    return find_weights(&kept, work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
 
 /* The component that holds the smallest weight still kept. Of equal weights, the later component's goes. */
@@ -335,7 +260,7 @@ static double unseen_weight(const Gate *g) {
     double weight = 0;
     for (const Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
         const Split *s = &part_of(g, c)->split;
-        if ((s->is_by_gram || s->left.rows) && drops_states(c)) weight += s->weight;
+        if (s->is_by_gram && drops_states(c)) weight += s->weight;
     }
     return UNSEEN_SHARE * weight;
 }
@@ -350,7 +275,7 @@ static bool choose_kept(Gate *g) {
         const Split *s = &g->parts[k].split;
         for (Size j = s->count - 1; j >= 0; j--) total += s->weights[j];
         kept += components[k].kept = s->count, tail += s->rest, total += s->rest;
-        is_blurred |= s->is_by_gram || s->left.rows;
+        is_blurred |= s->is_by_gram;
     }
     for (most = MIN(kept, g->settings.max_bond);; kept--) {
         Component *c = lightest(g, &last);
@@ -364,13 +289,6 @@ static bool choose_kept(Gate *g) {
     if (IS_SINGLE)
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
-
-    /* A warm split sees only a few new states. So it must be within the cutoff, or have no room for more, and
-     * then none of those that it has not seen may be able to outweigh one that it keeps. */
-    bool is_within_cutoff = tail <= cutoff * total;
-    bool has_lost_no_better_state = kept >= largest_bond(g) && tail <= LOST_PER_LIGHTEST * last;
-    if (g->settings.is_warm && !is_within_cutoff && !has_lost_no_better_state) return false;
-    g->capped_weight = is_within_cutoff ? 0 : tail;
 
     /* A cutoff within the blur needs a finer route, unless the cap cuts far above it. */
     bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
@@ -392,11 +310,6 @@ static bool are_weights_resolved(Work work, const Split *s, Matrix left, double 
 static bool find_results(const Gate *g, const Component *c, Part *part) {
     Split *s = &part->split;
     Work work = part->passing;
-    if (s->left.rows) {
-        s->left.columns = c->kept;
-        bool stands = warm_split_stands(work, s, c->kept, g->capped_weight);
-        return s->vectors.columns = c->kept, stands;
-    }
     if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
     work = part->passing,
     take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */

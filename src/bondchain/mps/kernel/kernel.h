@@ -1,5 +1,5 @@
-/* What the kernel's files have in common. native.py has a map of them. Five are compiled by themselves, and
- * include the rest: memory.c, work.c, module.c for double precision, single.c for single, and mixed.c. */
+/* What the kernel's files have in common. native.py has a map of them. Four are compiled by themselves, and
+ * include the rest: memory.c, work.c, module.c for double precision, and single.c for single. */
 #pragma once
 
 #include <stdatomic.h>
@@ -183,11 +183,9 @@ typedef struct {
     double cutoff;
     int threads;
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
-    double light, lighter;  /* A warm gate multiplies rows of less weight in single precision. */
-    bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
-    bool compensates;                       /* See compensation.c. */
-    bool finds_reweighting;                 /* Beside its merge. See reweighting.c. */
-    struct Script *script;                  /* Only a lent gate has one. See script.c. */
+    bool compensates;       /* See compensation.c. */
+    bool finds_reweighting; /* Beside its merge. See reweighting.c. */
+    struct Script *script;  /* Only a lent gate has one. See script.c. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT, PAUSED } Route;
@@ -201,7 +199,6 @@ typedef struct {
     bool has_reweighting; /* Then `strayed` has each old site's part of that. */
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
-    bool is_warm;      /* Some component had a warm split. */
 } Outcome;
 
 /* ---- Lent gates: loan.c does a part of one, and script.c does the rest at the gate's owner ---- */

@@ -34,7 +34,7 @@ typedef struct {
 /* Every length that grows with a component's side is at most this. */
 INLINE Size side_of(const Component *c) { return ROUND_UP(MAX(c->rows, c->columns), 16) + 32; }
 
-/* ---- One component, in the order in which split.c and warm.c take their memory ---- */
+/* ---- One component, in the order in which split.c takes its memory ---- */
 
 INLINE Size reduction_doubles(Size n) { return 2 * doubles_of(hermitian_length(n)); }
 
@@ -51,11 +51,7 @@ INLINE Size eigenvectors_doubles(Size n, Size count) {
 
 INLINE void measure_component(Component *c, Route route) {
     Size m = c->rows, n = c->columns, whole = matrix_doubles(m, n), kept, passing = 0;
-    if (c->old_count) {
-        kept = matrix_doubles(m, c->count) + matrix_doubles(c->count, n);
-        passing = matrix_doubles(c->head, n) + matrix_doubles(c->count, n) +
-                  matrix_doubles(c->count, c->count) / 3 + 64 * side_of(c);
-    } else if (route == BY_ROTATIONS || is_tiny(m, route))
+    if (route == BY_ROTATIONS || is_tiny(m, route))
         kept = whole;
     else if (route == BY_LEVELS) {
         kept = matrix_doubles(c->count, n);
@@ -76,9 +72,7 @@ INLINE Size results_doubles(const Component *c, Size kept) {
 /* The vectors come first. What they are found with makes way for the new left block. */
 INLINE Size writing_doubles(const Component *c, Route route, Size kept) {
     Size m = c->rows, n = c->columns, passing = 0;
-    if (c->old_count)
-        passing = matrix_doubles(kept, kept + PROBES) - matrix_doubles(n, kept);
-    else if (route == BY_GRAM && is_wide(m, n))
+    if (route == BY_GRAM && is_wide(m, n))
         passing = matrix_doubles(kept, n) + matrix_doubles(m, kept) + eigenvectors_doubles(m, kept);
     else if (route == BY_GRAM)
         passing = eigenvectors_doubles(n, kept);
@@ -108,7 +102,6 @@ typedef struct {
     Size outer_bond;   /* The wider of the pair's two. */
     Size front_doubles, task_doubles;
     Size input_doubles; /* Of the old sites, if they must be copied into the gate's precision. */
-    bool keeps_inputs;  /* They are read again after the pair has been merged. */
 } Demand;
 
 INLINE Size most_site_bytes(const Demand *d, bool is_right) {
@@ -137,16 +130,14 @@ INLINE Needs needs_directly(const Demand *d) {
         writing += writing_doubles(c, d->route, MIN(c->count, c->count * d->cap / states * 5 / 4));
     }
     Needs needs = {DIRECT, d->front_doubles, MAX(least, MAX(weighing, writing)), lasting};
-    if (d->keeps_inputs) needs.front_doubles += d->input_doubles;
-    needs.gap_doubles =
-        MAX(needs.gap_doubles, (d->keeps_inputs ? 0 : d->input_doubles) + d->task_doubles + PRODUCT_DOUBLES);
+    needs.gap_doubles = MAX(needs.gap_doubles, d->input_doubles + d->task_doubles + PRODUCT_DOUBLES);
     return needs;
 }
 
 /* The gap must hold each component beside the results of those before it, less what they have given up.
  * In the end the right site lies beside all results, and both sites beside the left blocks alone. */
 static Needs needs_in_place(const Demand *d, Needs direct) {
-    Size gap = (d->keeps_inputs ? 0 : d->input_doubles) + d->task_doubles + PRODUCT_DOUBLES, filled = 0;
+    Size gap = d->input_doubles + d->task_doubles + PRODUCT_DOUBLES, filled = 0;
     Size left_padding = 0, right_padding = 0;
     for (Size i = 0; i < d->plan->count; i++) {
         const Component *c = d->plan->order[i];

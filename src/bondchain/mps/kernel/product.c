@@ -23,7 +23,7 @@ INLINE Matrix take_zeros(Work *work, Size rows, Size columns) {
 }
 /* Of a tensor's data, whose parts are interleaved. `offset` and `down` count complex numbers. */
 INLINE Matrix view(const Real *data, Size offset, Size rows, Size columns, Size down) {
-    Stored *first = (Stored *)data + 2 * offset;
+    Real *first = (Real *)data + 2 * offset;
     return (Matrix){{first, first + 1}, rows, columns, 2 * down, 2, 1};
 }
 INLINE Row at(Matrix m, Size i, Size j) { return from(m.first, i * m.down + j * m.across); }
@@ -31,22 +31,14 @@ INLINE Matrix block(Matrix m, Size i, Size j, Size rows, Size columns) {
     return (Matrix){at(m, i, j), rows, columns, m.down, m.across, m.sign};
 }
 INLINE Matrix transposed(Matrix m) { return (Matrix){m.first, m.columns, m.rows, m.across, m.down, m.sign}; }
-INLINE Matrix upside_down(Matrix m) { return m.first = at(m, m.rows - 1, 0), m.down = -m.down, m; }
 INLINE Matrix conjugated(Matrix m) { return m.sign = -m.sign, m; }
 INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 
 /* With UPPER, what is below the diagonal is undefined. With PACKED, the bits do not depend on c's shape. */
-enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
+enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8 };
 
 /* In a thin product there is time to fetch only one factor ahead. These say which lies beyond the cache. */
 enum { ONLY_A_IS_FAR = 128, ONLY_B_IS_FAR = 256 };
-
-/* Until a mixed product has added its last terms, the sums of its whole tiles stay floats. Both parts of a pack
- * then fit where its real parts will be, which halves the traffic with memory. Tiles at the edges are stored
- * as doubles, but round alike. */
-#define IS_MIXED (sizeof(Stored) > sizeof(Real))
-enum { RESUMED = 32, UNFINISHED = 64, AS_FLOATS = 512 };
-typedef Vec Interim __attribute__((may_alias));
 
 #define DEPTH 128
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
@@ -59,7 +51,6 @@ typedef Vec Interim __attribute__((may_alias));
 #define SMALL_UNTIL 48            /* A product is multiplied directly if all three sizes are small, */
 #define THIN_UNTIL 16             /* or if one is thin and the others are at most DIRECT_UNTIL. */
 #define DIRECT_UNTIL 256
-#define MIXED_FROM 48 /* Columns. In a narrower product, single precision gains nothing. */
 #define FAR_FROM (1 << 17) /* Entries. A smaller factor is mostly in the second-level cache already. */
 #define TERMS_PER_FETCH 4
 #define LAST_PANELS 5 /* The next panel of `b` is fetched during so many of `a`. Any sooner, it would be evicted. */
@@ -110,9 +101,6 @@ INLINE Pack gather(Row x, Size step, Size count) {
             for (; j < m.columns; j += WIDTH) VISIT(i, j, gather(at(m, i, j), m.across, m.columns - j));     \
         }
 
-/* Weights lie in the order in which their rows lie in memory. */
-INLINE const double *weight_at(const double *first, Matrix m, Size i) { return m.down < 0 ? first - i : first + i; }
-
 /* Write a number's two parts and their sum to three planes. */
 INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
     Vec re = z.re * weight, im = z.im * (weight * sign);
@@ -120,13 +108,13 @@ INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
 }
 
 INLINE void pack_any(Real *out, Matrix m, Size width, Size plane, const double *weights) {
-#define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? *weight_at(weights, m, i) : 1, m.sign)
+#define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? weights[i] : 1, m.sign)
     FOR_EACH_PACK(m, PUT);
 }
 
 INLINE void pack_whole_rows(Real *out, Matrix m, Size across, Size width, Size plane, const double *weights) {
     for (Size i = 0; i < m.rows; i++, out += width, m.first = from(m.first, m.down)) {
-        Real weight = weights ? *weight_at(weights, m, i) : 1;
+        Real weight = weights ? weights[i] : 1;
         unrolled (Size j = 0; j < width; j += WIDTH)
             put(out + j, plane, gather(from(m.first, j * across), across, WIDTH), weight, m.sign);
     }
@@ -152,11 +140,11 @@ typedef struct {
 
 /* Where a number's parts are interleaved, the two halves of a run stand in for them. */
 INLINE Ahead ahead_of(Matrix m) {
-    if (labs(m.across) > labs(m.down)) m = transposed(m);
+    if (m.across > m.down) m = transposed(m);
     if (m.rows == 0 || m.columns == 0) return (Ahead){0};
-    Size bytes = m.columns * m.across * sizeof(Stored), half_bytes = ROUND_UP(bytes / 2, 64);
+    Size bytes = m.columns * m.across * sizeof(Real), half_bytes = ROUND_UP(bytes / 2, 64);
     const char *re = (char *)m.first.re, *im = m.across == 1 ? (char *)m.first.im : re + half_bytes;
-    return (Ahead){re, im - re, m.rows, m.across == 1 ? bytes : half_bytes, m.down * sizeof(Stored)};
+    return (Ahead){re, im - re, m.rows, m.across == 1 ? bytes : half_bytes, m.down * sizeof(Real)};
 }
 
 /* Fetch one cache line of each part. */
@@ -222,10 +210,6 @@ INLINE RealTile *least_tile(Size rows, Size columns, bool by_rows) {
 
 INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
     Vec sign = splat(how & SUBTRACT ? -1 : 1);
-#ifdef Stored
-    if (how & (ADD | SUBTRACT) && !(how & AS_FLOATS))
-        return add_some(x.re + j, sign * z.re, stop - j), add_some(x.im + j, sign * z.im, stop - j);
-#endif
     if (how & (ADD | SUBTRACT)) {
         Pack old = load_until(x, j, stop);
         z = (Pack){fused(sign, z.re, old.re), fused(sign, z.im, old.im)};
@@ -238,28 +222,14 @@ INLINE void write_rows(Matrix c, Size columns, int how, Vec planes[3][TILE_ROWS]
         unrolled (int v = 0; v < 2; v++) {
             if (v * WIDTH >= columns) continue;
             Vec re = planes[0][i][v], im = planes[1][i][v], both = planes[2][i][v];
-            Pack z = {re - im, both - re - im};
-            if (!(how & (RESUMED | UNFINISHED))) {
-                write_pack(c.first, v * WIDTH, columns, how, z);
-                continue;
-            }
-            Interim *sum = (Interim *)(c.first.re + v * WIDTH);
-            if (how & RESUMED) z.re += sum[0], z.im += sum[1];
-            if (how & UNFINISHED)
-                sum[0] = z.re, sum[1] = z.im;
-            else
-                write_pack(c.first, v * WIDTH, columns, SET, z);
+            write_pack(c.first, v * WIDTH, columns, how, (Pack){re - im, both - re - im});
         }
 }
 
 /* Constants let the compiler drop the masks and the branches. */
 INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
     if (c.columns < TILE_COLUMNS)
-        write_rows(c, c.columns, (how & (ADD | SUBTRACT)) | (how & RESUMED ? AS_FLOATS : 0), planes);
-    else if (IS_MIXED && how & UNFINISHED)
-        write_rows(c, TILE_COLUMNS, (how & RESUMED) | UNFINISHED, planes);
-    else if (IS_MIXED && how & RESUMED)
-        write_rows(c, TILE_COLUMNS, RESUMED, planes);
+        write_rows(c, c.columns, how & (ADD | SUBTRACT), planes);
     else if (how & (ADD | SUBTRACT))
         write_rows(c, TILE_COLUMNS, (how & SUBTRACT) | ADD, planes);
     else
@@ -271,7 +241,7 @@ INLINE void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
                           bool is_far, Ahead *next_a, Ahead *next_b) {
     Size depth = a.columns, stack = DIVIDE_UP(c.rows, TILE_ROWS);
     /* `a` is packed the way it lies: its numbers are read one at a time. */
-    bool by_rows = labs(a.across) < a.down;
+    bool by_rows = a.across < a.down;
     Size plane = LANES * (by_rows ? DEPTH : depth), tile_step = TILE_ROWS * (by_rows ? DEPTH : 1);
     if (by_rows)
         pack(packed_a, a, DEPTH, plane, NULL);
@@ -284,7 +254,6 @@ INLINE void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
         Vec planes[STACK][3][TILE_ROWS][2];
         Ahead own = {0};
         if (is_far) own = ahead_of(block(c, 0, j, c.rows, columns));
-        if (IS_MIXED && how & UNFINISHED) own.to_im_bytes = own.run_bytes /= 2;
         for (int p = 0; p < 3; p++)
             for (Size t = 0; t < STACK && t < stack; t++) {
                 const Real *b = packed_b + (3 * (j - within) + p * TILE_COLUMNS) * depth + within;
@@ -313,13 +282,11 @@ static void product_task(Work work, void *input, Size index) {
         Size depth = MIN(DEPTH, p->b.rows - k);
         count_terms(depth * (bottom - top) * columns);
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
-        if (IS_MIXED && !(p->how & (ADD | SUBTRACT)))
-            how |= (k ? RESUMED : 0) | (k + depth < p->b.rows ? UNFINISHED : 0);
         Matrix below = block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns);
         Ahead next_b = is_b_far ? ahead_of(below) : (Ahead){0};
         for (Size j = 0; j < columns; j += TILE_COLUMNS)
             pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
-                 TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? weight_at(p->weights, p->b, k) : NULL);
+                 TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
         for (Size i = top; i < bottom; i += PANEL_ROWS) {
             Size rows = MIN(PANEL_ROWS, bottom - i);
             Size start = p->how & UPPER ? MAX(0, i - left) / WIDTH * WIDTH : 0;
@@ -358,10 +325,7 @@ INLINE void multiply_directly(Matrix c, int how, Matrix a, Matrix b, const doubl
     }
 }
 
-void run_mixed(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights); /* See mixed.c. */
-
 INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights) {
-    if (!IS_SINGLE && how & MIXED) return run_mixed(work, c, how, a, b, weights);
     bool is_thin = MIN(MIN(c.rows, c.columns), a.columns) <= THIN_UNTIL;
     bool is_direct = MAX(MAX(c.rows, c.columns), a.columns) <= (is_thin ? DIRECT_UNTIL : SMALL_UNTIL);
     if (is_direct && !(how & PACKED)) return multiply_directly(c, how, a, b, weights);
@@ -374,38 +338,6 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
 
 /* `c` must have across = 1. */
 static void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
-
-/* Each run of `count` rows from `first` on that are all light, or all heavy. The light ones come first. */
-#define FOR_EACH_RUN(weights, light, rows)                                                                   \
-    for (int precision = MIXED; precision >= 0; precision -= MIXED)                                          \
-        for (Size first = 0, count; first < (rows); first += count + 1)                                      \
-            if ((count = run_length((weights) + first, light, precision, (rows) - first)))
-
-INLINE Size run_length(const double *weights, double light, bool is_light, Size most) {
-    Size count = 0;
-    while (count < most && (weights[count] < light) == is_light) count++;
-    return count;
-}
-
-/* c = a b, where the rows of `a` have these weights. Those below `light` are multiplied in single precision.
- * No row's bits depend on the other rows. */
-static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const double *weights, double light) {
-    if (MAX(a.columns, c.columns) < MIXED_FROM || !light) return multiply(work, c, SET, a, b);
-    FOR_EACH_RUN(weights, light, a.rows)
-        multiply(work, block(c, first, 0, count, c.columns), PACKED | precision,
-                 block(a, first, 0, count, a.columns), b);
-}
-
-/* c = a W b, where W has the weights of the rows of `b`. Weights descend, and each run is summed from its end.
- * Or the terms of its lightest rows, which are what the gate discards, would vanish in the rounding of the sum. */
-static void sum_graded(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights, double light) {
-    if (!light) return run(work, c, how, a, b, weights);
-    FOR_EACH_RUN(weights, light, b.rows) {
-        run(work, c, how | PACKED | precision, transposed(upside_down(block(transposed(a), first, 0, count, c.rows))),
-            upside_down(block(b, first, 0, count, c.columns)), weights + first + count - 1);
-        how |= ADD;
-    }
-}
 
 #define COPY_ROWS 32
 

@@ -1,6 +1,6 @@
 /* What a cut has really lost, where that is within the rounding of its weights.
  *
- * A Gram matrix or a warm split finds the loss as a difference of weights, which cannot tell an amplitude of
+ * A Gram matrix finds the loss as a difference of weights, which cannot tell an amplitude of
  * 1e-8 from none. The *residual* is a difference of amplitudes: the pair, merged once more from the old sites,
  * less the product of the new ones. It reads only finished sites, so a lent gate's owner finds the same. */
 
@@ -18,10 +18,17 @@ INLINE bool are_cut(const Strip *row, const Strip *column) {
     return row->component && row->component == column->component && drops_states(row->component);
 }
 
+INLINE const double *schmidt_of_sector(const Gate *g, Size sector) {
+    const double *schmidt = g->left.schmidt;
+    for (Size i = 0; i < sector; i++) schmidt += g->plan.left->lists[i];
+    return schmidt;
+}
+
 /* The residual's weight in one tile between a left and a right sector, in these rows of the gate. */
 static double residual_of_tile(Work work, const Gate *g, PairTile t, int wanted) {
     Matrix products = take_matrix(&work, 4 * t.height, t.width), rest = take_matrix(&work, t.height, t.width);
-    int found = multiply_blocks(work, g, t, wanted, products, 0);
+    int found = multiply_blocks(work, g, t, wanted, products);
+    const double *schmidt = schmidt_of_sector(g, t.sector) + t.top;
     double weight = 0;
     for (int pq = 0; pq < 4; pq++) {
         if (!(wanted >> pq & 1)) continue;
@@ -37,7 +44,7 @@ static double residual_of_tile(Work work, const Gate *g, PairTile t, int wanted)
             for (int st = 0; st < 4; st++)
                 if (found >> st & 1)
                     add_to(t.width, at(rest, i, 0), scaled(factors[st], scale), at(products, st * t.height + i, 0));
-            weight += t.schmidt[i] * t.schmidt[i] * squared_norm(t.width, at(rest, i, 0));
+            weight += schmidt[i] * schmidt[i] * squared_norm(t.width, at(rest, i, 0));
         }
     }
     return weight;
@@ -50,7 +57,6 @@ static void residual_task(Work work, void *input, Size index) {
     PairTile t = {.sector = index / r->tiles_down, .top = index % r->tiles_down * RESIDUAL_ROWS};
     t.height = MIN(RESIDUAL_ROWS, plan->left->lists[t.sector] - t.top), r->weights[index] = 0;
     if (t.height <= 0) return;
-    t.schmidt = schmidt_of_sector(r->gate, t.sector) + t.top;
     for (; t.right_sector < plan->right->right_count; t.right_sector++) {
         int wanted = 0;
         for (int pq = 0; pq < 4; pq++) {

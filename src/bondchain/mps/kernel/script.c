@@ -6,7 +6,7 @@
 static Route pause_to_weigh(const Gate *g, Route route) {
     Script *script = g->settings.script;
     script->is_single = IS_SINGLE, script->route = route;
-    bool can_be_lent = g->matrix && !g->settings.is_warm; /* If not, it shows no components. */
+    bool can_be_lent = g->matrix; /* A pair that is wiped out shows no components. */
     for (Size i = 0; i < g->plan.strip_count; i++) {
         const Component *c = g->plan.strips[i].component;
         script->labels[i] = c && can_be_lent ? c - g->plan.components : -1;

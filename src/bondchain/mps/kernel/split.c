@@ -33,8 +33,7 @@ typedef struct {
     double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
     Size count;
     Matrix vectors; /* conj(V). */
-    Matrix left;    /* Only in a warm split: first a guess at matrix V, and then that product. */
-    Matrix head;    /* And a guess at the first rows of V†. */
+    Matrix left;    /* The matrix times V. */
 
     bool is_by_gram; /* Then the vectors are yet to be found, from what follows. */
     Reduction reduction;
@@ -56,13 +55,12 @@ static Size *heaviest_first(Work *work, const double *weights, Size n) {
     return order;
 }
 
-/* Put the heaviest columns first, and give their weights. Returns where each of them was. */
-static Size *sort_columns(Work *work, Matrix m, const double *row_weights, double *weights) {
+/* Put the heaviest columns first. Returns where each of them was. */
+static Size *sort_columns(Work *work, Matrix m, const double *row_weights) {
     Size n = m.columns;
     double *unsorted = take_doubles(work, n);
     weigh_columns(*work, unsorted, m, row_weights);
     Size *origins = heaviest_first(work, unsorted, n);
-    for (Size j = 0; weights && j < n; j++) weights[j] = unsorted[origins[j]];
     reorder_columns(*work, m, origins);
     return origins;
 }
@@ -146,7 +144,7 @@ static Matrix weighted_copy(Work *work, const Split *s) {
 }
 
 static void begin_gram(Work *kept, Split *s) {
-    if (IS_SINGLE) s->origins = sort_columns(kept, s->matrix, s->row_weights, NULL);
+    if (IS_SINGLE) s->origins = sort_columns(kept, s->matrix, s->row_weights);
     s->gram = take_hermitian(kept, s->matrix.columns);
 }
 

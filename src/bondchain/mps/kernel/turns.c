@@ -15,16 +15,14 @@ INLINE const Component *begin_component(const Gate *g, Size index) {
 static void weighing_task(Work unused, void *input, Size index) {
     const Gate *g = input;
     const Component *c = begin_component(g, index);
-    part_of(g, c)->has_failed = !weigh_component(g, c, part_of(g, c));
+    part_of(g, c)->has_failed = !weigh_component(g, part_of(g, c));
 }
 
-/* Results that were found in the lasting memory must leave it, as later turns will write over that. */
-static void gather_results(Work work, Split *s) {
+/* A tiny component's vectors were found in the lasting memory. They must leave it, as later turns write there. */
+static void gather_vectors(Work work, Split *s) {
     Matrix vectors = take_matrix(&work, s->vectors.rows, s->vectors.columns);
-    Matrix left = take_matrix(&work, s->left.rows, s->left.columns);
     if (vectors.first.re != s->vectors.first.re) copy(work, vectors, 1, s->vectors);
-    if (left.first.re != s->left.first.re) copy(work, left, 1, s->left);
-    s->vectors = vectors, s->left = left;
+    s->vectors = vectors;
 }
 
 static void writing_task(Work unused, void *input, Size index) {
@@ -33,9 +31,9 @@ static void writing_task(Work unused, void *input, Size index) {
     Part *part = part_of(g, c);
     if (!c->kept) return;
     if (g->needs.manner == DIRECT) fetch_new_blocks(g, c);
-    if (g->needs.manner == TWICE) weigh_component(g, c, part);
+    if (g->needs.manner == TWICE) weigh_component(g, part);
     if ((part->has_failed = !find_results(g, c, part))) return;
-    if (g->needs.manner == IN_PLACE) return gather_results(part->passing, &part->split);
+    if (g->needs.manner == IN_PLACE) return gather_vectors(part->passing, &part->split);
     write_left(part->passing, g, c, &part->split), write_right(part->passing, g, c, &part->split);
 }
 
@@ -184,8 +182,7 @@ static Work set_out(Work work, Gate *g) {
     if (g->settings.compensates) g->row_factors = take_doubles(&front, g->left.left);
     weigh_rows(g);
     g->matrix_reals = as_reals(&front, g->matrix, false, 32);
-    Work for_merging = gap,
-         *for_inputs = g->settings.is_warm || g->needs.manner == TWICE ? &front : &for_merging;
+    Work for_merging = gap, *for_inputs = g->needs.manner == TWICE ? &front : &for_merging;
     g->left_reals = as_reals(for_inputs, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     g->right_reals = as_reals(for_inputs, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     bool merges_now = g->needs.manner != TWICE;
@@ -222,7 +219,6 @@ static Route try_route(Work work, Gate *g) {
     Work gap = set_out(work, g);
     weigh_components(gap, g);
     if (!settle_weights(g)) return NO_ROUTE_PASSED;
-    for (Size k = 0; k < g->plan.count; k++) g->out.is_warm |= g->parts[k].split.left.rows > 0;
     Route found = write_components(gap, g);
     if (found < NO_ROUTE_PASSED) finish_sites(g);
     return found;
@@ -241,7 +237,6 @@ static Demand demand_of(Gate *g, Route route) {
     Plan *plan = &g->plan;
     Demand d = {plan, route, largest_bond(g), TURN_PER_THREAD * threads, MAX(g->left.left, g->right.right)};
     if (!g->may_share || plan->count == 1) d.at_once = 1;
-    d.keeps_inputs = g->settings.is_warm;
     d.front_doubles = ROUND_UP(plan->count * sizeof(Part) / sizeof(double), 8) + 32;
     d.front_doubles += FENCE_DOUBLES * (3 * plan->count + 5);
     Size side = 0;
@@ -307,9 +302,7 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
     Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
     count_and_order(&g);
-    if (!IS_SINGLE && settings.is_warm) choose_warm_splits(&g);
-    bool is_shortcut = IS_SINGLE || settings.is_warm;
-    Route found = NO_ROUTE_PASSED, last = is_shortcut ? BY_GRAM : BY_ROTATIONS;
+    Route found = NO_ROUTE_PASSED, last = IS_SINGLE ? BY_GRAM : BY_ROTATIONS;
     for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);
     free(g.plan.strips);

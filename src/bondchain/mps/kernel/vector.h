@@ -26,12 +26,6 @@ typedef uint64_t Word;
 #define INTRINSIC(name) name##_pd
 #define SUFFIX "pd"
 #endif
-#ifndef Stored
-typedef Real Stored; /* Only mixed.c stores other numbers than it computes with. */
-#define STORED INTRINSIC
-#else
-#define STORED(name) name##_pd
-#endif
 
 #if defined(__AVX512F__)
 #define PARTS 1 /* How many registers hold LANES numbers. */
@@ -70,7 +64,7 @@ typedef struct {
 
 /* The parts lie apart, so that no product needs a shuffle. */
 typedef struct {
-    Stored *re, *im;
+    Real *re, *im;
 } Row;
 
 #define VEC(pointer) (*(Vec *)(pointer))
@@ -135,85 +129,45 @@ INLINE void accumulate(Vec *sum, Vec a, Vec b) {
     *sum = own;
 }
 
-/* Load or store only the first `count` lanes, which may be none or all. The others read as zero. A *register*
- * here is a full one of stored numbers. In mixed.c, two of those make one Vec. */
-#define STORED_WIDTH (Size)(sizeof(Vec) / sizeof(Stored))
-typedef Stored Register __attribute__((vector_size(sizeof(Vec)), aligned(sizeof(Stored))));
+/* Load or store only the first `count` lanes, which may be none or all. The others read as zero. */
 #if PARTS == 1
-INLINE unsigned first_lanes(Size count) { return (1 << MAX(0, MIN(count, STORED_WIDTH))) - 1; }
-INLINE Register load_register(const Stored *p, Size n) { return STORED(_mm512_maskz_loadu)(first_lanes(n), p); }
-INLINE void store_register(Stored *p, Register x, Size n) { STORED(_mm512_mask_storeu)(p, first_lanes(n), x); }
+INLINE unsigned first_lanes(Size count) { return (1 << MAX(0, MIN(count, WIDTH))) - 1; }
+INLINE Vec load_some(const Real *p, Size n) { return INTRINSIC(_mm512_maskz_loadu)(first_lanes(n), p); }
+INLINE void store_some(Real *p, Vec x, Size n) { INTRINSIC(_mm512_mask_storeu)(p, first_lanes(n), x); }
 #elif PARTS == 2
 INLINE __m256i first_lanes(Size count) {
     static const _Alignas(64) int32_t ONES_THEN_ZEROS[16] = {-1, -1, -1, -1, -1, -1, -1, -1};
-    return _mm256_loadu_si256((void *)((Stored *)(ONES_THEN_ZEROS + 8) - MAX(0, count)));
+    return _mm256_loadu_si256((void *)((Real *)(ONES_THEN_ZEROS + 8) - MAX(0, count)));
 }
-INLINE Register load_register(const Stored *p, Size count) {
-    if (count >= STORED_WIDTH) return *(Register *)p;
-    return STORED(_mm256_maskload)(p, first_lanes(count));
+INLINE Vec load_some(const Real *p, Size count) {
+    if (count >= WIDTH) return *(Vec *)p;
+    return INTRINSIC(_mm256_maskload)(p, first_lanes(count));
 }
-INLINE void store_register(Stored *p, Register x, Size count) {
-    if (count >= STORED_WIDTH)
-        *(Register *)p = x;
+INLINE void store_some(Real *p, Vec x, Size count) {
+    if (count >= WIDTH)
+        *(Vec *)p = x;
     else
-        STORED(_mm256_maskstore)(p, first_lanes(count), x);
+        INTRINSIC(_mm256_maskstore)(p, first_lanes(count), x);
 }
 #else
-INLINE Register load_register(const Stored *p, Size count) {
-    if (count >= STORED_WIDTH) return *(Register *)p;
-    Register x = {0};
-    unrolled (int i = 0; i < STORED_WIDTH - 1; i++)
+INLINE Vec load_some(const Real *p, Size count) {
+    if (count >= WIDTH) return *(Vec *)p;
+    Vec x = {0};
+    unrolled (int i = 0; i < WIDTH - 1; i++)
         if (i < count) x[i] = p[i];
     return x;
 }
-INLINE void store_register(Stored *p, Register x, Size count) {
-    if (count >= STORED_WIDTH)
-        *(Register *)p = x;
+INLINE void store_some(Real *p, Vec x, Size count) {
+    if (count >= WIDTH)
+        *(Vec *)p = x;
     else
-        unrolled (int i = 0; i < STORED_WIDTH - 1; i++)
+        unrolled (int i = 0; i < WIDTH - 1; i++)
             if (i < count) p[i] = x[i];
 }
 #endif
 
-#ifndef Stored
-INLINE Vec load_some(const Stored *p, Size count) { return load_register(p, count); }
-INLINE void store_some(Stored *p, Vec x, Size count) { store_register(p, x, count); }
-#else
-/* Without intrinsics, GCC would take the halves through memory. */
-#if PARTS == 1
-INLINE Vec narrowed(Register low, Register high) {
-    __m512d first = _mm512_castpd256_pd512((__m256d)_mm512_cvtpd_ps(low));
-    return (Vec)_mm512_insertf64x4(first, (__m256d)_mm512_cvtpd_ps(high), 1);
-}
-INLINE Register widened(Vec x, bool is_high) {
-    return _mm512_cvtps_pd(is_high ? (__m256)_mm512_extractf64x4_pd((__m512d)x, 1) : _mm512_castps512_ps256(x));
-}
-#elif PARTS == 2
-INLINE Vec narrowed(Register low, Register high) {
-    return _mm256_set_m128(_mm256_cvtpd_ps(high), _mm256_cvtpd_ps(low));
-}
-INLINE Register widened(Vec x, bool is_high) {
-    return _mm256_cvtps_pd(is_high ? _mm256_extractf128_ps(x, 1) : _mm256_castps256_ps128(x));
-}
-#else
-INLINE Vec narrowed(Register low, Register high) { return (Vec){low[0], low[1], high[0], high[1]}; }
-INLINE Register widened(Vec x, bool is_high) { return (Register){x[2 * is_high], x[2 * is_high + 1]}; }
-#endif
-INLINE Vec load_some(const Stored *p, Size count) {
-    return narrowed(load_register(p, count), load_register(p + STORED_WIDTH, count - STORED_WIDTH));
-}
-INLINE void store_some(Stored *p, Vec x, Size count) {
-    store_register(p, widened(x, false), count);
-    store_register(p + STORED_WIDTH, widened(x, true), count - STORED_WIDTH);
-}
-INLINE void add_some(Stored *p, Vec x, Size count) { /* This does not round what it adds to. */
-    unrolled (int half = 0; half < 2; half++, p += STORED_WIDTH, count -= STORED_WIDTH)
-        store_register(p, load_register(p, count) + widened(x, half), count);
-}
-#endif
-
 /* Read up to WIDTH rows of up to WIDTH numbers, `down` reals apart, into one register for each column. */
-INLINE void load_turned(Vec out[WIDTH], const Stored *p, Size down, Size rows, Size columns) {
+INLINE void load_turned(Vec out[WIDTH], const Real *p, Size down, Size rows, Size columns) {
     if (rows >= WIDTH && columns >= WIDTH)
         unrolled (int i = 0; i < WIDTH; i++) out[i] = load_some(p + i * down, WIDTH);
     else

@@ -85,7 +85,7 @@ def plan_gate(
 ) -> "Round | None":
     """The first round of the next gate of these sites, or None if that gate cannot be lent.
 
-    Fans, recipes and gates that are tried warm cannot. `machine_count` includes the owner.
+    Fans and recipes cannot. `machine_count` includes the owner.
     """
     page = program.page(left.index, left.clock)
     step = left.clock - page.first_clock

@@ -1,4 +1,4 @@
-"""A run of warm gates keeps its bits on real processes that move its sites and die."""
+"""A run of small Trotter steps keeps its bits on real processes that move its sites and die."""
 
 from pathlib import Path
 
@@ -7,7 +7,7 @@ from tests.faults.jobs import reference
 from tests.faults.scene import JOB, scene
 
 
-def test_a_run_of_warm_gates_is_moved_and_killed(tmp_path: Path) -> None:
+def test_a_run_of_small_steps_is_moved_and_killed(tmp_path: Path) -> None:
     job = JOB._replace(workload="steps_u1", max_bond=16)
     with scene(tmp_path, job=job) as s:
         saved = s.save_at(40)
@@ -17,4 +17,4 @@ def test_a_run_of_warm_gates_is_moved_and_killed(tmp_path: Path) -> None:
         s.traps.arm("migration", "kill")
         s.traps.wait("migration")
         assert s.wait_for_event("restart")["gate_index"] >= saved["gate_index"]
-        assert s.finish()["counts"]["warm_gates"] == reference(job).result["counts"]["warm_gates"] > 0
+        assert s.finish()["counts"]["block_gates"] == reference(job).result["counts"]["block_gates"] > 0
