@@ -9,7 +9,7 @@ from msgspec import ValidationError
 from msgspec import json as typed_json
 from qiskit import QuantumCircuit
 
-from bondchain import Result, State, run
+from bondchain import State, load, run
 from bondchain.errors import BadInput
 from bondchain.mps.site import has_had_warm_gates
 from bondchain.primitives import Backend
@@ -39,14 +39,14 @@ def say(tmp_path, monkeypatch):
 
 def test_a_finished_run_is_found_by_its_command_without_the_option(say):
     assert "give a threshold" in say(f"run {COMMANDS['finished']} --update auto", code=2)
-    new, old = say(f"run {COMMANDS['finished']}"), Result.load("finished.json")
+    new, old = say(f"run {COMMANDS['finished']}"), load("finished.json")
     assert (new["state_digest"], new["observables"]) == (old.state_digest, old.observables)
     assert new["counts"]["warm_gates"] == old.counts.warm_gates > 0
     assert "--update" not in command(old)
 
 
 def test_a_saved_state_reads_as_it_did_and_remembers_its_warm_gates_in_later_runs(say):
-    old, state = Result.load("finished.json"), State.load("old-state")
+    old, state = load("finished.json"), State.load("old-state")
     assert state.read().values == pytest.approx(old.values, abs=1e-12)
     later = run("short.qasm", 16, start_state=state, keep_state=True, progress=False)
     assert later.counts.warm_gates == 0 and any(map(has_had_warm_gates, later.state.sites))
@@ -54,7 +54,7 @@ def test_a_saved_state_reads_as_it_did_and_remembers_its_warm_gates_in_later_run
 
 def test_a_half_done_run_goes_on_with_new_arithmetic(say):
     assert "--new-arithmetic" in say(f"run {COMMANDS['half-done']}", code=2)
-    say("result r1 --dir half-done --partial --checkpoint --save-state checkpoint")
+    bondchain("result", "r1", "--dir=half-done", "--checkpoint", "--save-state=checkpoint", cwd=Path())
     warm_count = sum(site.warm_gates for site in load_checkpoint(Path("checkpoint"))[-1])
     new = say(f"run {COMMANDS['half-done']} --new-arithmetic")
     expected = say("reference long.qasm --max-bond 16 --from-checkpoint checkpoint")
