@@ -130,8 +130,7 @@ def test_larger_caps_narrow_the_estimate_of_an_anneal_on_a_ring(count):
     estimates = [result.estimated_errors[0] for result in results]
     assert estimates == sorted(estimates, reverse=True)
     for result, estimate in zip(results, estimates, strict=True):
-        error = abs(result.values[0] - right)
-        assert error < estimate < max(1000 * error, 20 * result.drift[0])
+        assert abs(result.values[0] - right) < estimate < 50 * result.drift[0]
 
 
 def test_a_pair_that_both_caps_drop_meets_no_tolerance_by_the_estimates():
