@@ -54,7 +54,7 @@ class Follower:
             covers=lambda token: False,
             revoked_at=lambda *names: 0.0,
             has_listened=lambda: True,
-            check_tokens_count=Mock(),
+            why_tokens_wait=lambda: "",
         )
         self._serial, clock = 0, self.roster.clock
         sleep = lambda seconds: setattr(clock, "now_s", clock.now_s + seconds)  # noqa: E731

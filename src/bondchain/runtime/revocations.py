@@ -37,7 +37,7 @@ from bondchain.config.cluster import Config
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.leader.commands import Command, Recall, Ticket
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Cluster, Ledger
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.revocations import (
     awaited_machines,
@@ -220,6 +220,9 @@ class Revocations:
     def __init__(self, host: Host, trust: Trust, secret: bytes, path: Path) -> None:
         self.facts: frozenset[str] = frozenset()
         self.machines: frozenset[str] = frozenset()  # Those that are shut out.
+        self.stale_cluster: Cluster | None = (
+            None  # It names the machines while no quorum gives us the ledger.
+        )
         self._holders: dict[str, float] = {}
         self._host, self._trust, self._secret = host, trust, secret
         self._file, self._lines = LineFile(path), frozenset[str]()  # The file may have lines of older keys.
@@ -302,24 +305,28 @@ class Revocations:
             if report.revocations in self._count_by_digest:
                 before = self._marks_heard.get(name := report.identity.machine, frozenset())
                 self._marks_heard[name] = before.union(report.folder_marks)
-        if host.is_leading or host.known_ledger.is_used:  # Only then does the ledger name the machines.
-            shown = {name: self._marks_heard.get(name, frozenset()) for name in self._expected_machines()}
-            self._awaited = awaited_machines(shown, host.known_ledger.cluster.marks)
+        has_ledger = host.is_leading or host.known_ledger.is_used
+        if cluster := host.known_ledger.cluster if has_ledger else self.stale_cluster:
+            shown = {
+                name: self._marks_heard.get(name, frozenset()) for name in self._expected_machines(cluster)
+            }
+            self._awaited = awaited_machines(shown, cluster.marks)
             if not self._awaited:
                 host.roster.do_tokens_wait = False
 
-    def _expected_machines(self) -> set[str]:
+    def _expected_machines(self, cluster: Cluster) -> set[str]:
         config, ledger = self._host.config, self._host.known_ledger
         expected = {each.name for each in config.machines if not each.guest}
         expected |= {each.machine for each in config.coordinators}
-        expected |= {*ledger.cluster.workers, *ledger.cluster.marks, *+ledger.copy_counts.copy()}
-        expected -= {name for name, state in ledger.cluster.machines.items() if state in ("gone", "revoked")}
+        expected |= {*cluster.workers, *cluster.marks, *+ledger.copy_counts.copy()}
+        expected -= {name for name, state in cluster.machines.items() if state in ("gone", "revoked")}
         return expected - self.machines
 
     def _have_all_spoken(self) -> bool:
         heard = {report.identity.machine for report in self._reports()}
         is_read = self._file_digest != UNREAD
-        return is_read and self._expected_machines() <= heard and not self._reports_that_lack(0)
+        expected = self._expected_machines(self._host.known_ledger.cluster)
+        return is_read and expected <= heard and not self._reports_that_lack(0)
 
     def _reports(self) -> list[Report]:
         """Of the nodes that answer, and are neither guests nor revoked."""

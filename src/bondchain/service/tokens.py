@@ -65,9 +65,18 @@ class Tokens:
                 self._confirmed_s = began_s
 
     def _keep_confirming(self) -> None:
+        revocations = self._process.revocations
         while True:
+            if revocations.why_tokens_wait():
+                with suppress(StoreError):
+                    revocations.stale_cluster = self._stale_cluster()
             self.confirm_copy()
             time.sleep(CONFIRM_EVERY_S)
+
+    def _stale_cluster(self) -> Cluster | None:
+        """From our own copy of the store, which needs no quorum."""
+        raw = self._process.store.read(Ledger.CLUSTER_KEY, stale=True).get(Ledger.CLUSTER_KEY)
+        return msgspec.msgpack.decode(raw, type=Cluster) if raw else None
 
     def _may_trust_copy(self) -> bool:
         process, unconfirmed_s = self._process, time.monotonic() - self._confirmed_s
@@ -77,8 +86,7 @@ class Tokens:
             return True
         if min(unconfirmed_s, time.monotonic() - self._started_s) > TRUST_WITNESSES_FOR_S:
             return False
-        raw = process.store.read(Ledger.CLUSTER_KEY, stale=True).get(Ledger.CLUSTER_KEY)
-        cluster = msgspec.msgpack.decode(raw, type=Cluster) if raw else Cluster()
+        cluster = self._stale_cluster() or Cluster()
         with process.lock:
             roster, witnesses = process.roster, self._witnesses(cluster.workers)
             # A node that has had no orders since it started may have forgotten a count.
