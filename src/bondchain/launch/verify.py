@@ -170,7 +170,7 @@ def check_history(
                 standing = [*standing, event["gate_index"]]
                 if len(standing) > KEPT_MANIFESTS:
                     standing = [0, *standing[-KEPT_MANIFESTS:]]
-            case "retired" if event["gate_index"] in standing[1:]:
+            case "retired" | "thinned" if event["gate_index"] in standing[1:]:
                 del standing[standing.index(event["gate_index"], 1)]
             case "restart":
                 if is_rung and is_finished and event["gate_index"] == 0:

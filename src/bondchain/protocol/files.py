@@ -7,6 +7,7 @@
     RUN/points/<digest>-<size>.3.TAG.LABEL.point     what attempt 3 read at one layer
     identity/...                                     the folder's marks: see cluster/disks.py
     DRAINED                                          the disk may be wiped: see leader/drains.py
+    trash/...                                        the runs of deleted jobs: see runtime/trash.py
 
 RUN is a run's full id. TAG is that of the term which named the checkpoint or began the attempt (names.py).
 LINEAGE and the `Label` say enough of the work for another store to adopt it (cluster/leftovers.py). Earlier
@@ -35,6 +36,7 @@ UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has fail
 MARKS = "identity"  # The folder of the marks.
 FRESH = f"{MARKS}/fresh-"  # How the folders of the marks that are renewed begin: see cluster/disks.py.
 DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
+TRASH = "trash"  # Its files are in no listing. An inventory tells only which jobs it has.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 

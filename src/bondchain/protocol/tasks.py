@@ -324,6 +324,7 @@ class Scanned(NamedTuple):
     free_bytes: int | None = None
     noted_mark: str = ""  # These two are as in `Inventory`.
     noted_progress: ProgressNote | None = None
+    trashed_jobs: frozenset[str] = frozenset()
 
 
 class FetchFile(Task):
@@ -360,6 +361,17 @@ class DeleteFolder(Task):
     """It may also name a single file."""
 
     folder: str
+    to_trash: bool = False  # It is a run of a deleted job.
+
+
+class TakeFromTrash(Task):
+    """Put the files of these jobs back where they were."""
+
+    jobs: frozenset[str]
+
+
+class TendTrash(Task):
+    """Erase what is too old, or in the way. Gives the bytes that can be written before more must go."""
 
 
 class CheckFiles(Task):

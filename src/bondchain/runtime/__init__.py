@@ -11,6 +11,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     members.py      worker processes for the small members of a list
     workshop.py     a coordinator's children, for work on large results
     disk.py         a machine's folder, where a file appears whole or not at all
+    trash.py        where the files of deleted jobs wait in that folder
     folder_note.py  a machine's own notes of its folder, and of the store's last commit
     etcd_headroom.py the room that its files leave to etcd
     hang_timer.py   noticing that a write or a read hangs

@@ -69,6 +69,7 @@ from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust, call
 from bondchain.runtime.revocations import Revocations
+from bondchain.runtime.store import reserve
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase
@@ -472,10 +473,20 @@ class CoordinatorProcess:
         while True:
             self._set_aside = stores_set_aside(self.settings.data_dir)  # Here, as a disk may hang.
             with suppress(StoreError):
-                if self._core.term and (room := self.store.room()) != self.roster.store_room:
+                if self._core.term and (room := self._store_room()) != self.roster.store_room:
                     log.warning(room.shortage or "the store has room again")
                     self._feed(room)
             time.sleep(ROOM_EVERY_S)
+
+    def _store_room(self) -> StoreRoom:
+        """A SQLite store is short only of room on its disk. Under a quota, only that tells the trash."""
+        while (room := self.store.room()).shortage and self.config.store == "sqlite":
+            with suppress(OSError):
+                shares_a_disk = self.disk_root.stat().st_dev == self.settings.data_dir.stat().st_dev
+                if shares_a_disk and self.disk.trash.erase_oldest(reserve.MOST_BYTES):
+                    continue
+            break
+        return room
 
     def _keep_comparing_reachability(self) -> None:
         decode = msgspec.msgpack.Decoder(Reachability).decode

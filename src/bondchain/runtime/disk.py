@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO, cast
+from typing import IO, Any, TypeVar, cast
 
 from bondchain.errors import Corrupt
 from bondchain.mps.watch import Watch
@@ -25,6 +25,7 @@ from bondchain.protocol.files import (
     MARKS,
     NAME,
     PARTIAL,
+    TRASH,
     UNREADABLE,
     WHOLE_NAME,
     FetchError,
@@ -37,6 +38,7 @@ from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.folder_note import FolderNote
 from bondchain.runtime.hang_timer import HangTimer, ReadHangs, ReadTimer, TimedFile, TimedReads
+from bondchain.runtime.trash import NO_ROOM, Trash, ample_bytes
 from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import make_folder, sync
@@ -50,16 +52,18 @@ SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 CREATE_RETRIES = 8
 PROBE_BYTES = 2**16  # A full disk may still take a file that fits in its inode.
-AMPLE_FREE_BYTES, AMPLE_FREE_SHARE = 2**30, 0.1  # A disk with less than both is nearly full.
+LOOK_AT_ROOM_EVERY_BYTES = 2**22  # Of a file that is being written.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
 DRAINED_TEXT = """\
 Every saved file in this folder has been read on two other disks, so the folder may be wiped.
+Its trash, which has only the files of deleted jobs, has not been copied.
 No copy here counts until `bondchain machine serve` removes this file.
 drain: {}
 """
 
 Fetch = Callable[[str, str, str], Iterable[bytes]]  # A file's bytes, given an address, a name and a permit.
+T = TypeVar("T")
 
 
 class SyncTimer:
@@ -96,22 +100,38 @@ class SyncTimer:
         return took_s if has_lasted and is_recent else 0.0
 
 
+class NewFile(TimedFile):
+    """The trash gives way before it takes the last of the room, which a store on that disk may need."""
+
+    def __init__(self, raw: io.RawIOBase, timer: HangTimer, trash: Trash) -> None:
+        super().__init__(raw, timer)
+        self._trash, self._unchecked_bytes = trash, 0
+
+    def write(self, data: Any, /) -> int:
+        self._unchecked_bytes += (size_bytes := memoryview(data).nbytes)
+        if self._unchecked_bytes >= LOOK_AT_ROOM_EVERY_BYTES:
+            self._unchecked_bytes = 0
+            self._trash.make_room(size_bytes)
+        return super().write(data)
+
+
 class FileSystem:
     """The few calls that `Disk` makes, on names relative to a root. The simulator has its own."""
 
     def __init__(self, root: Path) -> None:
         self.root = root
+        self.trash = Trash(root)
         self.syncs = SyncTimer()
         self.changes = HangTimer()  # But for `sync_all` and `remove_folder`, whose work has no bound.
         self.reads = ReadTimer(self.changes)
         self._has_seen_root = os.path.exists(root)  # noqa: PTH110 - unlike Path's, it raises no disk's error
 
     def free_bytes(self) -> int:
-        return shutil.disk_usage(self._nearest_folder()).free
+        """The trash counts as free."""
+        return shutil.disk_usage(self._nearest_folder()).free + self.trash.size_bytes()
 
     def is_nearly_full(self) -> bool:
-        usage = shutil.disk_usage(self._nearest_folder())
-        return usage.free < min(AMPLE_FREE_BYTES, AMPLE_FREE_SHARE * usage.total)
+        return self.free_bytes() < ample_bytes(shutil.disk_usage(self._nearest_folder()).total)
 
     def _nearest_folder(self) -> Path:
         return next(path for path in (self.root, *self.root.parents) if path.exists())
@@ -148,7 +168,7 @@ class FileSystem:
             try:
                 self.make_folder(folder_of(name))
                 with self.changes.timing():
-                    return TimedFile((self.root / name).open("x+b", buffering=0), self.changes)
+                    return NewFile((self.root / name).open("x+b", buffering=0), self.changes, self.trash)
             except (FileNotFoundError, FileExistsError):
                 if not (retries_left and self.root.exists()):
                     raise
@@ -228,7 +248,8 @@ class FileSystem:
             with suppress(*harmless), os.scandir(f"{self.root}/{folder}") as entries:
                 for entry in entries:
                     if entry.is_dir(follow_symlinks=False):
-                        folders.append(f"{folder}{entry.name}/")
+                        if folder or entry.name != TRASH:
+                            folders.append(f"{folder}{entry.name}/")
                     elif entry.is_file():  # A link that leads nowhere is no copy.
                         if entry.name.endswith(PARTIAL) and NAME.fullmatch(folder + entry.name):
                             self._remove_if_abandoned(folder + entry.name)
@@ -251,6 +272,21 @@ class Disk:
     ) -> None:
         self._system, self._fetch, self.note = system, fetch, note or FolderNote("")
         self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
+
+    @property
+    def trash(self) -> Trash:
+        return self._system.trash
+
+    def with_room(self, change: Callable[[], T]) -> T:
+        """Make the change. While the disk refuses it for want of room, the trash gives way, ever further."""
+        wanted_bytes = CHUNK_BYTES
+        while True:
+            try:
+                return change()
+            except OSError as error:
+                if error.errno not in NO_ROOM or not self.trash.erase_oldest(wanted_bytes):
+                    raise
+                wanted_bytes *= 4
 
     def open(self, name: str, watch: Watch | None = None) -> IO[bytes]:
         """Open a file, which then gives only the bytes that its name stands for, or raises Corrupt.
@@ -321,6 +357,9 @@ class Disk:
     def write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object], expected: str = "") -> str:
         """Make a file, and return its name. If that is not the `expected` one, the file is not kept."""
         assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
+        return self.with_room(lambda: self._write(folder, suffix, fill, expected))
+
+    def _write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object], expected: str) -> str:
         partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:

@@ -14,8 +14,7 @@ from typing import IO, Any
 
 from bondchain.config.cluster import Config, MachineConfig
 from bondchain.protocol.files import MARKS
-from bondchain.runtime.disk import FileSystem
-from bondchain.runtime.hang_timer import TimedFile
+from bondchain.runtime.disk import FileSystem, NewFile
 
 # etcd takes 64 MB for each new file of its log, and holds the older ones for half a minute more.
 HEADROOM_BYTES = 256 * 2**20
@@ -32,6 +31,7 @@ class _FileSystemBesideEtcd(FileSystem):
     def __init__(self, root: Path, etcd_folders: list[Path]) -> None:
         super().__init__(root)
         self._etcd_folders = etcd_folders
+        self.trash.least_unused_bytes = 2 * HEADROOM_BYTES
 
     def create(self, name: str) -> IO[bytes]:
         """Marks are tiny, and a machine that cannot write them could not even be drained."""
@@ -39,7 +39,7 @@ class _FileSystemBesideEtcd(FileSystem):
         if name.startswith(f"{MARKS}/") or not self._shares_a_disk(file):
             return file
         with file:  # The duplicate keeps its lock.
-            return TimedFile(_FileThatLeavesRoom(os.dup(file.fileno()), "r+"), self.changes)
+            return NewFile(_FileThatLeavesRoom(os.dup(file.fileno()), "r+"), self.changes, self.trash)
 
     def _shares_a_disk(self, file: IO[bytes]) -> bool:
         """It is asked each time, since either folder may be mounted late."""

@@ -118,6 +118,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.ReadBegunBatch():
             return _read_begun(task, disk)
         case tasks.ScanFiles(known, keeper_epoch):
+            trashed_jobs = disk.trash.jobs()  # First, so that a job which is on its way back is in either.
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
@@ -132,13 +133,14 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
                 disk.free_bytes(),
                 noted,
                 progress,
+                trashed_jobs,
             )
         case tasks.RecordDrain(drain_id, known):
             if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
-                disk.record_drain(drain_id)
+                disk.with_room(partial(disk.record_drain, drain_id))
             return disk.drain_id()
         case tasks.ProbeDisk():
-            disk.probe()
+            disk.with_room(disk.probe)
         case tasks.EndDrain(drain_id):
             if disk.drain_id() == drain_id:
                 disk.end_drain()
@@ -148,8 +150,15 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             return _summary_of(transfer.name, disk) if transfer.must_summarise else None
         case tasks.WriteMark(folder):
             return disk.mark(folder)
+        case tasks.DeleteFolder(run, to_trash=True):
+            disk.trash.put(run)
         case tasks.DeleteFolder(folder):
             disk.delete(folder)
+        case tasks.TakeFromTrash(jobs):
+            disk.trash.take_back(jobs)
+        case tasks.TendTrash():
+            disk.trash.tend()
+            return disk.trash.spare_bytes()
         case tasks.CheckFiles(names):
             _check_files(names, disk)
         case tasks.OpenProgram([_, list_name], inputs) if inputs.is_in_batches:

@@ -8,7 +8,6 @@ Children take turns, so that a coordinator needs memory for one of the largest o
 have a queue of their own.
 """
 
-import errno
 import pickle
 import resource
 import socket
@@ -22,6 +21,7 @@ from typing import Any, TypeVar
 import psutil
 
 from bondchain.protocol.files import size_of
+from bondchain.runtime.trash import NO_ROOM
 from bondchain.schemas.refusals import Refused
 from bondchain.system import children
 from bondchain.system.memory import total_bytes
@@ -29,7 +29,6 @@ from bondchain.system.memory import total_bytes
 IN_PROCESS_BYTES = 2**21  # Of files. They are decoded within a few hundredths of a second.
 MEDIUM_BYTES = 2**24
 PATIENCE_S = 1800.0  # The largest result takes a minute or two.
-NO_ROOM = errno.ENOSPC, errno.EDQUOT
 
 T = TypeVar("T")
 

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import secrets
-import shutil
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
@@ -30,7 +29,7 @@ from bondchain.protocol.ledger import Spec
 from bondchain.readout.request import MAX_TEXT
 from bondchain.reference.state import StateSurvey
 from bondchain.runtime.coordinator import CoordinatorProcess
-from bondchain.runtime.workshop import NO_ROOM
+from bondchain.runtime.trash import NO_ROOM
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.submission import Submission
@@ -59,6 +58,7 @@ UNDER_WAY_PER_USER = 16
 MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 LOOK_FOR_STATES_EVERY_S = 2.0  # Meanwhile. Each look goes through all files of the runs that kept them.
+ROOM_FOR_ANOTHER_TRY_BYTES = 2**26  # The trash gives way by this much when a write has exceeded a quota.
 REMEMBERED_UPLOADS = 256
 REMEMBERED_IDENTITIES = 4096
 
@@ -177,6 +177,9 @@ class Submissions:
         except CompilerLost as error:
             raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
+            erase = partial(self._process.disk.trash.erase_oldest, ROOM_FOR_ANOTHER_TRY_BYTES)
+            if error.errno in NO_ROOM and await asyncio.wrap_future(self._threads.submit(erase)):
+                raise NotLeader("the leader's disk was full, and its trash has made room") from None
             self._process.note_unwritten_submission()
             if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None
@@ -217,7 +220,9 @@ class Submissions:
         check_size(size := int(request.headers.get("content-length", 0)), most_bytes)
         self._count_in(caller.user)
         folder = f"{self._folder}/{secrets.token_hex(8)}"
-        share = DiskShare(self._process.disk_root / folder, self._held_bytes[caller.user])
+        share = DiskShare(
+            self._process.disk_root / folder, self._held_bytes[caller.user], self._process.disk.trash
+        )
         on_thread = partial(asyncio.get_running_loop().run_in_executor, self._threads)
         try:
             await on_thread(self._make_room, folder, share, size)
@@ -293,7 +298,7 @@ class Submissions:
             time_s=self._limits.compile_s,
             memory_bytes=self._limits.compile_bytes,
             # A small circuit can unfold into gigabytes, which are copied once.
-            file_bytes=shutil.disk_usage(upload.folder).free // 2,
+            file_bytes=self._process.disk.free_bytes() // 2,
             folder=bytes(upload.folder.absolute()),
             keys_dir=bytes(self._process.config.keys_dir.absolute()),
             is_trusted=caller is OPERATOR,

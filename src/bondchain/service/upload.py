@@ -14,6 +14,7 @@ from multipart import MultipartError, MultipartSegment, PushMultipartParser, par
 from starlette.requests import Request
 
 from bondchain.errors import BadInput
+from bondchain.runtime.trash import Trash
 from bondchain.schemas.refusals import Busy, TooLarge
 
 MOST_PARTS = 20_000
@@ -90,12 +91,13 @@ class DiskShare:
     space that would be free without them. That leaves room for their copies, and for everybody else.
     """
 
-    def __init__(self, folder: Path, held: dict[Path, int]) -> None:
-        self.folder, self._held = folder, held
+    def __init__(self, folder: Path, held: dict[Path, int], trash: Trash) -> None:
+        self.folder, self._held, self._trash = folder, held, trash
 
     def check_room(self, more_bytes: int) -> None:
         own_bytes, held_bytes = self._held.get(self.folder, 0), sum(self._held.copy().values())
-        allowed_bytes = (shutil.disk_usage(self.folder).free + held_bytes) // COPIES_OF_UPLOAD
+        free_bytes = shutil.disk_usage(self.folder).free + self._trash.size_bytes()
+        allowed_bytes = (free_bytes + held_bytes) // COPIES_OF_UPLOAD
         if own_bytes + more_bytes > allowed_bytes:
             raise OSError(errno.ENOSPC, "too little space is left")
         if held_bytes + more_bytes > allowed_bytes:
@@ -103,6 +105,7 @@ class DiskShare:
 
     def take(self, more_bytes: int) -> None:
         self.check_room(more_bytes)
+        self._trash.make_room(more_bytes)
         self._held[self.folder] = self._held.get(self.folder, 0) + more_bytes
 
     def release(self) -> None:

@@ -17,7 +17,6 @@ from tests.simulation.files.test_restored_store import move_aside
 from tests.simulation.harness.people import prune
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
-from tests.simulation.harness.world import Breach
 from tests.simulation.memory import test_heavy_shots as heavy
 from tests.simulation.promises.other_stores import work_of
 from tests.simulation.test_saving import switch_on
@@ -111,11 +110,10 @@ def test_a_list_adopts_its_work_though_shots_were_set_apart_after_the_backup(has
         heavy.assert_is_the_reference(cluster, workload)
 
 
-NO_SIGN = pytest.param("none", marks=pytest.mark.xfail(reason="an open bug", raises=Breach))
-
-
-@pytest.mark.parametrize("sign", ["the notes", "the cluster's file", NO_SIGN])
-def test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result(sign, monkeypatch):
+@pytest.mark.parametrize("sign", ["the notes", "the cluster's file", "none"])
+def test_a_deletion_under_a_store_that_is_older_than_two_machines_loses_no_part_of_their_result(
+    sign, monkeypatch
+):
     monkeypatch.setattr("bondchain.protocol.leader.tidying.LEFTOVERS_STAY_S", 10.0)
     with swaps("a series") as told:
         cluster = told.cluster
@@ -129,7 +127,8 @@ def test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result
         old_notes = {name: deepcopy(each.note) for name, each in cluster.machines.items()}
         cluster.add_machine(), cluster.add_machine()
         told.finish()
-        told.put_back(backup, is_restored=False, away=cluster.machines)
+        result, attempts = cluster.saved.points, told.attempts()
+        newer = told.put_back(backup, is_restored=False, away=cluster.machines)
         for name, disk in old_disks.items():  # As if all later files had gone to the two new machines.
             cluster.machines[name].volume.restore(disk)
             if sign != "the notes":
@@ -139,9 +138,18 @@ def test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result
             monkeypatch.setattr("tests.simulation.harness.processes.Elected", elected)
         switch_on(cluster, list(old_disks))
         command(cluster, Cancel("r1"))
+        saved_before = cluster.files("/points/") + cluster.files("/input/")
+        if sign == "none":  # Nothing can show that there is a newer store, so the files go to the trash.
+            cluster.observer.other_stores.see_delete(told.id)
         command(cluster, Delete("r1"))
         cluster.world.run_for(20)
-        assert all(map(cluster.files, first_readings))
+        assert [bool(cluster.files(name)) for name in first_readings] == [sign != "none"] * len(
+            first_readings
+        )
+        told.put_back(newer, is_restored=False)
+        cluster.world.run_for(20)
+        assert all(machine.volume.holds(name) for machine, name in saved_before)
+        assert (cluster.saved.points, told.attempts()) == (result, attempts)
 
 
 @pytest.mark.parametrize("deleter", ["the same leader", "the next leader"])

@@ -61,6 +61,7 @@ def prune(cluster, strays=False, spares_work=False):
         chosen = tidier.prunable(chosen) if spares_work else chosen
         if any(chosen.values()):
             cluster.world.tally["prunes"] += 1
+            cluster.observer.trash.pruned.update(path for paths in chosen.values() for path in paths)
             if other_stores := cluster.observer.other_stores:
                 other_stores.pruned.update(path for paths in chosen.values() for path in paths)
             leader.act(leader.feed, Ask(Prune(chosen), lambda _: None))

@@ -2,9 +2,10 @@
 
 import errno
 import io
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from bondchain.protocol.files import MARKS, folder_of
+from bondchain.protocol.files import MARKS, folder_of, run_of
+from bondchain.protocol.names import job_of
 from bondchain.schemas.shards import content_of
 
 
@@ -31,11 +32,21 @@ class HangsInRead(BaseException):
         self.inode = inode
 
 
+class Image(dict):
+    """The inode of each name on a disk. Its trash goes with it."""
+
+    def __init__(self, entries, trash):
+        super().__init__(entries)
+        self.trash = [dict(each) for each in trash]
+
+
 class Volume:
     def __init__(self, world, written):
         self._world, self.written = world, written
         self.entries = {}  # The inode of each name.
         self.synced_entries = {}  # The same, as it was when each name's folder was last synced.
+        self.trash = []  # For each deleted run, oldest first: the inode of each name.
+        self.spare_bytes = 2**40  # As it tells: what fits before the trash must give way.
         self.destroyed = set()  # The contents of which a fault has taken a durable copy from this disk.
         self.spoiled = set()  # Those of them that it has damaged, and not merely taken away.
         self.full = self.nearly_full = self.broken = self.may_lack_marks = False
@@ -57,8 +68,11 @@ class Volume:
         before = self.synced_entries.get(name)  # Two writers may each rename an equal file to this name.
         return before is not None and before.synced and not before.damaged
 
+    def has_in_trash(self, name):
+        return any(name in each and each[name].synced and not each[name].damaged for each in self.trash)
+
     def has_lost(self, name):
-        return content_of(name) in self.destroyed and not self.holds(name)
+        return content_of(name) in self.destroyed and not (self.holds(name) or self.has_in_trash(name))
 
     def lose_power(self):
         """A name that was not synced may or may not survive, and bytes that were not are often cut short."""
@@ -109,11 +123,13 @@ class Volume:
         self.entries[name] = self.synced_entries[name] = Inode(data, synced=True, damaged=not is_whole)
 
     def image(self):
-        return {name: Inode(self.entries[name].data, True) for name in self.entries if self.holds(name)}
+        held = {name: Inode(self.entries[name].data, True) for name in self.entries if self.holds(name)}
+        return Image(held, self.trash)
 
     def restore(self, image):
         """Swap in an old disk, or with {} an empty one."""
         self.excuse(name for name in self.entries if name not in image)
+        self.trash = [dict(each) for each in getattr(image, "trash", ())]
         self.may_lack_marks = True
         self.entries = {name: Inode(inode.data, True) for name, inode in image.items()}
         self.synced_entries = dict(self.entries)
@@ -157,11 +173,54 @@ class _ReadFile(io.BytesIO):
         return data
 
 
+class _Trash:
+    """It stands in for runtime.trash.Trash. Nothing gets 30 days old. A disk short of room empties it."""
+
+    def __init__(self, volume, change, before_removal):
+        self._volume, self._change, self._before_removal = volume, change, before_removal
+
+    def put(self, run):
+        """A power cut may bring the files back, until their folders are next synced."""
+        self._change("rename")
+        volume, entry = self._volume, {}
+        for name in [name for name in volume.entries if run_of(name) == run]:
+            self._before_removal(name, to_trash=True)
+            entry[name] = volume.entries.pop(name)
+        if entry := {name: inode for name, inode in entry.items() if folder_of(name) != f"{run}/work"}:
+            volume.trash.append(entry)
+
+    def take_back(self, jobs):
+        volume = self._volume
+        for entry in list(volume.trash):
+            for name in [name for name in entry if job_of(run_of(name)) in jobs]:
+                self._change("rename")
+                inode = entry.pop(name)
+                if name not in volume.entries:
+                    volume.entries[name] = volume.synced_entries[name] = replace(inode)
+        volume.trash = [each for each in volume.trash if each]
+
+    def jobs(self):
+        return frozenset(job_of(run_of(name)) for each in self._volume.trash for name in each)
+
+    def spare_bytes(self):
+        return self._volume.spare_bytes if self._volume.trash else None
+
+    def tend(self):
+        self.erase_oldest(0)
+
+    def erase_oldest(self, wanted_bytes):
+        if has_erased := bool(self._volume.trash and self._volume.is_short_of_room):
+            self._change("remove")
+            self._volume.trash = []
+        return has_erased
+
+
 class Mount:
     """One process's view of a volume. It stands in for runtime.disk.FileSystem, under the real Disk."""
 
     def __init__(self, volume, before_change, before_removal):
         self._volume, self._before_change, self._before_removal = volume, before_change, before_removal
+        self.trash = _Trash(volume, self._change, before_removal)
 
     def open(self, name):
         self._check()

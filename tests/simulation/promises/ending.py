@@ -18,6 +18,7 @@ from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.world import Breach
 from tests.simulation.promises.given_up import left_lying
+from tests.simulation.promises.trash import left_in_the_trash
 
 FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
 
@@ -41,6 +42,7 @@ def _first_flaw(cluster, all_are_content):
         _flaws_of_runs(cluster),
         _loans_left(cluster),
         _untaken_chances(cluster),
+        left_in_the_trash(cluster),
         due_folders,
         _dead_keys(cluster),
     )

@@ -28,6 +28,7 @@ from tests.simulation.promises.census import Census
 from tests.simulation.promises.given_up import check_given_up, check_removal
 from tests.simulation.promises.indexes import check_indexes
 from tests.simulation.promises.lists import check_batches, check_list
+from tests.simulation.promises.trash import TrashWatch
 from tests.simulation.promises.wiping import check_drained_disk
 
 REPORT_PAUSE_WITHIN_S = 3.5
@@ -47,6 +48,7 @@ class Observer:
         self.workloads = {}  # By the key that they are submitted under.
         self.deleted_by_owners = set()  # The jobs.
         self.other_stores = None  # In seeds with backups: see other_stores.py.
+        self.trash = TrashWatch(cluster)
         self.allows_rollback = True
         self.poisons = {}  # Of the runs that harm their nodes, by key.
         self.poisoned_attempts = defaultdict(set)  # By run: those in which its poison has struck.
@@ -108,7 +110,8 @@ class Observer:
             is_committed = each.plan is None or self._plans.get((each.run, each.plan.version)) == each.plan
             require(is_committed, "committed first", each)
 
-    def see_removal(self, machine, name):
+    def see_removal(self, machine, name, to_trash=False):
+        self.trash.see_removal(self.ledger, machine, name, to_trash)
         if self.other_stores:
             self.other_stores.see_removal(machine, name)
             if self.other_stores.is_late_erasure(name):
@@ -144,6 +147,7 @@ class Observer:
         runs, saved = dict(ledger.runs), dict(ledger.saved)
         jobs = runs | ledger.jobs
         ledger.apply(changes)
+        self.trash.see_commit(ledger, saved)
         if self.other_stores:
             self.other_stores.see_ledger(ledger)
         self._written_off |= {name for name, state in ledger.cluster.machines.items() if state == "gone"}

@@ -131,10 +131,10 @@ class OtherStores:
                 machine.volume.excuse([name])
 
     def check_shelf(self):
-        """Every file that is owed is on some disk, unless a fault has taken it or it was rightly erased."""
+        """Each file that is owed is on a disk or in a trash, unless a fault took it or it rightly went."""
         volumes = [machine.volume for machine in self._cluster.machines.values()]
         for name in (name for store in self.shelf for name in store.owed):
-            require(self._holders(name) or any(each.has_lost(name) for each in volumes), PROMISE, name)
+            require(self._holders(name) or any(_accounts_for(each, name) for each in volumes), PROMISE, name)
             self._world.tally["files of a shelved store found in place"] += bool(self._holders(name))
 
     def check_adoptions(self):
@@ -173,6 +173,10 @@ class OtherStores:
             return "the job has been over for a day"
         was_short = now_s - self._short_of_room_s.get(machine, -SHORT_OF_ROOM_LASTS_S) < SHORT_OF_ROOM_LASTS_S
         return "the disk is short of room" if was_short else ""
+
+
+def _accounts_for(volume, name):
+    return volume.has_in_trash(name) or volume.has_lost(name)
 
 
 def work_of(ledger):

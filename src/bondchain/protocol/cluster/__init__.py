@@ -25,6 +25,7 @@
     leaving_links.py  which of the machines under notice sends each
     racks.py         which machines should hold a file's copies
     room.py          keeping copies off disks that are short of room
+    thinning.py      giving up older checkpoints before a disk has to erase from its trash
     scrubbing.py     looking over the files of runs that are not running
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other

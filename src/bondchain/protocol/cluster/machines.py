@@ -6,7 +6,7 @@ neither that it has a file, nor that it lacks one: silence is never taken for lo
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from itertools import combinations, islice, permutations
 from typing import NamedTuple
 
@@ -51,6 +51,7 @@ class KnownMachine(Struct):
     doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
+    to_take_back: set[str] = set()  # The jobs in its trash that the ledger has. Its list waits for them.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     is_leaving: bool = False  # See leader/departures.py, for this and the next four.
     may_leave: bool = False
@@ -99,6 +100,7 @@ class Machines(dict[str, KnownMachine]):
         self._clock, self._declared = clock, declared
         self.copy_count = self._configured_copy_count = copy_count
         self.store_id = ""
+        self.kept_runs: Container[str] = ()  # Those of the ledger.
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
         # See leader/departures.py, for these two. The first has new holders, by run and file.
@@ -284,6 +286,11 @@ class Machines(dict[str, KnownMachine]):
         if inventory.serial <= machine.inventory_serial:
             return
         assert machine.keeper is not None, "only a file keeper's inventory is taken"
+        for job, is_in_trash in () if machine.guest else inventory.trashed.items():
+            if is_in_trash and job in self.kept_runs:
+                machine.to_take_back.add(job)
+            else:
+                machine.to_take_back.discard(job)
         for name in inventory.added:
             if name not in machine.files and job_number(run_of(name)):
                 machine.arrival_count += 1
@@ -316,7 +323,8 @@ class Machines(dict[str, KnownMachine]):
         )
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.is_listed = inventory.is_readable and not machine.is_foreign
-        machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
+        machine.inventory_serial = inventory.serial
+        machine.is_complete = inventory.is_complete and not machine.to_take_back
         if before != (machine.marks, machine.fresh_mark, machine.fresh_marks, machine.is_listed):
             self._in_doubt = None
         machine.drain_id = "" if machine.guest else inventory.drain_id
@@ -328,6 +336,7 @@ class Machines(dict[str, KnownMachine]):
                 self._forget_lister(key, machine.keeper.machine)
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
+        machine.to_take_back = set()
         self._in_doubt = None
         self.files_version += 1
 

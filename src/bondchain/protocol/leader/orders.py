@@ -18,17 +18,19 @@ from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import Transfer
+from bondchain.protocol.files import Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
 from bondchain.protocol.messages import Assignment, FileOrders, Identity, Lending, Orders
+from bondchain.protocol.names import job_of
 from bondchain.protocol.run.participants import ShardsToLoad, reports_on, starting_shards
 
 HEARTBEAT_S = 0.4
 SHORTEST_REPORT_S, LONGEST_REPORT_S = 0.08, 0.5  # Between those of a busy node. News is reported at once.
 REPORTS_PER_S = 400  # From all nodes. So many take about a tenth of the leader's core.
 TRANSFERS_PER_ORDER = 64
+JOBS_FROM_TRASH_PER_ORDER = 1000
 SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
 
 _decode_assignment = msgspec.msgpack.Decoder(Assignment).decode
@@ -164,7 +166,12 @@ class Dispatcher:
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
             called_off=machine.called_off,
+            to_trash=() if machine.guest else tuple(filter(self._is_deleted_run, to_delete)),
+            from_trash=tuple(sorted(machine.to_take_back)[:JOBS_FROM_TRASH_PER_ORDER]),
         )
+
+    def _is_deleted_run(self, path: str) -> bool:
+        return path == run_of(path) and job_of(path) in self._ledger.gone
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):

@@ -156,7 +156,7 @@ class Term:
                 self.tidier.look_at(name)
         with self._containment.tolerate("the sweep of leftovers"):
             self.tidier.settle_deletions()
-            if ask := self.tidier.sweep():
+            if ask := self.tidier.sweep(self.controllers):
                 self.asks.append(ask)
 
     def committed(self) -> None:
@@ -403,6 +403,7 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
+            self.tidier.thinning.thin_out(draft)
             self._adoptions.look_at(draft)
             if self._adoptions.holds_up(draft.run):
                 return

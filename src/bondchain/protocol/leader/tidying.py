@@ -1,11 +1,14 @@
 """What each machine is told to erase, and when. cluster/unneeded.py says what is dead, leftover or stray.
 
-What is dead goes at once. A leftover may be what another store has confirmed. So unless an operator prunes,
+What is dead goes at once. But the runs of a deleted job go only to each disk's trash (runtime/trash.py), and
+come back from there under any store that has the job (cluster/machines.py).
+
+A leftover may be what another store has confirmed. So unless an operator prunes,
 it goes only if it is a checkpoint that this store has made up for, with work that is on the disks and that
 the other store could adopt (cluster/leftovers.py). Even then it stays until
 
     - this leader has seen its job done or cancelled for a day;
-    - or its disk is short of room.
+    - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py).
 
 Strays go only at `store prune --strays`. The files of a deleted job are strays too if another store has got
 further with it, as its owner has not seen that work. deletions.py says when they go.
@@ -25,6 +28,7 @@ from msgspec import Struct
 from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_on
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
+from bondchain.protocol.cluster.thinning import Thinning
 from bondchain.protocol.cluster.tombstones import COVERS_ALL, tombstone_for
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
@@ -57,7 +61,8 @@ class Tidier:
         self._swept_s, self._is_sweeping = self._clock.now_s, False
         self.signs = SignsOfNewerStore(ledger)
         self.deletions = Deletions(roster, ledger, self.signs, machines_in_file)
-        roster.strays = Strays()
+        roster.strays, roster.machines.kept_runs = Strays(), ledger.runs
+        self.thinning = Thinning(roster, ledger)
 
     def note_changes(self, runs: Collection[str]) -> None:
         """These runs have changed in the ledger. A deleted job takes along its members that are strays."""
@@ -202,13 +207,14 @@ class Tidier:
                 self._kept[name].condemned.setdefault(run_of(path), set()).add(path)
                 self._roster.machines[name].runs_to_tidy[run_of(path)] = None
 
-    def sweep(self) -> Ask | None:
+    def sweep(self, under_way: Collection[str] = ()) -> Ask | None:
         """The command that prunes the leftovers whose time has come, if there are any."""
         if self._is_sweeping or self._clock.now_s - self._swept_s < SWEEP_EVERY_S:
             return None
         self._swept_s, expired = self._clock.now_s, self._expired_jobs()
         nodes = self._roster.nodes.values()
         short_of_room = {node.identity.machine for node in nodes if node.report.is_short_of_room}
+        short_of_room |= self.thinning.find_tight_disks(under_way)
         chosen = {
             name: paths
             for name, kept in self._listed()

@@ -26,6 +26,7 @@ class NodeContext(Struct):
     disk_error: str = ""  # The last one.
     is_disk_nearly_full: bool = False  # As the file keeper's last scan found it.
     free_disk_bytes: int | None = None  # Likewise.
+    spare_disk_bytes: int | None = None  # As in `Report`.
     disk_was_full_s: float = -math.inf  # When a write last failed for that.
     held_shards: list[WriteShard] = []  # Their sites wait to be fetched from memory: see held_files.py.
 

@@ -2,7 +2,8 @@
 
     scan     list the disk, to learn of files that nodes have written and of files that are gone
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
-    delete   the folders and files that the leader calls dead
+    delete   the folders and files that the leader calls dead. The runs of deleted jobs go to the trash
+    trash    take back from there the jobs that the leader names, and erase what is too old or in the way
     mark     write the files that say whose folder this is
     drain    write the file DRAINED once the leader has seen to all the others, or remove it
     scrub    read every file now and then, so that rot is found while there is still another copy
@@ -24,6 +25,7 @@ from bondchain.protocol.files import (
     MARKS,
     PARALLEL_GUEST_TRANSFERS,
     PARALLEL_TRANSFERS,
+    TRASH,
     UNREADABLE,
     WHOLE_NAME,
     FetchError,
@@ -46,7 +48,9 @@ from bondchain.protocol.tasks import (
     RecordDrain,
     ScanFiles,
     Scanned,
+    TakeFromTrash,
     Task,
+    TendTrash,
     WriteMark,
 )
 from bondchain.system.rate import MovingRate
@@ -63,6 +67,10 @@ SLOW_SCAN_FACTOR = 4  # While the disk finishes other tasks it is only slow, and
 SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 RETRY_UNREADABLE_S = 5.0
 RETRY_DRAINED_S = 2.0
+TEND_TRASH_EVERY_S = 1.0
+# A machine's list is not complete while it has a job to take back. So if that fails, it keeps quiet about its
+# trash for this long, and the leader goes on without those files.
+HIDE_TRASH_S = 30.0
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
 MARK_AGAIN_S = 30.0  # A scan has usually found the mark long before. A second would do no harm.
@@ -91,6 +99,8 @@ class FileKeeper:
         self._files = Listing()
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._set_aside: set[str] = set()  # Those of them that could not be read.
+        self._trashed = frozenset[str]()  # The jobs in the trash. In `_unheard`, each is `trash/JOB`.
+        self._has_trash = False  # Even while that is hidden.
         self._drain_id = ""  # From the file DRAINED.
         self._fresh_mark, self._noted_mark = FreshMark(), ""
         self._noted_progress: ProgressNote | None = None
@@ -142,11 +152,13 @@ class FileKeeper:
             if self._long_on_its_way and self._clock.now_s < self._long_on_its_way[1] + REPEAT_LONG_S:
                 return None
             self._long_on_its_way = self._serial, self._clock.now_s
+        files = [name for name in self._unheard if run_of(name) != TRASH]
+        jobs = [name.partition("/")[2] for name in self._unheard if run_of(name) == TRASH]
         return Inventory(
             self._orders.keeper_epoch,
             self._serial,
-            added=tuple(name for name in self._unheard if name in self._checked_s),
-            removed=tuple(name for name in self._unheard if name not in self._checked_s),
+            added=tuple(name for name in files if name in self._checked_s),
+            removed=tuple(name for name in files if name not in self._checked_s),
             is_complete=self._is_current and not self._jobs_to_list,
             is_readable=self._is_readable,
             read=tuple(sorted(self._just_read)),
@@ -155,6 +167,7 @@ class FileKeeper:
             summaries=dict(self._summaries),
             noted_mark=self._noted_mark,
             noted_progress=self._noted_progress,
+            trashed={job: job in self._trashed for job in jobs},
         )
 
     @property
@@ -212,7 +225,8 @@ class FileKeeper:
         self._renew_fresh_mark()
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
-                self._start(DeleteFolder(folder), folder, RETRY_S)
+                self._start(DeleteFolder(folder, folder in self._orders.to_trash), folder, RETRY_S)
+        self._see_to_trash()
         for transfer in self._orders.transfers:
             is_here = transfer.name in self._files
             is_due = not is_here or self._is_doubted(transfer)
@@ -239,6 +253,13 @@ class FileKeeper:
                 self._node.free_disk_bytes = scanned.free_bytes
             case ScanFiles(), Exception() as error:
                 self._scan_failed(error)
+            case TendTrash(), int() | None as spare_bytes:
+                self._node.spare_disk_bytes = spare_bytes
+            case TakeFromTrash(), _:
+                self._not_before_s.pop("scan", None)
+                if isinstance(result, Exception):
+                    self._not_before_s["hidden trash"] = now_s + HIDE_TRASH_S
+                    self._node.note_disk_error(result)
             case RecordDrain() | EndDrain(), str() as drain_id:
                 self._take_drain_id(drain_id)
             case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
@@ -266,13 +287,35 @@ class FileKeeper:
                 self._not_before_s.pop("scan", None)
             case WriteMark(), _:  # The scan also finds the marks of any machine that shares the folder.
                 self._not_before_s.pop("scan", None)
-            case DeleteFolder(folder), _:
+            case DeleteFolder(folder, to_trash), _:
+                self._has_trash |= to_trash
                 for name in sorted(self._files.of_run(run_of(folder))):
                     if name == folder or name.startswith(folder + "/"):
                         self._remove(name)
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
+
+    def _see_to_trash(self) -> None:
+        """The two tasks never overlap, so that this machine does not erase what it is taking back."""
+        if not (self._has_trash and self._may(TRASH)):
+            return
+        wanted = self._trashed.intersection(self._orders.from_trash)
+        if wanted:
+            self._start(TakeFromTrash(wanted), TRASH, RETRY_S)
+        else:
+            self._start(TendTrash(), TRASH, TEND_TRASH_EVERY_S)
+
+    def _take_trash(self, jobs: frozenset[str]) -> tuple[list[str], list[str]]:
+        """Returns the names for `_unheard` of the jobs that have come, and of those that have gone."""
+        self._has_trash, before = bool(jobs), self._trashed
+        self._trashed = jobs if self._may("hidden trash") else frozenset()
+        if not jobs:
+            self._node.spare_disk_bytes = None
+        if before is self._trashed:
+            return [], []
+        come, gone = sorted(self._trashed - before), sorted(before - self._trashed)
+        return [f"{TRASH}/{job}" for job in come], [f"{TRASH}/{job}" for job in gone]
 
     def _fetch(self, transfer: Transfer) -> None:
         task = FetchFile(transfer, is_listed=transfer.name in self._files)
@@ -340,7 +383,7 @@ class FileKeeper:
 
         A mere read has one more place, so that it never waits for fetches on a slow link.
         """
-        taken_count = len(self._busy_keys() - {"scan", "scrub", "retry"})
+        taken_count = len(self._busy_keys() - {"scan", "scrub", "retry", TRASH})
         return taken_count < PARALLEL_TRANSFERS + is_read and self._may(key)
 
     def _start(self, task: Task, key: str, rest_s: float) -> None:
@@ -353,8 +396,8 @@ class FileKeeper:
         self._node.has_news = True
 
     def _list_afresh(self) -> None:
-        """The marks come first, and then the newest job."""
-        self._jobs_to_list = {}
+        """The marks come first, then the newest job, and last the jobs that are only in the trash."""
+        self._jobs_to_list = {job: [] for job in sorted(self._trashed) if not self._files.of_run(job)}
         for run in sorted(self._files.runs(), key=lambda run: (run == MARKS, job_number(run), run)):
             self._jobs_to_list.setdefault(job_of(run), []).append(run)
         self._list_next_page()
@@ -369,8 +412,9 @@ class FileKeeper:
     def _list_next_page(self) -> None:
         """A page holds whole jobs, since their runs share the inputs of the first."""
         while self._jobs_to_list and len(self._unheard) < PAGE_FILES:
-            _, runs = self._jobs_to_list.popitem()
+            job, runs = self._jobs_to_list.popitem()
             names = sorted(name for run in runs for name in self._files.of_run(run))
+            names += [f"{TRASH}/{job}"] * (job in self._trashed)
             self._unheard |= dict.fromkeys(names, self._serial + 1)
         self._not_before_s["page"] = self._clock.now_s + PAGE_EVERY_S
         self._announce()
@@ -434,6 +478,9 @@ class FileKeeper:
                 self._checked_s[name] = -SCRUB_EVERY_S  # It has never been checked, so it is next.
                 self._checked_s.move_to_end(name, last=False)
         has_new_mark = self._fresh_mark.note_scan_end(self._serial + 1)
+        trashed, untrashed = self._take_trash(scanned.trashed_jobs)
+        self._unheard |= dict.fromkeys(untrashed, self._serial + 1)
+        new, gone = new + trashed, gone + untrashed
         if len(new) > PAGE_FILES:
             self._list_afresh()
         elif new or gone or has_new_mark or not was_vouched_for:

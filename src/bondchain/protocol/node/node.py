@@ -467,7 +467,7 @@ class Node:
         now_s, tick = self._clock.now_s, self._last_tick
         self._context.has_news, self._told_leader_s = False, now_s
         self._report_serial += 1
-        free_bytes = self._context.free_disk_bytes
+        free_bytes, spare_bytes = self._context.free_disk_bytes, self._context.spare_disk_bytes
         stuck = list(filter(self._tasks.is_stuck, self._running))
         runs = tuple(map(self._report_on, self.run_shares.values()))
         self.held_files.let_go(runs, self.orders.copied_files)
@@ -506,6 +506,7 @@ class Node:
             held_files=self.held_files.names,
             is_short_of_room=self._context.is_short_of_room,
             free_disk_bytes=free_bytes and min(free_bytes, MOST_BYTES),
+            spare_disk_bytes=spare_bytes and min(spare_bytes, MOST_BYTES),
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:
             return [Send(self.orders.leader, report)]

@@ -13,7 +13,6 @@ itself, and leaves that follower alone for a while. A follower whose leader hang
 
 import logging
 import secrets
-import shutil
 import threading
 import time
 from collections import Counter
@@ -188,7 +187,7 @@ class CompileService:
         task, folder = order.task, (self._process.disk_root / folder_name).absolute()
         paths = [folder / f"file{at}" for at in sorted({*task.READS, *task.WRITES})]
         _receive_files(stream, [paths[at] for at in task.READS], order.sizes_bytes)
-        room_bytes = shutil.disk_usage(folder).free // 2
+        room_bytes = self._process.disk.free_bytes() // 2
         file_bytes = min(room_bytes, order.limits.file_bytes or room_bytes)
 
         def say_still_working() -> None:

@@ -299,6 +299,7 @@ function describe(group, run) {
     layout: "New layout",
     lenders: "Lenders changed",
     repaired: "Copies made again",
+    thinned: "An older checkpoint made room on a disk",
     taken_back: "Files that were given up came back",
     adopted: "Later work was found on the disks",
   };

@@ -1,0 +1,238 @@
+"""The trash of a real folder. Tests of its room use a small tmpfs, in a mount namespace of their own."""
+
+import errno
+import os
+import shutil
+import subprocess
+import sys
+import time
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from bondchain.runtime import trash as module
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.store.sqlite import SqliteStore
+from bondchain.service.upload import DiskShare
+
+DAY_S, MIB = 24 * 3600, 2**20
+
+
+def write(disk, folder, data=b"values"):
+    return disk.write(folder, ".npz", lambda file: file.write(data))
+
+
+def deleted(disk, *runs, data=b"values"):
+    for run in runs:
+        write(disk, f"{run}/points", data)
+        disk.trash.put(run)
+
+
+@pytest.fixture
+def disk(tmp_path, monkeypatch):
+    """Whatever the host's own disk has free, this one is not short of room."""
+    monkeypatch.setattr(module, "AMPLE_FREE_SHARE", 0)
+    return Disk(FileSystem(tmp_path))
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(date=time.time(), running_s=0.0)
+    stand_in = SimpleNamespace(time=lambda: clock.date, monotonic=lambda: clock.running_s)
+    monkeypatch.setattr(module, "time", stand_in)
+    return clock
+
+
+def tend_for(disk, clock, days):
+    for _ in range(2 * days):
+        clock.date, clock.running_s = clock.date + DAY_S / 2, clock.running_s + DAY_S / 2
+        disk.trash.tend()
+
+
+def test_all_runs_of_a_job_come_back_but_for_their_working_copies(disk):
+    kept = {write(disk, folder) for folder in ("r1-bcdfgh/input", "r1-bcdfgh/points", "r1-bcdfgh_4/points")}
+    write(disk, "r1-bcdfgh/work")
+    deleted(disk, "r2-bcdfgh")
+    disk.trash.put("r1-bcdfgh"), disk.trash.put("r1-bcdfgh_4"), disk.trash.put("r3-bcdfgh")
+    assert not disk.scan(()) and disk.trash.jobs() == {"r1-bcdfgh", "r2-bcdfgh"}
+    assert disk.trash.size_bytes() == 4 * len(b"values")
+    disk.trash.take_back({"r1-bcdfgh"})
+    assert disk.scan(()) == kept and disk.trash.jobs() == {"r2-bcdfgh"}
+
+
+def test_a_run_that_was_deleted_twice_comes_back_from_both_and_replaces_no_file(disk, tmp_path):
+    first = write(disk, "r1/points", b"first")
+    (tmp_path / first).write_bytes(b"wrong")
+    disk.trash.put("r1")
+    second = write(disk, "r1/points", b"second")
+    disk.trash.put("r1")
+    write(disk, "r1/points", b"first")
+    disk.trash.take_back({"r1"})
+    assert disk.scan(()) == {first, second} and (tmp_path / first).read_bytes() == b"first"
+    assert not disk.trash.jobs()
+
+
+def test_taking_back_goes_on_where_a_crash_has_left_it(disk, tmp_path, monkeypatch):
+    names = {write(disk, "r1/points", bytes([number])) for number in range(4)}
+    disk.trash.put("r1")
+    rename = Path.rename
+
+    def rename_and_die(*paths):
+        rename(*paths)
+        raise KeyboardInterrupt
+
+    for done_count in range(1, 5):
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(Path, "rename", rename_and_die)
+            Disk(FileSystem(tmp_path)).trash.take_back({"r1"})
+        assert len(disk.scan(())) == done_count and disk.trash.jobs() == {"r1"}
+    disk.trash.take_back({"r1"})
+    assert disk.scan(()) == names and not disk.trash.jobs()
+
+
+def test_a_trash_may_be_removed_or_copied_to_another_folder_by_hand(disk, tmp_path, tmp_path_factory):
+    name, other = write(disk, "r1/points"), tmp_path_factory.mktemp("other")
+    disk.trash.put("r1")
+    (tmp_path / "trash" / "notes.txt").write_text("not ours")
+    shutil.copytree(tmp_path / "trash", other / "trash")
+    shutil.rmtree(tmp_path / "trash")
+    disk.trash.tend(), disk.trash.take_back({"r1"})
+    assert disk.trash.spare_bytes() is None and not disk.scan(())
+    (other_disk := Disk(FileSystem(other))).trash.take_back({"r1"})
+    assert other_disk.scan(()) == {name} and (other / "trash" / "notes.txt").exists()
+
+
+def test_a_run_stays_for_30_days_and_goes_a_day_later(disk, clock):
+    deleted(disk, "r1")
+    tend_for(disk, clock, 10)
+    deleted(disk, "r2")
+    tend_for(disk, clock, 20)
+    assert disk.trash.jobs() == {"r1", "r2"}
+    tend_for(disk, clock, 2)
+    assert disk.trash.jobs() == {"r2"}
+
+
+@pytest.mark.parametrize("jump_days", [-10_000, 10_000])
+@pytest.mark.parametrize("is_deleted_meanwhile", [False, True])
+def test_a_date_that_is_wrong_for_hours_erases_nothing(disk, clock, jump_days, is_deleted_meanwhile):
+    write(disk, "r2/points"), deleted(disk, "r1")
+    if not is_deleted_meanwhile:
+        disk.trash.put("r2")
+    clock.date += jump_days * DAY_S
+    disk.trash.put("r2")
+    for _ in range(20):
+        clock.running_s += 3600
+        disk.trash.tend()
+    clock.date -= jump_days * DAY_S
+    tend_for(disk, clock, 5)
+    assert disk.trash.jobs() == {"r1", "r2"}
+
+
+def test_the_oldest_goes_first_whatever_the_clock_and_across_restarts(disk, clock, tmp_path):
+    for run, jump_days in ("r3", 900), ("r1", -900), ("r2", 5):
+        clock.date += jump_days * DAY_S
+        deleted(Disk(FileSystem(tmp_path)), run)
+    assert disk.trash.erase_oldest(1) and disk.trash.jobs() == {"r1", "r2"}
+    assert disk.trash.erase_oldest(1) and disk.trash.jobs() == {"r2"}
+
+
+@pytest.mark.parametrize(("size_mib", "left"), [(0, "r1 r2 r3 r4"), (1, "r2 r3 r4"), (2, "r4"), (9, None)])
+def test_a_write_that_exceeds_a_quota_is_made_again_with_room_from_the_trash(disk, size_mib, left):
+    deleted(disk, "r1", "r2", "r3", "r4", data=bytes(2 * MIB))
+
+    def fill(file):
+        if disk.trash.size_bytes() + 2 * size_mib * MIB > 8 * MIB:
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+        file.write(b"shard")
+
+    if left is None:
+        with pytest.raises(OSError, match="quota"):
+            disk.write("r5/points", ".npz", fill)
+    else:
+        assert {disk.write("r5/points", ".npz", fill)} == disk.scan(())
+    assert disk.trash.jobs() == set((left or "").split())
+
+
+def on_a_small_disk(folder, scene, options="size=100m"):
+    script = f'mount -t tmpfs -o {options} none "$1" && "$0" -m "$2" "$1" {scene.__name__}'
+    in_namespace = "unshare", "--map-root-user", "--mount", "sh", "-c"
+    root = Path(__file__).parents[2]
+    subprocess.run([*in_namespace, script, sys.executable, folder, __name__], cwd=root, check=True)
+
+
+def with_a_trash_of_80_mib(folder):
+    disk = Disk(FileSystem(folder / "data"))
+    deleted(disk, *(f"r{number}" for number in range(8)), data=bytes(10 * MIB))
+    assert len(disk.trash.jobs()) == 8 and disk.free_bytes() > 99 * MIB and not disk.is_nearly_full()
+    assert 9 * MIB < disk.trash.spare_bytes() <= 10 * MIB
+    return disk
+
+
+def write_in_pieces(folder):
+    disk, least_free_bytes = with_a_trash_of_80_mib(folder), []
+
+    def fill(file):
+        for _ in range(45):
+            file.write(bytes(MIB))
+            least_free_bytes.append(shutil.disk_usage(folder).free)
+
+    disk.write("r9/points", ".npz", fill)
+    assert len(least_free_bytes) == 45 and min(least_free_bytes) > 5 * MIB
+    assert disk.trash.jobs() == {"r4", "r5", "r6", "r7"}
+
+
+def write_all_at_once(folder):
+    disk = with_a_trash_of_80_mib(folder)
+    write(disk, "r9/points", bytes(98 * MIB))
+    assert not disk.trash.jobs() and disk.is_nearly_full()
+
+
+def upload(folder):
+    disk = with_a_trash_of_80_mib(folder)
+    DiskShare(folder, {}, disk.trash).take(25 * MIB)
+    assert len(disk.trash.jobs()) == 6
+
+
+def fill_as_another_program(folder):
+    disk = with_a_trash_of_80_mib(folder)
+    (folder / "other").write_bytes(bytes(15 * MIB))
+    disk.trash.tend()
+    assert len(disk.trash.jobs()) == 7 and "r0" not in disk.trash.jobs()
+
+
+def fill_beside_the_store(folder):
+    """Nothing tends the trash here, as if the room that is lacking were that of a quota."""
+    disk = with_a_trash_of_80_mib(folder)
+    (folder / "other").write_bytes(bytes(shutil.disk_usage(folder).free - MIB))
+    with closing(SqliteStore(folder / "store.sqlite", lease_s=1)) as store:
+        assert store.room().shortage
+        process = SimpleNamespace(store=store, disk=disk, disk_root=folder / "data")
+        process.config, process.settings = SimpleNamespace(store="sqlite"), SimpleNamespace(data_dir=folder)
+        assert not CoordinatorProcess._store_room(process).shortage
+    assert 0 < len(disk.trash.jobs()) < 8
+
+
+@pytest.mark.parametrize(
+    "scene", [write_in_pieces, write_all_at_once, upload, fill_as_another_program, fill_beside_the_store]
+)
+def test_the_trash_gives_way_as_far_as_a_small_disk_needs(tmp_path, scene):
+    on_a_small_disk(tmp_path, scene)
+
+
+def use_up_the_inodes(folder):
+    disk = Disk(FileSystem(folder))
+    deleted(disk, *(f"r{number}" for number in range(1000)))
+    assert "r999" in disk.trash.jobs() and "r0" not in disk.trash.jobs()
+    disk.trash.tend()
+    assert os.statvfs(folder).f_favail >= 30 and disk.trash.jobs()
+
+
+def test_the_trash_gives_way_when_inodes_are_short(tmp_path):
+    on_a_small_disk(tmp_path, use_up_the_inodes, "size=100m,nr_inodes=300")
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[2]](Path(sys.argv[1]))
