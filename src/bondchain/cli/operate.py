@@ -101,7 +101,8 @@ def drain(
             raise BadInput(
                 f"{name} is not drained: {found.why_not_drained}.",
                 "start it with its own disk in good order, see that at least two other machines serve, and "
-                f"repeat this command. If its disk is lost for good, say `bondchain machine gone {name}`.",
+                f"repeat this command. If its disk is lost for good, say `bondchain machine gone {name}`. "
+                "That discards what is saved nowhere else: the status of each job that waits says how much.",
             )
         if found.copy_count is not None:  # Only the leader knows it, and only the leader's word counts.
             if found.state != "draining":
@@ -122,7 +123,11 @@ def serve(name: MachineName, client: Connected) -> None:
 
 @machine.command()
 def gone(name: MachineName, client: Connected) -> None:
-    """Say that a machine's disk is lost for good, so that no run waits for the files that were on it."""
+    """Say that a machine's disk is lost for good, so that no run waits for the files that were on it.
+
+    A job gives up the work that no other machine has, and may go back as far as gate 0.
+    Its status says beforehand how much that is.
+    """
     client.declare(name, "gone")
 
 

@@ -109,7 +109,8 @@ class KeptStates:
                     f"the state of run {name} cannot be fetched: no machine that answers has "
                     f"{each.file_count:,} of its files, which were saved on {name_some(each.machines)}.\n"
                     "  To fix: have the operator bring those machines or disks back. After "
-                    f"`bondchain machine gone NAME` for each, run {name} computes the state again."
+                    f"`bondchain machine gone NAME` for each, run {name} gives the state up, and computes it "
+                    "again from gate 0."
                 )
 
     def taken_before(self, user: str, key: str, part: StatePart, given: str) -> TakenState | None:

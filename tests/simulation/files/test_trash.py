@@ -11,7 +11,7 @@ from tests.simulation.harness.people import prune
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.volume import Inode
 from tests.simulation.promises.other_stores import work_of
-from tests.simulation.test_saving import switch_off, switch_on
+from tests.simulation.test_saving import switch_on
 
 
 def delete(told):
@@ -109,15 +109,13 @@ def test_a_drain_first_takes_back_and_copies_what_the_ledger_names():
     with swaps() as told:
         told.finish()
         cluster, disk = told.cluster, told.cluster.machines["m2"].volume
-        switch_off(cluster, ["m2"])
-        command(cluster, Declare("m2", "draining"))
         backup, saved = told.back_up(), set(cluster.saved.copies)
-        command(cluster, Declare("m2", "serving"))
-        switch_on(cluster, ["m2"])
         delete(told)
         for name in "m0", "m1":
             cluster.machines[name].volume.trash = []
-        told.put_back(backup)
+        told.put_back(backup, away=["m2"])
+        command(cluster, Declare("m2", "draining"))
+        switch_on(cluster, ["m2"])
         cluster.until(lambda: disk.holds(DRAINED))
         assert all(cluster.machines[name].volume.holds(file) for name in ("m0", "m1") for file in saved)
 

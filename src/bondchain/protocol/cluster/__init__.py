@@ -12,6 +12,7 @@
     review.py        one look at all that a run has saved: repairs, third copies and losses
     losses.py        when a saved file counts as lost
     giving_up.py     what its run then goes on without, and how it takes that back
+    discards.py      telling what `machine gone` would make a job give up
     reach.py         which saved files cannot be fetched just now
     disks.py         whose a data folder is, and which machines are really one
     unneeded.py      which files are dead, which are leftovers, and which are strays

@@ -41,7 +41,8 @@ def erased_since_backup(roster: Roster, ledger: Ledger, name: str) -> frozenset[
     if holders := ", ".join(sorted(may_still_have(roster, readings or programs))):
         raise NotLeader(
             f"run {name} may have been deleted since the backup, and only {holders} can tell. Bring them "
-            "back or, if one is lost for good, say so with `bondchain machine gone NAME`"
+            "back or, if one is lost for good, say so with `bondchain machine gone NAME`. The job then gives "
+            "up all its work that is out of reach, and computes that again"
         )
     return work_out_of_reach(roster, ledger, name) if readings else frozenset(_missing(roster, programs))
 

@@ -136,7 +136,8 @@ class DiskWatch:
                         f"If they are lost for good, also remove {self._founded_by} on each coordinator"
                     )
                 if usable and all(each.is_stand_in for each in usable.values()) and not roster.is_term_young:
-                    raise Refused(why_standing_in(roster))
+                    cost = "That discards those files: the status of each job says how much work they hold"
+                    raise Refused(f"{why_standing_in(roster)}. {cost}")
             case Declare(machine, "gone"):
                 if roster.machines.is_listed(machine) and not lacks_a_missing_file(
                     roster, self._ledger, machine

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.cluster.discards import with_cost_of_gone
 from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import is_believed_to_have, missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
@@ -82,7 +83,7 @@ def job_status(
     if not stale:
         main = replace(main, needs=need_of(job, runs[0], (ledger.saved[run.id] for run in runs), roster))
     if isinstance(job, Run):
-        return main
+        return with_cost_of_gone(main, ledger, name, roster)
     if job.spec.outline:
         furthest = Counter[tuple[int | None, int | None]]()  # The rungs of a circuit count only once.
         for run in runs:
@@ -110,7 +111,7 @@ def job_status(
     warnings = [each.warnings for each in unfinished]
     if detail and job.phase != "cancelled":  # The job still needs what its finished runs have saved.
         warnings += [_warnings_of_files(run, ledger.saved[run.id], roster) for run in runs]
-    return replace(
+    whole = replace(
         main,
         run=short_id(name),
         id=name,
@@ -134,6 +135,7 @@ def job_status(
         ladder=ladder,
         climb=job.decision.climb,
     )
+    return with_cost_of_gone(whole, ledger, name, roster)
 
 
 def first_start(runs: Iterable[Run]) -> float | None:
