@@ -150,6 +150,7 @@ Release 0.3 added these:
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [trash.md](saving/trash.md) | A deletion only moves files aside, and any store that has the job takes them back |
 | [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
 | [progress-notes.md](saving/progress-notes.md) | Each machine notes the store's last commit, so that a deletion can tell a crash from a restore |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |

@@ -1,6 +1,7 @@
 """Running the `bondchain` command as a user would."""
 
 import json
+import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -14,6 +15,13 @@ WORKLOADS = Path(__file__).parents[1] / "benchmarks" / "workloads.py"
 
 def bondchain(*arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
     return subprocess.run([BONDCHAIN, *map(str, arguments)], capture_output=True, text=True, **options)
+
+
+def empty_the_trash(folder: Path) -> None:
+    """Of each data folder in a stopped cluster, as if its 30 days were over. At least one must have some."""
+    assert (found := list(folder.rglob("trash")))
+    for each in found:
+        shutil.rmtree(each)
 
 
 def result_of(command: str, circuit: Path, folder: Path, *arguments: object) -> dict[str, Any]:

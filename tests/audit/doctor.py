@@ -347,6 +347,12 @@ def a_confirmed_run_that_is_gone_leaves_a_file_until_it_is_pruned(lines: Lines) 
     inventory["disks"]["c0"][f"{run}/input/forged"] = True
 
 
+@lie("what_is_dead_leaves_the_disks")
+def a_run_that_the_store_has_lies_in_the_trash(lines: Lines) -> None:
+    inventory = next(of_kind(lines, "inventory"))
+    inventory["disks"]["c0"][f"trash/1-1-1-{inventory['runs'][0]['run']}/input/forged"] = True
+
+
 @lie("results_end_on_two_machines")
 def one_machine_has_only_damaged_files(lines: Lines) -> None:
     files = max(next(of_kind(lines, "inventory"))["disks"].values(), key=len)

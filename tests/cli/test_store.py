@@ -16,7 +16,7 @@ from bondchain.launch import backups, one_host
 from bondchain.runtime.store.restored import last_job_in
 from tests.cli.long_run import LongRun
 from tests.cli.test_machines import Site
-from tests.command import bondchain
+from tests.command import bondchain, empty_the_trash
 from tests.etcd_cluster import eventually
 from tests.launch.test_store_trouble import must
 from tests.service.clusters import bell
@@ -240,6 +240,7 @@ def test_deleted_jobs_also_come_back_with_more_caps_or_with_the_state_of_another
             must("delete", run, *where)
         eventually(lambda: all(set(runs).isdisjoint(folders) for _, folders, _ in os.walk(where[1])))
         must("cluster", "down", *where)
+        empty_the_trash(where[1])
         must("store", "restore", file, *where)
         must(*up)
         assert [finish(*submit("ladder", "--max-bond", "2,4,8")), finish(*stage)] == runs[:2]
@@ -263,11 +264,46 @@ def test_a_job_deleted_since_the_backup_is_computed_if_it_is_submitted_again(tmp
         must("delete", run, *where)
         eventually(lambda: not any(run in folders for _, folders, _ in os.walk(where[1])))
         must("cluster", "down", *where)
+        empty_the_trash(where[1])
         must("store", "restore", file, *where)
         must(*up)
         assert must(*submit) == run
         assert len(list(where[1].glob(f"*/*/{run}/input/*.program"))) == 2
         must("result", run, "--wait", *where)
         must("verify", *where)
+    finally:
+        bondchain("cluster", "down", *where)
+
+
+def test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the_trash(tmp_path) -> None:
+    where, older, newer = ("--dir", tmp_path / "cluster"), tmp_path / "older", tmp_path / "newer"
+    up = "cluster", "up", *where, "--machines", 2, "--nodes", 2
+
+    def files_of_runs() -> set[Path]:
+        return set(where[1].glob("machines/*/r*/*/*"))
+
+    def put_back(backup: Path) -> None:
+        must("cluster", "down", *where)
+        must("store", "restore", backup, *where)
+        must(*up)
+
+    try:
+        must(*up)
+        run = must("submit", bell(tmp_path), "--max-bond", "2,4", "--keep-state", *where)
+        must("result", run, "--wait", "--out", tmp_path / "before.json", *where)
+        must("store", "backup", older, *where)
+        saved = {path for path in files_of_runs() if path.parent.name in ("input", "points")}
+        must("delete", run, *where)
+        must("store", "backup", newer, *where)
+        for number in range(2):
+            eventually(lambda: not list(where[1].glob("machines/*/r[0-9]*")))
+            put_back(older)
+            out, state = tmp_path / f"after{number}.json", tmp_path / f"state{number}"
+            must("result", run, "--out", out, "--save-state", state, *where)
+            assert out.read_text() == (tmp_path / "before.json").read_text()
+            eventually(lambda: not list(where[1].glob("machines/*/trash/*")))
+            assert saved <= files_of_runs()
+            must("verify", *where)
+            put_back(newer)
     finally:
         bondchain("cluster", "down", *where)

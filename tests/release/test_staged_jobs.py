@@ -6,7 +6,7 @@ import tarfile
 
 import pytest
 
-from tests.command import BONDCHAIN
+from tests.command import BONDCHAIN, empty_the_trash
 from tests.etcd_cluster import eventually
 from tests.release import make_joined_series
 from tests.release.clusters import OneHostCluster
@@ -71,6 +71,7 @@ def test_one_that_a_restore_brings_back_deleted_is_refused_with_a_way_that_works
         cluster.operate("store", "backup", "backup")
         cluster.operate("delete", job)
         eventually(lambda: not any(each.startswith(job) for _, own, _ in os.walk(tmp_path) for each in own))
+    empty_the_trash(tmp_path)
     cluster.operate("store", "restore", "backup")
     with cluster:
         assert f"`bondchain delete {job}-" in cluster.say(*submit, *cluster.as_operator, code=2)

@@ -52,9 +52,9 @@ def tend_for(disk, clock, days):
         disk.trash.tend()
 
 
-def test_all_runs_of_a_job_come_back_but_for_their_working_copies(disk):
+def test_all_runs_of_a_job_come_back_but_for_working_copies_and_half_written_files(disk, tmp_path):
     kept = {write(disk, folder) for folder in ("r1-bcdfgh/input", "r1-bcdfgh/points", "r1-bcdfgh_4/points")}
-    write(disk, "r1-bcdfgh/work")
+    write(disk, "r1-bcdfgh/work"), (tmp_path / "r1-bcdfgh/points/12ab.part").write_bytes(b"half")
     deleted(disk, "r2-bcdfgh")
     disk.trash.put("r1-bcdfgh"), disk.trash.put("r1-bcdfgh_4"), disk.trash.put("r3-bcdfgh")
     assert not disk.scan(()) and disk.trash.jobs() == {"r1-bcdfgh", "r2-bcdfgh"}

@@ -1,6 +1,6 @@
 # A deletion did not wait for machines that its store had never seen
 
-**Found by** a model, in a reading of the code. **One case is left, in which no sign of those machines exists.**
+**Found by** a model, in a reading of the code. Release 0.3 left one case, in which no sign of those machines exists. [The trash](../../saving/trash.md) has ended it.
 
 **How it showed.** Two machines joined after a copy of the store was made, and took the last points of a series. The copy was put back while they were off, and the job was deleted. Its circuit and first points were erased, which the newer result needs.
 
@@ -15,6 +15,6 @@
 Erasing only what the store's own ledger names does not help, as it names just the circuit and those first points. We weighed copying a whole series to each machine that gets its last point before it is confirmed. Every long series would wait for that, so it was not built.
 A last review before release 0.3.0 found nothing further to try. Any rule that keeps these files also keeps those of the same deletion in a cluster that was never put back, so `delete` would free no room. A delay only moves the loss to machines that stay off for longer.
 
-**Test.** `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` in `tests/simulation/files/test_work_to_adopt.py`, whose case with no sign is expected to fail, and `tests/runtime/test_folder_note.py`.
+**Test.** `test_a_deletion_under_a_store_that_is_older_than_two_machines_loses_no_part_of_their_result` in `tests/simulation/files/test_work_to_adopt.py`, whose case with no sign fails on release 0.3, and `tests/runtime/test_folder_note.py`.
 
 **Cost.** Each machine overwrites a second sector after a commit, in the background. Deleted ladders and unfinished jobs of earlier leaders stay as strays in the first and third case. `machine gone` ends the third.

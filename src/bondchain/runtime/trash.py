@@ -1,6 +1,6 @@
 """A data folder's trash, where the files of deleted jobs wait in case a copy of the store still names them.
 
-    trash/SERIAL-DATE-BYTES-RUN/     the run's folder, as it was but for its working copies
+    trash/SERIAL-DATE-BYTES-RUN/     the run's folder, as it was less working copies and half-written files
 
 A run gets here by one rename, so a crash leaves it in one place or the other, and nothing but the names has
 to be kept. SERIAL says which entry is the oldest, whatever the clock has done. DATE is in seconds since 1970.
@@ -21,7 +21,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from bondchain.protocol.files import TRASH
+from bondchain.protocol.files import PARTIAL, TRASH
 from bondchain.protocol.names import job_of
 
 STAYS_S = 30 * 24 * 3600.0
@@ -69,6 +69,8 @@ class Trash:
         """Move the run's folder here. Where not even that finds room, erase it."""
         source = self._root / run
         shutil.rmtree(source / "work", ignore_errors=True)
+        for partial in source.glob(f"*/*{PARTIAL}"):
+            partial.unlink(missing_ok=True)
         if not (sizes_bytes := _sizes_of_files(source)):
             shutil.rmtree(source, ignore_errors=True)
             return

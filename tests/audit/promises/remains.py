@@ -12,6 +12,7 @@ from tests.audit.trial import Trial
 from tests.audit.witness import NO_COPY, holders, job_of
 
 OF_NO_RUN = "lock", "revocations", "progress-*", "identity/*/*.mark"
+IN_THE_TRASH = re.compile(r"trash/\d+-\d+-\d+-(r.+)")
 
 
 def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
@@ -20,6 +21,7 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
 
     A cancelled run keeps its inputs and readings, but never makes one again. So if no copy of one is intact,
     the damaged ones stay, as they may yet be taken back.
+    The trash may have the runs of deleted jobs, without their working copies, and nothing else.
     """
     states, intact = {each["run"]: each["state"] for each in runs}, holders(disks)
     folders = {
@@ -27,6 +29,10 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
     }
     for machine, files in disks.items():
         for file in files:
+            if trashed := IN_THE_TRASH.fullmatch(file):
+                if job_of(trashed[1]) in states or "work/" in file:
+                    yield f"{file[:60]}...{file[-18:]} is in the trash of {machine}"
+                continue
             job = job_of(file)
             is_spare = "/checkpoint-" in file and (
                 states.get(job) == "cancelled" or sum(job_of(each) == job for each in folders) > 1

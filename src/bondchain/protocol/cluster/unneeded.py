@@ -4,7 +4,7 @@ A leader cannot tell whether its store is a backup. To a backup, all that was sa
 remains of attempts that died. So being unlisted is never enough for a file to go. There are three kinds:
 
     dead       the running term has named it, so no newer store can know it; or its owner has deleted the job;
-               or it is a working copy of a job that is over. It is erased at once
+               or it is a working copy of a job that is over. It goes at once, a deleted job to the trash
     leftover   any other checkpoint or point of a run that the ledger has
     stray      whatever belongs to a run that the ledger does not have
 
