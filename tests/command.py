@@ -19,7 +19,8 @@ def bondchain(*arguments: object, **options: Any) -> subprocess.CompletedProcess
 
 def empty_the_trash(folder: Path) -> None:
     """Of each data folder in a stopped cluster, as if its 30 days were over. At least one must have some."""
-    assert (found := list(folder.rglob("trash")))
+    found = list(folder.rglob("trash"))
+    assert found
     for each in found:
         shutil.rmtree(each)
 

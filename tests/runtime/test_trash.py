@@ -1,10 +1,12 @@
 """The trash of a real folder. Tests of its room use a small tmpfs, in a mount namespace of their own."""
 
 import errno
+import json
 import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from contextlib import closing
 from pathlib import Path
@@ -17,6 +19,10 @@ from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.sqlite import SqliteStore
 from bondchain.service.upload import DiskShare
+from tests.command import bondchain, workload
+from tests.etcd_cluster import eventually
+from tests.launch.test_store_trouble import must
+from tests.service.clusters import bell
 
 DAY_S, MIB = 24 * 3600, 2**20
 
@@ -232,6 +238,60 @@ def use_up_the_inodes(folder):
 
 def test_the_trash_gives_way_when_inodes_are_short(tmp_path):
     on_a_small_disk(tmp_path, use_up_the_inodes, "size=100m,nr_inodes=300")
+
+
+def run_jobs_beside_a_trash(folder):
+    """Two machines and the store share the disk, of which 20 MiB are to stay unused."""
+    where, ballast = ("--dir", folder / "cluster"), folder / "ballast"
+    short, long = (workload("lab", Path(tempfile.mkdtemp(dir=folder)), 24, each) for each in (30, 20_000))
+
+    def trashed():
+        return {path.name.split("-", 3)[3] for path in folder.glob("cluster/machines/*/trash/*")}
+
+    def leave_free(size_bytes):
+        with ballast.open("ab") as file:
+            file.write(bytes(max(0, shutil.disk_usage(folder).free - size_bytes)))
+
+    def status(run):
+        return json.loads(must("status", run, "--json", *where))
+
+    def finish_a_job():
+        run = must("submit", short, "--max-bond", 64, "--keep-state", *where)
+        must("result", run, "--wait", *where)
+        return run
+
+    try:
+        must("cluster", "up", *where, "--machines", 2, "--nodes", 2)
+        older, newer = finish_a_job(), finish_a_job()
+        state_bytes = sum(each.stat().st_size for each in folder.glob(f"cluster/*/m0/{newer}/check*/*"))
+        for run in older, newer:
+            must("delete", run, *where)
+            eventually(lambda run=run: not list(folder.glob(f"cluster/machines/*/{run}")))
+        running = must("submit", long, "--max-bond", 64, "--checkpoint-every", 3600, *where)
+        for checkpoint_count in 1, 2:  # Each suspension takes one, and nothing else writes to the disk.
+            must("resume", running, *where)
+            gates = (status(running)["saved_gate_index"] or 0) + 1000
+            eventually(lambda gates=gates: status(running)["gates_done"] > gates, 120)
+            must("suspend", running, *where)
+            eventually(lambda: not status(running)["nodes"], 120)
+            assert status(running)["checkpoint_count"] >= checkpoint_count
+        leave_free(20 * MIB + state_bytes)
+        must("resume", running, *where)
+        eventually(lambda: "thinned" in must("history", running, *where), 120)
+        assert trashed() == {older, newer}
+        must("verify", *where)
+        must("cancel", running, *where)
+        must("cluster", "down", *where)
+        leave_free(0)
+        must("cluster", "up", *where, "--machines", 2, "--nodes", 2)
+        eventually(lambda: not trashed(), 60)
+        must("result", must("submit", bell(folder), "--max-bond", 2, *where), "--wait", *where)
+    finally:
+        bondchain("cluster", "down", *where)
+
+
+def test_a_cluster_thins_out_checkpoints_and_then_empties_the_trash_as_its_disk_fills(tmp_path):
+    on_a_small_disk(tmp_path, run_jobs_beside_a_trash, "size=200m,mode=700")
 
 
 if __name__ == "__main__":

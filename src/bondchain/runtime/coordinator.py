@@ -472,6 +472,8 @@ class CoordinatorProcess:
     def _keep_watching_room(self) -> None:
         while True:
             self._set_aside = stores_set_aside(self.settings.data_dir)  # Here, as a disk may hang.
+            with suppress(OSError):  # While the store lacks room to elect a leader, there is no file keeper.
+                self.disk.trash.make_room(0)
             with suppress(StoreError):
                 if self._core.term and (room := self._store_room()) != self.roster.store_room:
                     log.warning(room.shortage or "the store has room again")

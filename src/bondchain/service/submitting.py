@@ -43,7 +43,7 @@ from bondchain.service.phases import Phases
 from bondchain.service.preparing import Preparation
 from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
 from bondchain.service.tokens import OPERATOR
-from bondchain.service.upload import DiskShare, Upload, check_size, receive
+from bondchain.service.upload import BeyondShare, DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
 FORM = {
@@ -178,7 +178,8 @@ class Submissions:
             raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
             erase = partial(self._process.disk.trash.erase_oldest, ROOM_FOR_ANOTHER_TRY_BYTES)
-            if error.errno in NO_ROOM and await asyncio.wrap_future(self._threads.submit(erase)):
+            was_refused_by_the_disk = error.errno in NO_ROOM and not isinstance(error, BeyondShare)
+            if was_refused_by_the_disk and await asyncio.wrap_future(self._threads.submit(erase)):
                 raise NotLeader("the leader's disk was full, and its trash has made room") from None
             self._process.note_unwritten_submission()
             if reason := self._process.better_candidate:

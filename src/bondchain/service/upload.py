@@ -84,6 +84,10 @@ def check_size(size: int, most_bytes: float) -> None:
         )
 
 
+class BeyondShare(OSError):
+    """The upload would take too much of the disk, even with an empty trash."""
+
+
 class DiskShare:
     """What one upload takes of the disk. `held` is shared by all the uploads of its sender.
 
@@ -99,7 +103,7 @@ class DiskShare:
         free_bytes = shutil.disk_usage(self.folder).free + self._trash.size_bytes()
         allowed_bytes = (free_bytes + held_bytes) // COPIES_OF_UPLOAD
         if own_bytes + more_bytes > allowed_bytes:
-            raise OSError(errno.ENOSPC, "too little space is left")
+            raise BeyondShare(errno.ENOSPC, "too little space is left")
         if held_bytes + more_bytes > allowed_bytes:
             raise Busy("your other submissions under way take all the disk space that you may use")
 

@@ -1,6 +1,7 @@
 """The scrub gets round to every file, and a keeper stops when its epoch ends."""
 
 from io import BytesIO
+from types import SimpleNamespace
 
 import pytest
 
@@ -19,6 +20,8 @@ TICK_S = 0.2
 
 class Shelf:
     """A disk on which every tenth file is damaged, and which notes what is read."""
+
+    trash = SimpleNamespace(jobs=frozenset)
 
     def __init__(self, file_count: int, size_bytes: int) -> None:
         self.names = {f"r{k}/points/{k:032x}-{size_bytes}.point" for k in range(file_count)}
