@@ -575,12 +575,19 @@ def test_a_drained_machine_that_was_called_gone_does_not_serve_for_a_moment_when
         assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
 
 
-@pytest.mark.xfail(reason="its files look like those of an unmounted disk", raises=Breach, strict=True)
-def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain():
+LOOKS_UNMOUNTED = pytest.mark.xfail(
+    reason="its files look like those of an unmounted disk", raises=Breach, strict=True
+)
+
+
+@pytest.mark.parametrize("is_in_the_trash", [True, pytest.param(False, marks=LOOKS_UNMOUNTED)])
+def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain(is_in_the_trash):
     with story(machine_count=3) as told:
         cluster, holder = told.cluster, told.confirmed[0][0]
         assert command(cluster, Delete("r1")) == "r1"
         cluster.until(lambda: not any(holders_of(cluster, file) for _, file in told.confirmed))
+        for machine in () if is_in_the_trash else cluster.machines.values():
+            machine.volume.trash = []
         record = msgspec.json.encode(Restoration(1.8e9, 0.0, first_job=2))
         told.restart_with(told.newer | {note_key(restoration.NOTE): record})
         if not (row := drain(cluster, holder)).drained:

@@ -10,6 +10,7 @@ from tests.simulation.files.test_adoption import JOBS, short_days_and_turns, swa
 from tests.simulation.harness.people import prune
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.volume import Inode
+from tests.simulation.harness.world import Breach
 from tests.simulation.promises.other_stores import work_of
 from tests.simulation.test_saving import switch_on
 
@@ -159,3 +160,10 @@ def test_a_run_gives_up_its_older_checkpoint_only_where_the_trash_would_have_to_
         folders = {name.split("/")[1] for _, name in cluster.files("/checkpoint-")}
         assert len(cluster.saved.manifests) == len(folders) == (2 if spare_bytes else 1)
         assert in_the_trash(cluster)
+
+
+def test_the_observer_notices_a_deletion_that_erases(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.leader.orders.Dispatcher._is_deleted_run", lambda *_: False)
+    with pytest.raises(Breach, match="a deletion can be undone"), swaps() as told:
+        told.finish()
+        delete(told)

@@ -184,7 +184,7 @@ class _Trash:
         self._change("rename")
         volume, entry = self._volume, {}
         for name in [name for name in volume.entries if run_of(name) == run]:
-            self._before_removal(name, to_trash=True)
+            self._before_removal(name, True)
             entry[name] = volume.entries.pop(name)
         if entry := {name: inode for name, inode in entry.items() if folder_of(name) != f"{run}/work"}:
             volume.trash.append(entry)
