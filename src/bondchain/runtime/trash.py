@@ -34,7 +34,7 @@ LIST_AGAIN_S = 30.0  # A folder's time of change is too coarse to show every cha
 _ENTRY = re.compile(r"(\d{1,18})-(\d{1,18})-(\d{1,18})-(r\d[\w-]{0,199})", re.ASCII)
 
 
-class _Entry(NamedTuple):
+class _TrashedRun(NamedTuple):
     serial: int
     deleted_at: int
     size_bytes: int
@@ -45,7 +45,7 @@ class _Entry(NamedTuple):
 class _Contents(NamedTuple):
     """As last listed. A trash may have 100,000 entries, and is asked about several times a second."""
 
-    entries: dict[str, _Entry]  # By name, oldest first.
+    entries: dict[str, _TrashedRun]  # By name, oldest first.
     jobs: frozenset[str] = frozenset()
     size_bytes: int = 0
 
@@ -147,7 +147,7 @@ class Trash:
                     break
         return has_erased
 
-    def _erase(self, entry: _Entry) -> bool:
+    def _erase(self, entry: _TrashedRun) -> bool:
         """One that cannot be erased must not keep the later ones from going."""
         shutil.rmtree(self._folder / entry.name, ignore_errors=True)
         self._listed = None
@@ -160,7 +160,7 @@ class Trash:
         unused_bytes = disk.f_bavail * disk.f_frsize - kept_bytes if disk.f_blocks else 2**60
         return unused_bytes, disk.f_favail - min(AMPLE_FREE_INODES, int(AMPLE_FREE_SHARE * disk.f_files))
 
-    def _entries(self) -> Collection[_Entry]:
+    def _entries(self) -> Collection[_TrashedRun]:
         return self._contents().entries.values()
 
     def _contents(self) -> _Contents:
@@ -181,9 +181,9 @@ class Trash:
         return self._known
 
 
-def _parse(name: str) -> _Entry | None:
+def _parse(name: str) -> _TrashedRun | None:
     found = _ENTRY.fullmatch(name)
-    return _Entry(int(found[1]), int(found[2]), int(found[3]), found[4], name) if found else None
+    return _TrashedRun(int(found[1]), int(found[2]), int(found[3]), found[4], name) if found else None
 
 
 def _sizes_of_files(folder: Path) -> list[int]:
