@@ -1261,6 +1261,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Not yet |
 | The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | Not yet |
 | `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | It must pass while the job is in the trash. With the trash emptied, it is the same expected failure as before | The same | Not yet |
+| The planted bugs "no fsync of a file" and "no fsync of a folder" | They are planted in `Disk._write` | Those lines have moved there. With the new stories, the planted duplicate of a packet raised an `IndexError` in a reading. That test is unchanged: a reading now asserts that no partial result comes twice | Not yet |
 | The audit's `dead_files` | A file in the trash is allowed if its job is not listed and it is no working copy. A new lie puts a listed job there | The same. Outside the trash nothing more is allowed | Not yet |
 | Two tests of jobs deleted since a backup in `tests/cli/test_store.py`, and one in `test_staged_jobs.py` | They empty the trash before the restore | They are about files that are gone for good, and would otherwise get them back. No assertion changed | Not yet |
 | `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |

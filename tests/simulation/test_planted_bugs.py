@@ -175,8 +175,8 @@ BUGS = {
         "snapshot.miss()",
         "snapshot.add(site)",
     ),
-    "no fsync of a file": ("two copies", Disk.write, "self._system.sync(file)", "pass"),
-    "no fsync of a folder": ("two copies", Disk.write, "self._system.sync_folder(folder)", "pass"),
+    "no fsync of a file": ("two copies", Disk._write, "self._system.sync(file)", "pass"),
+    "no fsync of a folder": ("two copies", Disk._write, "self._system.sync_folder(folder)", "pass"),
     "a message from an old attempt accepted": (
         "one place",
         Links.open,

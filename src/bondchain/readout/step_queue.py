@@ -226,6 +226,8 @@ class StepQueue:
         held.results.cpu_s += results.cpu_s
         held.item_count += sum(each.count for each in results.found)
         if 0 in self._owned and held.item_count == held.reading.item_count:
+            places = {(each.topic, each.first) for each in held.results.found}
+            assert len(places) == len(held.results.found), "a partial result is here twice"
             self._make_ready(held, held.take_results())
 
     def _tidy(self, held: _HeldReading) -> None:
