@@ -1,4 +1,4 @@
-"""Make data/open-bugs-unfinished.tar.xz: two clusters of release 0.2, for the scripts in tests/open_bugs.
+"""Make data/open-bugs-unfinished.tar.xz: two clusters of release 0.2, with a job that it has left unfinished.
 
     .venv/bin/python -m tests.release.make_unfinished_jobs COMMAND_OF_24e3b521
 
@@ -20,15 +20,14 @@ from tests.release.clusters import OneHostCluster
 from tests.release.make_old_clusters import DATA, pack, write_circuit
 
 
-def write_misread_circuit(path):
+def misread_circuit():
     """Qiskit gives Z1 = 0.9653. Release 0.2 runs the reversed block forwards."""
     block, circuit = QuantumCircuit(1), QuantumCircuit(2)
     block.unitary(random_unitary(2, seed=1), [0])
     block.ry(1, 0)
     circuit.x(0)
     circuit.append(block.to_gate().control(1, annotated=False).reverse_ops(), [0, 1])
-    with path.open("wb") as file:
-        qpy.dump(circuit, file)
+    return circuit
 
 
 def status(cluster, run):
@@ -36,7 +35,8 @@ def status(cluster, run):
 
 
 def leave_a_misread_job(cluster):
-    write_misread_circuit(cluster.folder / "misread.qpy")
+    with (cluster.folder / "misread.qpy").open("wb") as file:
+        qpy.dump(misread_circuit(), file)
     busy = [cluster.operate("submit", "long.qasm", "--max-bond", 64, "--priority", 1) for _ in range(4)]
     run = cluster.operate("submit", "misread.qpy", "--max-bond", 4, "--key", "misread")
     cluster.operate("suspend", run)

@@ -1,4 +1,4 @@
-"""Today's commands take over clusters of b0c0a14 and 24e3b521. The first had a faulty compiler."""
+"""Today's commands take over clusters of b0c0a14 and 24e3b521. Both had faulty compilers."""
 
 import json
 import tarfile
@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.service.assembling import UNCHECKED_PROGRAM
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
@@ -56,16 +57,16 @@ def test_a_finished_job_keeps_its_result(ada: Researcher, release: str, kind: st
 
 
 @pytest.mark.parametrize("kind", SHORT)
-def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researcher, release: str, kind: str):
+def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researcher, kind: str):
     ada.say("resume", ada.runs[key := f"waiting {kind}"])
     ada.runs["new"] = ada.say("submit", *SHORT[kind])
     expected = ada.result("new", "--wait")
-    if release == "b0c0a14":
-        status = ada.status(key)
-        assert (status["state"], status["attempt"], status["needs"]) == ("paused", 0, "new_program")
-        assert "Submit it again" in ada.say("resume", ada.runs[key], "--new-arithmetic", code=2)
-        assert ada.say("submit", *SHORT[kind], "--key", key) == ada.runs[key]
+    status = ada.status(key)
+    assert (status["state"], status["attempt"], status["needs"]) == ("paused", 0, "new_program")
+    assert "Submit it again" in ada.say("resume", ada.runs[key], "--new-arithmetic", code=2)
+    assert ada.say("submit", *SHORT[kind], "--key", key) == ada.runs[key]
     new = ada.result(key, "--wait")
+    assert UNCHECKED_PROGRAM not in new["warnings"]
     assert new["arithmetic"].startswith(own_arithmetic()) and not new["arithmetic_changes"]
     for own, right in zip(new["members"] or [new], expected["members"] or [expected], strict=True):
         assert_holds(own["observables"], right["observables"], tolerance=1e-6)
@@ -76,8 +77,10 @@ def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, release: str
     before = ada.status(key := f"begun {kind}")
     assert before["arithmetic"] != own_arithmetic()
     ada.say("resume", ada.runs[key])
-    need = "new_program" if release == "b0c0a14" else "new_arithmetic"
-    eventually(lambda: ada.status(key)["needs"] == need)
+    eventually(lambda: ada.status(key)["needs"] == "new_program")
+    if release == "24e3b521":  # Its program is kept, and the other release's is checked below.
+        ada.say("resume", ada.runs[key], "--keep-program")
+        eventually(lambda: ada.status(key)["needs"] == "new_arithmetic")
     after = ada.status(key)
     assert after["state"] == "paused"
     assert all(after[name] == before[name] for name in ("saved_gate_index", "members_done", "attempt"))
@@ -100,7 +103,9 @@ def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, release: str
             "before": before["arithmetic"],
             "after": own_arithmetic(),
         }
-        assert ada.result(key, "--wait")["arithmetic_changes"] == [change]
+        result = ada.result(key, "--wait")
+        assert result["arithmetic_changes"] == [change]
+        assert (UNCHECKED_PROGRAM in result["warnings"]) == (release == "24e3b521")
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,7 @@ from bondchain.errors import BadInput
 from bondchain.protocol.names import job_of
 from bondchain.protocol.run.arithmetic import has_work
 from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.service.assembling import UNCHECKED_PROGRAM
 from tests.command import bondchain
 from tests.release.make_old_clusters import DATA, write_circuit
 from tests.release.make_run_folders import (
@@ -231,6 +232,36 @@ def test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_w
         folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "state")
         write_circuit(tmp_path / "more.qasm", 10, 1)
         folder.say("reference", "more.qasm", "--max-bond", 8, "--start-state", "state")
+
+
+@pytest.mark.parametrize("name", ["half-routed", "half-series"])
+def test_such_a_program_goes_on_with_keep_program_and_its_result_warns(name, tmp_path):
+    folder, options = OldFolder("5b088a6", name, tmp_path), ("--new-arithmetic", "--keep-program")
+    folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "checkpoint")
+    assert "--keep-program" in folder.say(*words_for(name), "--new-arithmetic", code=2)
+    for other_setting in ("--observe", "X0"), ("--max-bond", 4):
+        assert "own --dir" in folder.say(*words_for(name), *other_setting, *options, code=2)
+    folder.assert_nothing_was_computed_or_lost()
+
+    new = folder.run(*options)
+    assert new["gate_index"] == folder.before.runs["r1"].spec.gate_count
+    assert UNCHECKED_PROGRAM in new["warnings"]
+    assert [each["gate_index"] for each in new["arithmetic_changes"]] == [
+        folder.before.saved["r1"].manifests[0].gate_index
+    ]
+    again = folder.run("--keep-program")
+    assert (again["state_digest"], again["warnings"]) == (new["state_digest"], new["warnings"])
+
+
+def test_keep_program_gives_no_warning_if_todays_compiler_bears_the_program_out(tmp_path):
+    folder = OldFolder("24e3b521", "half-plain", tmp_path)
+    assert UNCHECKED_PROGRAM not in folder.run("--new-arithmetic", "--keep-program")["warnings"]
+
+
+def test_keep_program_does_not_pass_a_finished_run_off_as_that_of_another_circuit(tmp_path):
+    folder = OldFolder("24e3b521", "ladder", tmp_path)
+    (tmp_path / "short.qasm").write_text((tmp_path / "short.qasm").read_text().replace("rx(0.3)", "rx(1)", 1))
+    assert "own --dir" in folder.say(*words_for("ladder"), "--keep-program", code=2)
 
 
 def test_python_has_the_same_option(tmp_path):

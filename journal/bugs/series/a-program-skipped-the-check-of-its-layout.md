@@ -12,4 +12,4 @@
 
 **Test.** `tests/frontend/test_program_stages.py`.
 
-**Cost.** The header of a transpiled circuit is longer. No gate and no digest changes. A program of an earlier release has no initial layout, and nothing can recover it. It still counts as expecting each qubit in its own place, which has an expected failure.
+**Cost.** The header of a transpiled circuit is longer. No gate and no digest changes. A program of an earlier release has no initial layout, and nothing can recover it. It [is now refused as a stage](an-old-program-hid-its-layout.md).

@@ -1,8 +1,8 @@
-# An old job keeps its misread program
+# An old job kept its misread program
 
-**Open.** Found by a model, in a reading of [which old programs may go on](../../compiler/editions.md).
+**Fixed.** Found by a model, in a reading of [which old programs may go on](../../compiler/editions.md).
 
-**How it shows.** Release 0.2 compiled a reversed controlled block forwards. Such a job is resumed after the upgrade, and ends with that program.
+**How it showed.** Release 0.2 compiled a reversed controlled block forwards. Such a job was resumed after the upgrade, and ended with that program.
 
 **Cause.** A program is compiled once, when its job is submitted.
 
@@ -15,4 +15,6 @@
 | Hold back only the misread programs | Not possible. A program has only matrices, and a block that was read forwards gives the sound program of the forward circuit |
 | Compile and compare when the job is submitted again | Done. It needs the user to submit again |
 
-**Test.** `tests/open_bugs/operating/old_job_keeps_its_misread_program.py`.
+**Fix.** The first option again, with an exit: every outdated job pauses, and `--keep-program` lets it go on with a warning in its result.
+
+**Tests.** `tests/release/test_outdated_programs.py`, and those of that option in `tests/release/test_run_folders.py`.

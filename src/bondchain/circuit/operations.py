@@ -18,6 +18,7 @@ from msgspec import Struct
 from bondchain.circuit import loops
 from bondchain.circuit.dynamic.events import EventList
 from bondchain.circuit.refusals import check_gate_count
+from bondchain.mps.program import UnusedNoise
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
@@ -87,6 +88,7 @@ class Parsed(NamedTuple):
     repeats: tuple[Repeat, ...] = ()
     is_joined: bool = False  # It has one batch, from a `Joiner`, whose matrices the compiler may overwrite.
     synthesis_error: float = 0.0  # As in `Header`.
+    unused_noise: UnusedNoise | None = None
 
 
 class RoutedGates(Struct, frozen=True):

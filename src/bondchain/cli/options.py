@@ -52,6 +52,12 @@ Out = Annotated[Path | None, Option(help="Write the whole result here, as JSON."
 NewArithmetic = Annotated[
     bool, Option("--new-arithmetic", help="Go on from a checkpoint that another release computed.")
 ]
+# This lets a run go on whose program an outdated compiler has made. It is off because that compiler misread
+# some circuits. Turn it on if the circuit is gone, or if you know that the changelog's cases do not fit it.
+# Journal: journal/compiler/editions.md.
+KeepProgram = Annotated[
+    bool, Option("--keep-program", help="Go on with an outdated compiler's program. The result will warn.")
+]
 SaveState = Annotated[Path | None, Option(help="Write the final state to this new folder.")]
 
 _ACCURACY, _READINGS, _SPEED = "How accurately", "What to read", "What changes only the speed"

@@ -30,6 +30,7 @@ def plan(
     out: Annotated[Path | None, Option(help="As for run. A plan writes nothing.")] = None,
     save_state: options.SaveState = None,
     new_arithmetic: options.NewArithmetic = False,
+    keep_program: options.KeepProgram = False,
 ) -> None:
     """Say what a run would take: time, memory, disk and cores. It tries the circuit at small caps.
 

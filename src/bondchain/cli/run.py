@@ -22,12 +22,14 @@ def run(
     # Off by default. `HostOptions.folder` in launch/one_host.py says why, and when to give one.
     folder: Annotated[Path | None, Option("--dir", help="Keep the run here, so that it can resume.")] = None,
     new_arithmetic: options.NewArithmetic = False,
+    keep_program: options.KeepProgram = False,
 ) -> None:
     """Start a cluster on this host, run a circuit on it, and stop it. A tiny circuit needs none."""
+    host = replace(host, folder=folder, new_arithmetic=new_arithmetic, keep_program=keep_program)
     with options.Terminal(out) as terminal:
         execution = Execution(replace(job, save_state=save_state), terminal, tuning, terminal.print_points)
         try:
-            result = execution.on_this_host(replace(host, folder=folder, new_arithmetic=new_arithmetic))
+            result = execution.on_this_host(host)
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
             terminal.say(f"Interrupted. {advice} from its last checkpoint.")

@@ -137,7 +137,8 @@ class SeriesFeed:
 def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
     """Rungs run side by side, and a point that a smaller cap has yet to read would pass for not converged."""
     ends = [rung.series.plain_layers[-1] if rung.series else -1 for rung in so_far.ladder]
-    return so_far.max_bond == ladder.max_bond and bool(ends) and min(ends) == ends[-1]
+    is_held_back = any(rung.max_bond == ladder.max_bond for rung in so_far.ahead)
+    return so_far.max_bond == ladder.max_bond and bool(ends) and min(ends) == ends[-1] and not is_held_back
 
 
 def _without_passing_names(listed: MemberList, job: JobDescription) -> MemberList:
@@ -308,10 +309,10 @@ class Execution:
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
 
-            def run() -> Result:
+            def run(**more: bool) -> Result:
                 # Our own cluster runs the same release, and need not check our programs.
                 submission = self._job.submission(
-                    key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds
+                    key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds, **more
                 )
                 on_outage = partial(self._wait_out, cluster)
                 on_status = partial(_meet_needs, cluster.client, host)
@@ -328,8 +329,18 @@ class Execution:
                 found = wait()
                 return replace(found, warnings=found.warnings + [STOPPED] * (found.trust == "estimate"))
 
+            def resume() -> Result:
+                """A stored program is kept unchecked only if today's compiler does not bear it out."""
+                try:
+                    return self._with_either_route(run, identity)
+                except Conflict:
+                    if self._run or not host.keep_program:
+                        raise
+                with self._compiling(identity):
+                    return run(keep_program=True)
+
             try:
-                found = self._with_either_route(run, identity) if host.folder else run()
+                found = resume() if host.folder else run()
             except (KeyboardInterrupt, _SeenEnough):
                 if host.folder:
                     self._display.say(describe_last_checkpoint(self._last_status, SAVE_WITHIN_S))

@@ -20,7 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.operators import other_width
 from bondchain.frontend.state import KeptState, State
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program
+from bondchain.mps.program import Program, UnusedNoise
 from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
@@ -41,6 +41,7 @@ from bondchain.results.members import (
 )
 from bondchain.results.past import Past
 from bondchain.results.result import Result, Series
+from bondchain.results.unused_noise import model_misses_all_gates
 from bondchain.schemas.submission import Submission, Tuning
 
 if TYPE_CHECKING:
@@ -235,8 +236,12 @@ def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled
         check_destination(job.save_state)
     if job.members:
         listed, depends_on_host = _compile_members(job, path, identity), True
+        if listed.is_noise_mistaken and not job.may_be_stored:
+            raise model_misses_all_gates()
     else:
         header, depends_on_host = _compile_circuit(job, path)
+        if header.unused_noise is UnusedNoise.MISTAKEN and not (job.past or job.may_be_stored):
+            raise model_misses_all_gates()
         digests = (each.digest if each else "" for each in (job.start_survey, job.bra_survey))
         request = settled(request, identity, header, *digests)
         if not is_averaged(request, header):

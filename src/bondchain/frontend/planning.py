@@ -38,7 +38,7 @@ MOST_CORES = 10**6
 # Of a list's members. In a shorter list each might count as large.
 COMPILED_SHARE, LEAST_COMPILED = (1 / 8, 40)
 MOST_FETCHED_BYTES, LOADED_SHARE_OF_ROOM = 2**28, 1 / 4  # For a larger state, a plan goes by its survey.
-_COSTING_NOTHING = ("on_series", "new_arithmetic", "progress")  # Among the arguments of `run`.
+_COSTING_NOTHING = ("on_series", "new_arithmetic", "keep_program", "progress")  # Arguments of `run`.
 
 
 def plan(

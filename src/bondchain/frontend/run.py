@@ -52,6 +52,7 @@ def run(
     dir: PathLike | None = None,
     # Off by default. `NewArithmetic` in cli/options.py says why, and when to turn it on.
     new_arithmetic: bool = False,
+    keep_program: bool = False,  # Likewise, see `KeepProgram`.
     server: str | None = None,
     token: str | None = None,
     progress: bool = True,
@@ -83,6 +84,7 @@ def run(
         memory: The most that those nodes may hold together, in bytes or as in "32G".
         dir: Keep the run in this folder on this host. The same call then resumes it.
         new_arithmetic: Let the run in `dir` go on from a checkpoint that another release computed.
+        keep_program: Let the run in `dir` go on with an outdated compiler's program. The result will warn.
         server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
             none of `nodes`, `threads`, `memory` and `dir` is.
         token: For the server. By default BONDCHAIN_TOKEN.
@@ -94,7 +96,7 @@ def run(
         raise BadInput(
             "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
         )
-    host = describe_host(nodes, threads, memory, dir, new_arithmetic)
+    host = describe_host(nodes, threads, memory, dir, new_arithmetic, keep_program)
     if isinstance(job.start_state, KeptState) and host == HostOptions() and not (server or token):
         runner: Callable[[Execution], Result] = partial(Execution.on_server, client=job.start_state.client)
     else:
@@ -185,6 +187,7 @@ def describe_host(
     memory: str | int | None,
     folder: PathLike | None = None,
     new_arithmetic: bool = False,
+    keep_program: bool = False,
 ) -> HostOptions:
     """From the arguments of `run`."""
     is_in_bytes = isinstance(memory, int | np.integer) and memory > 0
@@ -194,6 +197,7 @@ def describe_host(
         threads,
         folder=_optional_path(folder),
         new_arithmetic=new_arithmetic,
+        keep_program=keep_program,
         memory_bytes=memory_bytes,
     )
 

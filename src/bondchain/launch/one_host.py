@@ -83,11 +83,12 @@ class HostOptions:
     # Off by default. `NewArithmetic` in cli/options.py says why, and when to turn it on.
     new_arithmetic: bool = False  # The run in the folder may go on under this host's arithmetic.
     memory_bytes: int | None = None  # As `Config.memory_bytes`, which says why it is off.
+    keep_program: bool = False  # As `KeepProgram` in cli/options.py, which says why it is off.
 
     def __post_init__(self) -> None:
         if any(count is not None and count < 1 for count in (self.nodes, self.threads)):
             raise BadInput("a cluster needs a node and a thread.", "ask for 1 or more of each.")
-        if self.new_arithmetic and not self.folder:
+        if (self.new_arithmetic or self.keep_program) and not self.folder:
             raise BadInput("only a run in a folder has checkpoints to go on from.", "give its --dir.")
         if not math.isfinite(self.grace_s):
             raise BadInput("times must be finite.", "give a number of seconds.")

@@ -106,7 +106,9 @@ def write_program(
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     speeds = band_speeds(layers, numbers, matrices, depth)
-    header = Header(*counts, barrier_layers, digest="", speeds=speeds, **other_header_fields)
+    header = Header(
+        *counts, barrier_layers, digest="", speeds=speeds, notes_layout=True, **other_header_fields
+    )
     header = replace(header, has_fans=True, speeds=()) if fan_sides is not None else header
     if recipe_numbers is not None and len(recipe_layers := layers[recipe_numbers != NO_RECIPE]):
         header = replace(header, dynamic_from=int(recipe_layers.min()), speeds=())  # Outcomes act at once.

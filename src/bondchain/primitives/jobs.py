@@ -32,6 +32,7 @@ from bondchain.frontend.options import ACCURACY, SPEED, START, check_names, make
 from bondchain.frontend.run import choose_runner, describe_host
 from bondchain.frontend.state import State, renumbered
 from bondchain.mps.tensor import Array
+from bondchain.results.assembly import chief_warnings
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
 from bondchain.results.layouts import check_layout_suits, laid_out_warnings
@@ -183,9 +184,8 @@ class Launcher:
                     with suppress(LargeLadder):  # Then each must be a job of its own.
                         results = run(JobDescription.of_list(jobs)).members
                 results = results or [run(job) for job in jobs]
-            if doubtful := [result for result in results if result.warnings]:
-                worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
-                warnings.warn(" ".join(worst.warnings), stacklevel=1)
+            if results and (found := chief_warnings(results)):
+                warnings.warn(" ".join(text for _, text in found), stacklevel=1)
             in_order = iter(results)
             shares = (list(islice(in_order, len(own))) for own in by_pub)
             return combine([pub.finish(share) for pub, share in zip(pubs, shares, strict=True)], job_id)

@@ -6,6 +6,7 @@
     following.py   whether a job may give an earlier run more steps
     past.py        what else earlier runs leave to such a job: warnings, seeds and classical bits
     layouts.py     whether a state has its qubits where a transpiled circuit expects them
+    unused_noise.py  what is said of a noise model that gives no gate an error
     joining.py     a run's series after that of the run which it continues
     stacking.py    the series of a list's members as one
     arithmetic.py  which fingerprints a result depends on

@@ -22,6 +22,7 @@ from bondchain.mps.travel import reach, travelled
 from bondchain.mps.wiring import bit_strings, classical_bits, count_outcomes, sources_at, wiring_warnings
 from bondchain.readout.point import Point, Probes, pack
 from bondchain.readout.request import Request
+from bondchain.results import unused_noise
 from bondchain.results.arithmetic import joined
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
 
@@ -111,7 +112,7 @@ def _settings(truncation: Truncation, request: Request) -> Settings:
 
 def result_of_list(members: Sequence[Result]) -> Result:
     """It has the least fidelity of any member, and the warnings of the worst member that has any."""
-    worst = min(members, key=lambda each: (not each.wiped_out, not each.warnings, each.fidelity_pessimistic))
+    worst = _worst(members)
     warned_count = sum(bool(member.warnings) for member in members)
     of_others = f" ({warned_count:,} members have warnings.)" if warned_count > 1 else ""
     least_faithful = min(members, key=lambda each: each.fidelity_pessimistic)
@@ -126,7 +127,7 @@ def result_of_list(members: Sequence[Result]) -> Result:
     timing, counts = totals_of(members)
     empty = Result(
         **nothing_read,
-        warnings=[f"Member {members.index(worst)}: {text}{of_others}" for text in worst.warnings],
+        warnings=[f"Member {number}: {text}{of_others}" for number, text in chief_warnings(members)],
         qubit_count=max(member.qubit_count for member in members),
         gate_count=total("gate_count"),
         swap_count=total("swap_count"),
@@ -148,6 +149,20 @@ def result_of_list(members: Sequence[Result]) -> Result:
         gate_index=total("gate_index"),
         state_digest=digest("state_digest"),
     )
+
+
+def _worst(members: Sequence[Result]) -> Result:
+    return min(members, key=lambda each: (not each.wiped_out, not each.warnings, each.fidelity_pessimistic))
+
+
+def chief_warnings(members: Sequence[Result]) -> list[tuple[int, str]]:
+    """Those of the worst member, with its number. That of unused noise is added if another member has it."""
+    number = members.index(worst := _worst(members))
+    numbers = dict.fromkeys(worst.warnings, number)
+    for number, member in enumerate(members):
+        if unused_noise.WARNING in member.warnings:
+            numbers.setdefault(unused_noise.WARNING, number)
+    return [(number, text) for text, number in numbers.items()]
 
 
 def totals_of(members: Sequence[Result]) -> tuple[Timing, Counts]:
@@ -212,6 +227,8 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "The circuit measures, resets or has noise before its end, and these are the values of one "
             "trajectory. For the means over many, ask for shots."
         )
+    if header.unused_noise:
+        warnings.append(unused_noise.WARNING)
     if header.is_order_forced and not request.keep_order:
         warnings.append(
             "For the entropies or spectra, the qubits were kept in the order given. So this trajectory is "

@@ -434,6 +434,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     timing: Timing
     counts: Counts
     ladder: "tuple[ResultFields, ...]" = ()  # One for each bond cap, smallest first, if there are several.
+    # A partial ladder is as of its slowest cap. These are the newest results of the caps that are further on.
+    ahead: "tuple[ResultFields, ...]" = ()
     rungs: tuple[Rung, ...] = ()  # How each ended, with those that were given up and so have no result.
     members: "tuple[ResultFields, ...]" = ()  # Of a list of circuits.
     origin: Origin = Origin()
@@ -570,7 +572,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
         ladder = tuple(
             rung.with_origin(origin if rung is self.ladder[-1] else of_smaller) for rung in self.ladder
         )
-        return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
+        ahead = tuple(rung.with_origin(of_smaller) for rung in self.ahead)
+        return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder, ahead=ahead)
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         return _errors_in_order(self.settings.request, self.observables, by_name)

@@ -82,12 +82,15 @@ def continued(earlier: Series | None, result: Result, ends_in_kick: bool = False
         drops_last = bool(ends_in_kick and result.depth and result.settings.request.every_layers)
         series = _one_after_the_other(earlier, series, max(1, len(earlier) - drops_last), repeated_count)
     whole = _with_series(replace(result, warnings=warnings), series, first_layer)
-    smaller = (
-        _with_series(rung, _counting_on(rung.plain_series or own, first_layer, first_gate), first_layer)
-        for rung in result.ladder[:-1]
-    )
+
+    def counted_on(rung: Result) -> Result:
+        return _with_series(
+            rung, _counting_on(rung.plain_series or own, first_layer, first_gate), first_layer
+        )
+
     largest = (_with_series(rung, series, first_layer) for rung in result.ladder[-1:])
-    return replace(whole, ladder=(*smaller, *largest))
+    ladder = *map(counted_on, result.ladder[:-1]), *largest
+    return replace(whole, ladder=ladder, ahead=tuple(map(counted_on, result.ahead)))
 
 
 def _values_in(series: Series) -> set[Column]:

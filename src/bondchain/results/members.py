@@ -27,14 +27,14 @@ from pathlib import Path
 from typing import IO, Annotated, NamedTuple
 
 import numpy as np
-from msgspec import DecodeError, Meta, Struct, msgpack
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.gate import Truncation
 from bondchain.mps.memory import any_gate_bytes
-from bondchain.mps.program import Program, gates_by_bond
+from bondchain.mps.program import Program, UnusedNoise, gates_by_bond
 from bondchain.readout.request import (
     Request,
     is_averaged,
@@ -177,6 +177,7 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     requests: tuple[Request, ...]  # Without seeds, and each only once: a sweep repeats one Hamiltonian.
     is_one_circuit: bool = False  # The job is no list, and has members only for its shots.
     shapes: tuple[bytes, ...] = ()
+    is_noise_mistaken: bool | UnsetType = UNSET  # For every circuit: see unused_noise.py.
 
     @cached_property
     def _ends(self) -> list[int]:
@@ -239,6 +240,7 @@ def write_list(
     """
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
+    mistaken_count = 0
     for name, request, ladder, data, _, shape, typical_program, _ in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
@@ -252,12 +254,14 @@ def write_list(
             member = replace(typical_members[kind], name=member.name, seed=request.seed)
         elif truncation:
             program = Program(io.BytesIO(data))
+            mistaken_count += program.header.unused_noise is UnusedNoise.MISTAKEN
             if identity is not None:
                 request = request.seeded(f"{identity} {len(members)}", program.is_dynamic)
             member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
         members.append(member)
+    is_mistaken = mistaken_count == len(members) or UNSET
     members = _with_shots_in_groups(_with_large_ones_marked(members))
-    return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))
+    return MemberList(tuple(members), tuple(places), shapes=tuple(shapes), is_noise_mistaken=is_mistaken)
 
 
 def are_all_small(
@@ -415,6 +419,7 @@ class ListOutline(Struct, frozen=True):
     is_one_circuit: bool = False
     shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows. One that has a run keeps its place.
     has_shapes: bool = False
+    is_noise_mistaken: bool | UnsetType = UNSET  # As in `MemberList`.
 
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:
@@ -443,4 +448,5 @@ class ListOutline(Struct, frozen=True):
             sum(member.result_share + member.sample_share for member in members),
             listed.is_one_circuit,
             has_shapes=bool(listed.shapes),
+            is_noise_mistaken=listed.is_noise_mistaken,
         )

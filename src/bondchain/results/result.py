@@ -49,6 +49,7 @@ class Result(ResultFields, frozen=True, kw_only=True):
     """
 
     ladder: "tuple[Result, ...]" = ()
+    ahead: "tuple[Result, ...]" = ()
     members: "tuple[Result, ...]" = ()  # `result[3]` and `for member in result` read these too.
 
     @property

@@ -95,6 +95,7 @@ def _tables(result: ResultFields, most_rows: int | None) -> list[TextTable]:
         *distribution_tables(result),
         element_table(result),
         *sample_tables(result),
+        *_tables_of_other_times(result),
         value_table(result, result.observables),
     ]
     return [table.cut(most_rows) for table in tables if table.rows] + _totals(result)
@@ -160,8 +161,8 @@ def _column_names(names: Iterable[str], has_estimates: bool, has_overlap: bool) 
 
 
 def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
-    """A row for each of these observables, and a column for each bond cap."""
-    rungs = result.ladder or [result]
+    """A row for each of these observables, and a column for each bond cap that was read at the same time."""
+    rungs = [rung for rung in result.ladder if rung.gate_index == result.gate_index] or [result]
 
     def cell(rung: ResultFields, name: str) -> str:
         value, errors = rung.observables[name], rung.standard_errors
@@ -179,7 +180,25 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
 
     heading = ["observable", *(f" cap {rung.max_bond}" for rung in rungs)]
     heading += [ESTIMATE] if result.error_estimates else []
-    return TextTable(list(map(row, names)), [*heading, "error bar"] if result.error_bars else heading)
+    heading += ["error bar"] if result.error_bars else []
+    return TextTable(list(map(row, names)), heading, _time_of(result) if _other_times(result) else "")
+
+
+def _other_times(result: ResultFields) -> list[ResultFields]:
+    """The caps that have got further than the result, or have stopped elsewhere."""
+    return [rung for rung in (*result.ladder, *result.ahead) if rung.gate_index != result.gate_index]
+
+
+def _time_of(result: ResultFields) -> str:
+    return f"values after {result.gate_index:,} of {result.gate_count:,} gates"
+
+
+def _tables_of_other_times(result: ResultFields) -> Iterator[TextTable]:
+    others = _other_times(result)
+    for gate_index in sorted({rung.gate_index for rung in others}):
+        alike = tuple(rung for rung in others if rung.gate_index == gate_index)
+        table = value_table(msgspec.structs.replace(alike[-1], ladder=alike), alike[-1].observables)
+        yield replace(table, title=_time_of(alike[-1]))
 
 
 def series_table(series: Series) -> TextTable:
@@ -326,6 +345,9 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
 def notes(result: ResultFields) -> list[str]:
     """What the error bars mean, and what has none. A table that is cut short may not show that."""
     found = [_ladder_note(result)] if result.ladder else []
+    if result.ahead:
+        caps = ", ".join(str(rung.max_bond) for rung in result.ahead)
+        found.append(f"The caps are compared after {result.gate_index:,} gates. Further on are: {caps}.")
     if result.trajectory_count > 1:
         found.append(
             f"Values are means over {result.trajectory_count:,} trajectories, ± one standard error. That "

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import check_state, rewrite_series, survey_state
 from bondchain.errors import BadInput, Corrupt
-from bondchain.mps.program import Header, Program
+from bondchain.mps.program import Header, Program, UnusedNoise
 from bondchain.protocol.ledger import Inputs, Spec, StatePart
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
@@ -25,6 +25,7 @@ from bondchain.reference.state import StateSurvey, check_needs_no_state
 from bondchain.results.following import not_its_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
+from bondchain.results.unused_noise import model_misses_all_gates
 from bondchain.runtime.disk import Disk
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Refused
@@ -121,6 +122,8 @@ class Preparation:
         series = self._earlier_series(given, request, header) if given else ""
         if self.submission.past and not self.stored:
             self.submission.past.check_may_begin(request, header)
+        if header.unused_noise is UnusedNoise.MISTAKEN and not (self.submission.past or self.stored):
+            raise model_misses_all_gates()
         start = self._shards_of(given, header)
         if submission.keep_state:
             check_has_one_state(request, header)
@@ -189,6 +192,8 @@ class Preparation:
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
             for request in decode_list(members.read_bytes()).requests if self._checks_observables else ():
                 check_each_is_one(request.observables)
+        if outline.is_noise_mistaken and not self.stored:
+            raise model_misses_all_gates()
         spec = self._of_members(programs, members, outline, self._shards_of(given, None))
         return replace(spec, compiled_with="" if self._is_trusted else own_arithmetic())
 

@@ -305,18 +305,18 @@ class Submissions:
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )
-        seeds = bool(has_drawn_seeds), bool(submission.has_drawn_seeds)
+        leeway = bool(has_drawn_seeds), bool(submission.has_drawn_seeds), bool(submission.keep_program)
 
         def compiled(own: Upload, weaves: bool) -> Spec:
             preparation = Preparation(*services, caller, own, folder, submission, identity, limits, stored)
             return preparation.spec(weaves)
 
         spare = upload.copy() if stored and not submission.freshly_compiled else None
-        spec = as_job_with_its_key(self._process, [woven := compiled(upload, True)], upload.folder, *seeds)
+        spec = as_job_with_its_key(self._process, [woven := compiled(upload, True)], upload.folder, *leeway)
         if not (spare and is_key_of_other_files(self._process, spec)):
             return spec
         with spare.checked():  # That job's programs, or some of them, may not be woven.
-            return as_job_with_its_key(self._process, [compiled(spare, False), woven], upload.folder, *seeds)
+            return as_job_with_its_key(self._process, [compiled(spare, False), woven], upload.folder, *leeway)
 
     def _check_quota(self, user: str, key: str) -> None:
         with self._process.leading() as term:

@@ -147,7 +147,7 @@ def partial_results_are_beginnings(trial: Trial) -> Breaches:
                 name for name in ("samples", "classical_bits") if not _is_beginning(got[name], right[name])
             ]
         wrong, rungs = [], {each["settings"]["max_bond"]: each for each in [right, *right["ladder"]]}
-        for each in [got, *got["ladder"]]:
+        for each in [got, *got["ladder"], *got["ahead"]]:
             if each["series"] and (whole := rungs.get(each["settings"]["max_bond"])):
                 wrong += [
                     name for name in CURVES if not _is_beginning(each["series"][name], whole["series"][name])

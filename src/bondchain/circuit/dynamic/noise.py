@@ -27,6 +27,7 @@ from bondchain.system.strict_json import decode_strictly
 
 TOLERANCE = 1e-6  # By which probabilities may miss a sum of 1.
 NEGLIGIBLE = 1e-15  # An outcome with less weight is left out.
+NOT_GATES = frozenset({"measure", "reset", "delay"})  # A model may have errors for these too.
 FIX_OF_MODELS = "give an Aer NoiseModel, or the JSON of its to_dict(serializable=True)."
 _PAULIS = np.array([np.eye(2), [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
 _PAULI_PAIRS = np.array([np.kron(left, right) for left in _PAULIS for right in _PAULIS])
@@ -101,6 +102,7 @@ class NoiseModel:
             for qubits in error.gate_qubits or [()]:
                 self._add(error, qubits)
         self.names = {name for name, _ in self._errors}
+        self.is_empty, self.has_gate_errors = not model.errors, not self.names <= NOT_GATES
         self.basis_gates = model.basis_gates
         self._channels: dict[tuple[int, int], list[Channel]] = {}
 

@@ -47,6 +47,7 @@ from bondchain.circuit.readers.writes import CellWriter
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.expressions import Expression
 from bondchain.mps.dynamic.recipes import Action
+from bondchain.mps.program import UnusedNoise
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import LONGEST_NAME, NO_BIT, UNMEASURED, Register
 
@@ -75,13 +76,15 @@ def _read(circuit: QuantumCircuit, converter: GateConverter, folds_known_bits: b
     if not converter.options.starts_from_zero:
         read_first = sorted(cell for cell in collector.cells.memory.read_first if isinstance(cell, int))
         wiring = replace(wiring, bits_read_first=tuple(read_first) or UNSET)
+    parsed = Parsed(
+        circuit.num_qubits, [joined], wiring, converter.standard_names, unused_noise=collector.unused_noise()
+    )
     if not events.actions:
         set_bits = tuple(bit for bit in range(sum(wiring.register_sizes)) if collector.is_set(bit))
-        wiring = replace(wiring, set_bits=set_bits or UNSET)
-        return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names, repeats=repeats)
+        return parsed._replace(wiring=replace(wiring, set_bits=set_bits or UNSET), repeats=repeats)
     # Staircases stop at the bonds that are closed from the start.
     wiring = replace(wiring, needs_zero_start=converter.options.starts_from_zero)
-    return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names, events)
+    return parsed._replace(wiring=wiring, events=events)
 
 
 def _named_registers(circuit: QuantumCircuit) -> tuple[Register, ...]:
@@ -142,6 +145,8 @@ class _EventCollector(CallCollector):
         self._noise_places = NoisePlaces(circuit, self._noise.names, converter)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._noise_count = 0  # How many of the model's channels have been placed.
+        self._has_noisy_gate = self._has_readout_error = False
+        self._widest_gate = 0  # Of those that the model could have named.
         self._read_bits: set[int] = set()
         self._choices: list[list[int]] = []  # As in branch_barriers.py, but in calls.
         self._skipped_resets: list[tuple[int, int]] = []  # The qubit of each, and the calls before it.
@@ -158,6 +163,14 @@ class _EventCollector(CallCollector):
         """None is needed if no event depends on a final measurement, as a copy of its outcome would."""
         finals = self.cells.search.finals()
         return finals if any(self.cells.outcome_bits[each] in self._read_bits for each in finals) else set()
+
+    def unused_noise(self) -> UnusedNoise | None:
+        model = self._noise
+        if self._has_noisy_gate or model.is_empty:
+            return None
+        if self._widest_gate and model.has_gate_errors:
+            return UnusedNoise.MISTAKEN if self._widest_gate > 1 else UnusedNoise.DOUBTFUL
+        return None if self._noise_count or self._has_readout_error else UnusedNoise.DOUBTFUL
 
     def is_set(self, bit: int) -> bool:
         return self._memory.value_of([bit]) == 1
@@ -335,6 +348,9 @@ class _EventCollector(CallCollector):
             )
         if name and not is_measurement:
             self._add_noise(name, qubits)
+        if not (is_block or item.name in noise.NOT_GATES):
+            self._widest_gate = max(self._widest_gate, len(qubits))
+            self._has_noisy_gate |= self._noise_count > earlier_noise_count
 
     def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
         return None if self._adds_noise else super()._as_gate(convert, *arguments)
@@ -405,7 +421,8 @@ class _EventCollector(CallCollector):
                 self._just_reset.add(qubit)
 
     def _measure_one(self, qubit: int, bit: int) -> None:
-        self.cells.measure(qubit, bit, self._noise.readout(qubit))
+        self.cells.measure(qubit, bit, readout := self._noise.readout(qubit))
+        self._has_readout_error |= readout is not None
 
     def _add_event(self, action: Action, qubits: list[int]) -> None:
         self._touch(qubits)
