@@ -90,8 +90,11 @@ def check_dynamic(rng: Random) -> None:
     if rng.random() < 0.3:
         model.add_all_qubit_readout_error([[0.8, 0.2], [0, 1]])
 
-    mixtures.assert_same_mixture(compiled(circuit, noise=as_json(model)), circuit, model)
-    counts = Backend(4, noise_model=model).run(circuit, shots=8, seed_simulator=1).result().get_counts()
+    mixtures.assert_same_mixture(program := compiled(circuit, noise=as_json(model)), circuit, model)
+    # A circuit whose gates the model misses runs only beside one that it hits, or that has no gates.
+    calibration = [QuantumCircuit(1, 1).measure_all(inplace=False)] * bool(program.header.unused_noise)
+    job = Backend(4, noise_model=model).run([circuit, *calibration], shots=8, seed_simulator=1)
+    counts = job.result().get_counts(0)
     assert counts.keys() <= set(map(_as_key, mixtures.of_circuit(circuit, model)))
 
 

@@ -211,7 +211,7 @@ def test_a_file_that_cannot_tell_a_block_from_such_an_inverse_is_refused_if_it_m
         qpy.dump(after_sx(body.inverse().to_gate()), file)
     with pytest.raises(bondchain.BadInput, match="does not say whether"):
         bondchain.run(path, 4, noise_model=flips(["h"]))
-    assert bondchain.run(path, 4, noise_model=flips(["y"])).state_digest
+    assert bondchain.run(path, 4, noise_model=flips(["sx"])).state_digest
 
 
 @pytest.mark.parametrize("is_loaded_by_the_user", [False, True])
