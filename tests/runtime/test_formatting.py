@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -69,8 +70,8 @@ def test_a_rotten_mark_still_counts_and_a_stray_file_does_not(tmp_path):
 def test_a_cluster_formats_its_own_folders_but_not_one_that_a_link_leads_out_to(tmp_path):
     (cluster := tmp_path / "cluster").mkdir(), (bare := tmp_path / "bare").mkdir()
     (cluster / "m1").symlink_to(bare)
-    for name in "m0", "m0", "m1":
-        format_own_folder(cluster / name, cluster)
+    with ThreadPoolExecutor(8) as nodes:
+        list(nodes.map(lambda name: format_own_folder(cluster / name, cluster), ["m0"] * 8 + ["m1"]))
     assert len(marks_in(cluster / "m0")) == 1 and not contents(bare)
 
 

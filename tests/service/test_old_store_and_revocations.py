@@ -202,7 +202,8 @@ def test_bare_mount_points_end_no_wait_but_their_disks_do_once_mounted(tmp_path,
             eventually(lambda: len(unformatted(cluster)) == 3)
         mount()
         eventually(lambda: olga.get("/queue").is_success)
-        assert eve.get("/runs").status_code == 401 and not unformatted(cluster)
+        assert eve.get("/runs").status_code == 401
+        eventually(lambda: not unformatted(cluster))
 
 
 def test_if_most_disks_are_new_only_the_operators_key_ends_the_wait(tmp_path):

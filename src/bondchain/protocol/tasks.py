@@ -321,6 +321,7 @@ class Scanned(NamedTuple):
     is_nearly_full: bool = False
     free_bytes: int | None = None
     noted_progress: ProgressNote | None = None  # As in `Inventory`.
+    trashed_jobs: frozenset[str] = frozenset()
 
 
 class FetchFile(Task):
@@ -358,6 +359,17 @@ class DeleteFolder(Task):
     """It may also name a single file."""
 
     folder: str
+    to_trash: bool = False  # It is a run of a deleted job.
+
+
+class TakeFromTrash(Task):
+    """Put the files of these jobs back where they were."""
+
+    jobs: frozenset[str]
+
+
+class TendTrash(Task):
+    """Erase what is too old, or in the way. Gives the bytes that can be written before more must go."""
 
 
 class CheckFiles(Task):

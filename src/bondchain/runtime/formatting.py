@@ -35,7 +35,7 @@ def format_folder(folder: Path) -> bool:
             raise BadInput(f"{folder} does not belong to root.", fix)
         if FORMATTED in map(folder_of, marks_in(folder)):
             return False
-        Disk(FileSystem(folder)).mark(FORMATTED)
+        _write_mark(folder)
     except OSError as error:
         raise BadInput(f"{folder}: cannot format it: {error.strerror}.") from None
     close_to_others(folder)
@@ -46,9 +46,14 @@ def format_own_folder(folder: Path, cluster_folder: Path) -> None:
     """For a cluster that lives in one folder. A link that leads out of that may be to a bare mount point."""
     try:
         if folder.resolve().is_relative_to(cluster_folder.resolve()) and not is_formatted(marks_in(folder)):
-            Disk(FileSystem(folder)).mark(FORMATTED)
+            _write_mark(folder)
     except OSError as error:  # The node starts all the same, and status tells of its disk.
         log.warning("cannot format %s: %s", folder, error)
+
+
+def _write_mark(folder: Path) -> None:
+    """Its bytes are fixed, so that all the nodes of a machine, which start at once, write the same file."""
+    Disk(FileSystem(folder)).write(FORMATTED, ".mark", lambda file: file.write(b"formatted"))
 
 
 class FormatReminder:
