@@ -50,7 +50,9 @@ def test_a_run_pauses_while_the_store_is_full_and_then_goes_on(monkeypatch):
 def test_deleting_frees_the_disks_while_the_store_is_full():
     answers = []
     with scene() as cluster:
-        cluster.submit(depth=200)
+        tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
+        owner = Researcher(cluster, Workload(8, brickwork(8, 200), Request()), tuning=tuning)
+        cluster.world.spawn(owner._submit())  # One who awaited the result would call its deletion a loss.
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         (leader := cluster.leader()).act(leader.feed, StoreRoom(FULL, stops_runs=True))
         for command in (Cancel("r1"), Delete("r1")):
