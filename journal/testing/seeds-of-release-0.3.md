@@ -83,7 +83,7 @@ No seed was added in which a disk's free bytes are few and vary, so these say li
 | 10²⁰ and 930,073, 930,086, 930,167 or 930,181; 101000000000000930008, 104000000000000930023, 106000000000000930029 | 7a6028b3 | [The simulator shared programs between seeds](../bugs/tests/seeds-with-bras-shared-their-programs.md) | The simulator is fixed |
 | 9100000000000931156 | e34890f8 | [Erased files came back to a drained disk](../bugs/disks/erased-files-came-back-to-a-drained-disk.md) | Fixed |
 | 10000931648, 10000000000001931181 | 24754504 | [A `machine serve` was undone](../bugs/operating/a-serve-between-two-commits-was-undone.md) | Fixed |
-| 2000000000000931763, 1000000000000934523 | 24754504 | [A list of files began again](../bugs/files/a-list-of-files-begins-again.md), with pages of one file | Open |
+| 2000000000000931763, 1000000000000934523 | 24754504 | [A list of files began again](../bugs/files/a-list-of-files-begins-again.md), with pages of one file | Fixed since |
 | 12000000000000930278, 15000000000000930399 | 24754504, 3101df69 | [A commit dropped its own events](../bugs/store/a-commit-can-drop-its-own-events.md), with a tiny history | Open |
 
 ## The slowest seed of the suite

@@ -1,4 +1,4 @@
-"""Two flaws that seeds meet when the limits are tiny. The real limits put them nearly out of reach."""
+"""Two cases that seeds meet when the limits are tiny. The real limits put them nearly out of reach."""
 
 import msgspec
 import pytest
@@ -9,7 +9,6 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/files/a-list-of-files-begins-again.md")
 def test_more_than_a_page_of_unexpected_files_is_listed_without_all_the_others():
     with constants_set_to({"PAGE_FILES": 1}), scene(machine_count=1) as cluster:
         cluster.submit(depth=4)

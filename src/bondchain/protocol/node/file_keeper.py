@@ -13,7 +13,8 @@ new leader gets the whole list a page at a time. Only the scan, which is seldom,
 """
 
 from collections import OrderedDict
-from itertools import islice
+from collections.abc import Iterable
+from itertools import chain, islice
 from typing import NamedTuple
 
 from bondchain.protocol.bounds import MOST_BYTES
@@ -118,7 +119,7 @@ class FileKeeper:
         if is_appointed_anew:
             self._unheard, self._is_current, self._long_on_its_way = {}, False, None
             if self._serial:
-                self._list_afresh()
+                self._list_in_pages(self._files.runs())
         else:
             seen = file_orders.inventory_seen
             self._unheard = {name: serial for name, serial in self._unheard.items() if serial > seen}
@@ -352,10 +353,10 @@ class FileKeeper:
         self._serial += 1
         self._node.has_news = True
 
-    def _list_afresh(self) -> None:
+    def _list_in_pages(self, runs: Iterable[str]) -> None:
         """The marks come first, and then the newest job."""
         self._jobs_to_list = {}
-        for run in sorted(self._files.runs(), key=lambda run: (run == MARKS, job_number(run), run)):
+        for run in sorted(runs, key=lambda run: (run == MARKS, job_number(run), run)):
             self._jobs_to_list.setdefault(job_of(run), []).append(run)
         self._list_next_page()
 
@@ -435,7 +436,8 @@ class FileKeeper:
                 self._checked_s.move_to_end(name, last=False)
         has_new_mark = self._fresh_mark.note_scan_end(self._serial + 1)
         if len(new) > PAGE_FILES:
-            self._list_afresh()
+            unlisted = chain(map(run_of, new), *self._jobs_to_list.values())
+            self._list_in_pages(self._files.runs() if scanned.first_listing else set(unlisted))
         elif new or gone or has_new_mark or not was_vouched_for:
             self._unheard |= dict.fromkeys(new, self._serial + 1)
             self._announce()
