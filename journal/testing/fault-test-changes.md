@@ -1167,6 +1167,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 |---|---|---|---|
 | The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | Not yet |
 | `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | Not yet |
+| All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | Not yet |
 
 ## Tests that failed by chance
 

@@ -117,7 +117,6 @@ What is left is to take fewer steps, such as ticks in which nothing happens. Tha
 ## What it does not show
 - The shells are copies of those in `runtime/`, and the store is a model. TLS, etcd, HTTP and a store that loses
   writes are left to the tests on real processes.
-- A seed repeats exactly on the same code and the same arithmetic, whatever Python's hash seed. On another kind of
-  processor the tensors' last bits differ, so file names sort differently, and 2 of 13 failing seeds told another story.
-  Another version of Python can do the same, as a shard's bytes then differ. So compare hashes of stories on one host.
+- A seed repeats exactly on the same code, whatever Python's hash seed, and [whatever the processor](same-stories-on-any-processor.md).
+  Another version of Python or NumPy can change the size of a shard, and so the story.
 - Any change of the protocol changes every story. So an old seed proves little, and each bug has a scripted test.

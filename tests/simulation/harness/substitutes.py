@@ -1,6 +1,6 @@
 """All that the simulator changes in the code under test, beyond giving it a virtual network, disk and store.
 
-Its chance and its timings must come from the seed, its limits are small, and its layouts may be random.
+Its chance, timings and names come from the seed, its limits are small, and its layouts may be random.
 """
 
 import io
@@ -24,6 +24,7 @@ from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.reference.members import Bookmark, MemberRunner
 from bondchain.results.members import Paused
 from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.names import seeded_digests
 from tests.simulation.harness.workloads import untimed_result
 
 # The real ones would make a seed wait for too long.
@@ -75,7 +76,7 @@ def substitutes(world, limits=None, moves_per_s=None, fills_nodes=False):
     if moves_per_s:
         balancer = RestlessUntilSpread if fills_nodes else RestlessBalancer
         changes["protocol.run.chain.Balancer"] = partial(balancer, world, moves_per_s)
-    with ExitStack() as stack, single_threaded(), constants_set_to(constants):
+    with ExitStack() as stack, single_threaded(), constants_set_to(constants), seeded_digests(world.seed):
         for name, value in changes.items():
             stack.enter_context(patch(f"bondchain.{name}", value))
         yield

@@ -28,6 +28,7 @@ from bondchain.results.policies import policy_for
 from bondchain.results.result import Result, Timing
 from tests.mps.dynamic.chains import random_chain
 from tests.mps.symmetries import KINDS, symmetric_matrix
+from tests.simulation.harness.names import uncompressed_programs
 from tests.simulation.harness.world import require
 
 
@@ -180,7 +181,7 @@ class ShotsWorkload(ListWorkload):
 
     def __init__(self, chains, request, group_size, is_large, start=None):
         self.truncation, file, self.start_shards = Truncation(3, update="auto"), io.BytesIO(), []
-        circuits = [ListedCircuit("", request, None, chain.to_bytes()) for chain in chains]
+        circuits = [ListedCircuit("", request, None, _dynamic_program(chain)) for chain in chains]
         with (
             patch("bondchain.results.members._group_size", lambda *_: 1 if is_large else group_size),
             patch("bondchain.results.members.LARGE_SHOT_FROM_S", 0.0 if is_large else 300.0),
@@ -294,7 +295,7 @@ def draw_dynamic_workload(number):
         start_bits="".join(random.choices("01", k=qubit_count)),
     )
     places = [gate[:2] for gate in chain.gates]
-    return Workload(qubit_count, places, request, random.choice([2, 4, 8]), data=chain.to_bytes())
+    return Workload(qubit_count, places, request, random.choice([2, 4, 8]), data=_dynamic_program(chain))
 
 
 @cache
@@ -402,6 +403,12 @@ def _draw_much_to_read(number):
     return Workload(qubit_count, places, request, random.choice([2, 4]), number)
 
 
+@uncompressed_programs()
+def _dynamic_program(chain):
+    return chain.to_bytes()
+
+
+@uncompressed_programs()
 def _program(qubit_count, places, seed, symmetry):
     rng, numbers = np.random.default_rng(seed), np.arange(len(places)) % 7
     matrices = np.linalg.qr(rng.normal(size=(7, 4, 4, 2)) @ [1, 1j]).Q
