@@ -5,10 +5,20 @@ install = $(BIN)/uv pip install --quiet --python $(BIN)/python --constraints req
 	echo "Trying pip instead, which takes a minute." >&2; $(BIN)/pip install --quiet --constraint requirements.txt --editable $(1); }
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 NATIVE := setup.py $(shell find src -name '*.[ch]')
-# Tests start clusters of their own, so each gets two cores.
-TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
+# Only one apt-get can run at a time.
+APT := flock $(CURDIR)/Makefile apt-get
+# A C file is compiled only once for all checkouts and environments: see setup.py. The folder may be deleted.
+.venv/.setup .venv/.dev oldest newest: export BONDCHAIN_OBJECTS ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/bondchain
+# A test waits for free cores, whatever the number of processes: see tests/scheduling.py.
+TEST_PROCESSES ?= $(shell nproc)
+PYTEST_ARGUMENTS = -p tests.scheduling --dist worksteal --numprocesses $(TEST_PROCESSES) $(PYTEST)
 
-.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test simulate faults fuzz bench pin
+# Downloads, builds, lint and tests go side by side.
+ifneq ($(filter test durations,$(MAKECMDGOALS)),)
+MAKEFLAGS += --jobs
+endif
+
+.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test suite durations simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -35,30 +45,30 @@ $(BIN)/uv:
 
 .venv/.dev: .venv/.setup
 	@echo Installing what the tests import
-	@$(call install,'.[dev]')
+	@$(call install,'.[dev]',--compile-bytecode)
 	@touch $@
 
 # Only unpacks Debian's package: installing it would start a system service.
 FIND_ETCD := $(BIN)/python -c 'from bondchain.runtime.store.etcd.process import find_etcd; find_etcd()'
 etcd: setup  ## Put etcd in .venv/bin, unless there is one on the PATH that bondchain accepts.
 	@$(FIND_ETCD) 2>/dev/null || { \
-		$(SUDO) apt-get update -qq && cd .venv && rm -rf etcd-server* && apt-get download -qq etcd-server && \
+		$(SUDO) $(APT) update -qq && cd .venv && rm -rf etcd-server* && $(APT) download -qq etcd-server && \
 		dpkg-deb --extract etcd-server_*.deb etcd-server && ln -sf ../etcd-server/usr/bin/etcd bin/etcd; }
 	@refusal=$$($(FIND_ETCD) 2>&1) || { echo "$$refusal" | tail -n 2 >&2; exit 1; }
 
 browser:  ## Install Debian's Chromium and its driver, unless they are on the PATH.
 	@command -v chromium >/dev/null && command -v chromedriver >/dev/null || { \
-		$(SUDO) apt-get update -qq && $(SUDO) apt-get install -qq --no-install-recommends chromium chromium-driver; }
+		$(SUDO) $(APT) update -qq && $(SUDO) $(APT) install -qq --no-install-recommends chromium chromium-driver; }
 
 firewall:  ## Install iproute2 and nftables, with which tests cut their own private networks.
 	@command -v ip >/dev/null && command -v nft >/dev/null || { \
-		$(SUDO) apt-get update -qq && $(SUDO) apt-get install -qq --no-install-recommends iproute2 nftables; }
+		$(SUDO) $(APT) update -qq && $(SUDO) $(APT) install -qq --no-install-recommends iproute2 nftables; }
 
 # Unpacked as etcd is, with the libraries that this host lacks. Without it, its tests are skipped, or fail in CI.
 slurm: $(BIN)/uv  ## Put Slurm in .venv/slurm, for the tests.
-	@test -d .venv/slurm || ( $(if $(filter 0,$(shell id -u)),apt-get update -qq &&) \
+	@test -d .venv/slurm || ( $(if $(filter 0,$(shell id -u)),$(APT) update -qq &&) \
 		rm -rf .venv/debs && mkdir .venv/debs && cd .venv/debs && \
-		apt-get download -qq $$(apt-get install --simulate --reinstall --no-install-recommends \
+		$(APT) download -qq $$($(APT) install --simulate --reinstall --no-install-recommends \
 			slurmctld slurmd slurm-client slurm-wlm-basic-plugins munge | awk '/^Inst/ {print $$2}') && \
 		for deb in *.deb; do dpkg-deb --extract $$deb root || exit; done && mv root ../slurm \
 	) || echo "Slurm could not be fetched with apt-get, so its tests will be skipped." >&2
@@ -68,7 +78,7 @@ PENNYLANE_PINS := tests/primitives/pennylane-requirements.txt
 pennylane: .venv/lib/pennylane/.installed  ## Put PennyLane and all that it needs in .venv/lib/pennylane, for the tests.
 .venv/lib/pennylane/.installed: $(PENNYLANE_PINS) | $(BIN)/uv
 	rm -rf $(@D)
-	$(BIN)/uv pip install --quiet --python $(BIN)/python --target $(@D) --requirement $< || \
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode --target $(@D) --requirement $< || \
 		$(BIN)/pip install --quiet --target $(@D) --requirement $<
 	@touch $@
 
@@ -80,9 +90,9 @@ lint: dev
 
 QUICK := circuit config mps protocol readout reference results test_layout.py test_links.py \
 	test_python_reference.py simulation/test_old_bugs.py simulation/test_recovery.py
-QUICK_ARGUMENTS := --dist worksteal -m "not needs" $(QUICK:%=tests/%)
+QUICK_ARGUMENTS = $(PYTEST_ARGUMENTS) -m "not needs" $(QUICK:%=tests/%)
 quick: dev  ## The tests that need no cluster, etcd, Slurm, PennyLane or browser.
-	$(BIN)/pytest --numprocesses $$(nproc) $(QUICK_ARGUMENTS)
+	$(BIN)/pytest $(QUICK_ARGUMENTS)
 
 # The package is built from a copy, so that the native modules in src/ stay as they are.
 NEWEST_PYTHON := 3.15.1
@@ -90,20 +100,26 @@ oldest: $(BIN)/uv  ## The quick tests at the lowest versions that pyproject.toml
 oldest: INTERPRETER := $(BIN)/python
 newest: $(BIN)/uv build/python-$(NEWEST_PYTHON)/.installed  ## The quick tests on the newest Python. Needs micromamba.
 newest: INTERPRETER := build/python-$(NEWEST_PYTHON)/bin/python
+# Beside the whole suite, more processes would only collect the tests and then wait.
+oldest newest: TEST_PROCESSES = $(shell echo $$(( $$(nproc) / $(if $(filter test,$(MAKECMDGOALS)),3 + 1,1) )))
 oldest newest:
 	rm -rf build/$@ && $(BIN)/uv venv --quiet --python $(INTERPRETER) build/$@ && mkdir build/$@/source
-	tar --exclude='*.so' -c setup.py pyproject.toml README.md src/bondchain | tar -C build/$@/source -x
+	tar --exclude='*.so' --exclude=__pycache__ -c setup.py pyproject.toml README.md src/bondchain | tar -C build/$@/source -x
 	$(BIN)/uv pip install --quiet --python build/$@/bin/python --compile-bytecode build/$@/source \
 		--requirements tests/versions/$@.txt --build-constraints tests/versions/$@.txt
-	build/$@/bin/pytest --numprocesses $(TEST_PROCESSES) $(QUICK_ARGUMENTS)
+	build/$@/bin/pytest $(QUICK_ARGUMENTS)
 
 build/python-%/.installed:
 	rm -rf $(@D)
 	micromamba create --quiet --yes --prefix "$(CURDIR)/$(@D)" --override-channels --channel conda-forge python=$*
 	@touch $@
 
-test: lint etcd browser firewall slurm pennylane
-	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --dist worksteal
+test: lint suite  ## Lint, and every test. Try PYTEST='-k drain'.
+suite: dev etcd browser firewall slurm pennylane
+	$(BIN)/pytest $(PYTEST_ARGUMENTS)
+
+durations: suite  ## Run every test, and list the long ones in tests/durations.txt, so that they start first.
+durations: override PYTEST += --record-durations
 
 # The wheel is built from the sdist, and gets the newest dependencies that it allows, as a user's would.
 dist: $(BIN)/uv  ## Build an sdist and a wheel in dist/, and follow the README with the wheel in a clean environment.

@@ -1,8 +1,14 @@
 """The native modules. The rest of the package is described in pyproject.toml."""
 
 import copy
+import fcntl
+import hashlib
+import os
 import platform
 import runpy
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy
@@ -23,16 +29,37 @@ KERNEL_DIGEST = c_digest(KERNEL.rglob("*.[ch]"), KERNEL_FLAGS + SAME_BITS_EVERYW
 
 
 class BuildSideBySide(build_ext):
-    """The kernels share their sources, so each needs its own folder for object files."""
+    """Compiles all files at once, and names each object file after all that went into it.
+
+    With BONDCHAIN_OBJECTS, which the Makefile sets, the objects stay in that folder for later builds.
+    """
 
     def build_extensions(self):
         self.parallel = True
-        super().build_extensions()
+        self.objects = Path(os.environ.get("BONDCHAIN_OBJECTS") or self.build_temp)
+        self.objects.mkdir(parents=True, exist_ok=True)
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as self.compilers:
+            super().build_extensions()
 
     def build_extension(self, ext):
-        alone = copy.copy(self)
-        alone.build_temp = str(Path(self.build_temp, ext.name))
-        build_ext.build_extension(alone, ext)
+        linked = copy.copy(ext)
+        linked.sources, self.force = [], True
+        linked.extra_objects = list(self.compilers.map(partial(self.object_of, ext), sorted(ext.sources)))
+        super().build_extension(linked)
+
+    def object_of(self, ext, source):
+        compiler = [*self.compiler.compiler_so, *ext.extra_compile_args]
+        includes = [f"-I{folder}" for folder in ext.include_dirs + self.compiler.include_dirs]
+        command = [*compiler, *includes, *(f"-D{name}={value}" for name, value in ext.define_macros), source]
+        version = subprocess.check_output([*compiler, "--version"])
+        code = subprocess.check_output([*command, "-E", "-P"])  # It has all headers, and none of their paths.
+        path = self.objects / f"{hashlib.sha256(repr([version, compiler, code]).encode()).hexdigest()}.o"
+        with path.with_suffix(".lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)  # Another build may be making the same object.
+            if not path.exists():
+                subprocess.check_call([*command, "-c", "-o", unfinished := path.with_suffix(".part")])
+                unfinished.replace(path)
+        return str(path)
 
 
 loops = Extension(

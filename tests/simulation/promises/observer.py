@@ -7,6 +7,8 @@ names the promise that it guards.
 
 import io
 from collections import defaultdict
+from functools import cache
+from itertools import cycle
 
 import msgspec
 
@@ -18,9 +20,10 @@ from bondchain.protocol.failures import classify
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.protocol.messages import Envelope, Orders, Report
-from bondchain.protocol.names import job_of
+from bondchain.protocol.names import job_number, job_of
 from bondchain.readout.point import Point
 from bondchain.schemas.shards import content_of
+from tests.simulation.harm.kept_runs import is_kept_run
 from tests.simulation.harness.trace import short
 from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require
@@ -32,6 +35,9 @@ from tests.simulation.promises.wiping import check_drained_disk
 
 REPORT_PAUSE_WITHIN_S = 3.5
 REPORT_PAUSE_WHEN_BUSY_S = 10.0  # While the leader waits for a commit or for the run's program.
+KEPT_RUN_TURNS = (
+    20  # The 700 kept runs are copies of one, and their statuses would take most of a seed's time.
+)
 
 
 def run_told_of(ledger, key, event):
@@ -58,6 +64,7 @@ class Observer:
         self._forgone_states = set()  # The manifests of kept states that need not be computed again.
         self._sequence_numbers = {}  # The last that each process has given to its orders, or has echoed.
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
+        self._turns_of_kept_runs = cycle(range(KEPT_RUN_TURNS))
 
     def poison_of(self, name):
         run = self.ledger.runs.get(name)
@@ -370,9 +377,14 @@ class Observer:
         )
 
     def _check_pauses_are_told(self, process):
+        """The status of a job at rest is only made, to see that it can be. Kept copies take turns at that."""
         core, heard_s = process.core, self._heard_s[process]
+        status_of = cache(lambda job: job_status(core.term.ledger, job, core.roster, core.term.controllers))
+        turn = next(self._turns_of_kept_runs)
         for name, run in core.term.ledger.runs.items():
-            status = job_status(core.term.ledger, job_of(name), core.roster, core.term.controllers)
+            if is_kept_run(run) and not run.plan and job_number(name) % KEPT_RUN_TURNS != turn:
+                continue
+            status = status_of(job_of(name))
             is_busy = core.term.committing is not None or name not in core.term.controllers
             limit_s = REPORT_PAUSE_WHEN_BUSY_S if is_busy else REPORT_PAUSE_WITHIN_S
             for participant in run.plan.participants if run.plan and status.state == "running" else ():
