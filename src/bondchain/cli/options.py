@@ -52,6 +52,12 @@ Out = Annotated[Path | None, Option(help="Write the whole result here, as JSON."
 NewArithmetic = Annotated[
     bool, Option("--new-arithmetic", help="Go on from a checkpoint that another release computed.")
 ]
+# This lets a run go on whose program an outdated compiler has made. It is off because that compiler misread
+# some circuits. Turn it on if the circuit is gone, or if you know that the changelog's cases do not fit it.
+# Journal: journal/compiler/editions.md.
+KeepProgram = Annotated[
+    bool, Option("--keep-program", help="Go on with an outdated compiler's program. The result will warn.")
+]
 SaveState = Annotated[Path | None, Option(help="Write the final state to this new folder.")]
 
 _ACCURACY, _READINGS, _SPEED = "How accurately", "What to read", "What changes only the speed"
@@ -61,7 +67,7 @@ _PANELS = {
     "Where to start, and when to read": START_AND_TIMES,
     _SPEED: SPEED,
 }
-_CHOICES = {"precision": "auto|double|mixed", "update": "auto|full", "truncation": "plain|compensated"}
+_CHOICES = {"precision": "auto|double|mixed", "truncation": "plain|compensated"}
 _speed = partial(Option, rich_help_panel=_SPEED)
 _count = partial(_speed, min=1, max=1024)
 _read = partial(Option, rich_help_panel=_READINGS)
@@ -77,6 +83,7 @@ def _as_parameter(option: JobOption, panel: str) -> Parameter:
         help=option.help + (" May be repeated." if option.default == () else ""),
         metavar=_CHOICES.get(option.name),
         rich_help_panel=panel,
+        hidden=not option.help,
         show_default=str(option.default) if option.default else False,
     )
     # As lists, so that a second file or start is noticed.

@@ -6,7 +6,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.readout.request import Request, check_truncation
+from bondchain.readout.request import Request, check_truncation, check_update
 from bondchain.results.ladder import Ladder
 from bondchain.results.past import Past
 
@@ -66,12 +66,16 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # same submission, because the run whose settings it took over is deleted or extended.
     command_digest: Label | UnsetType = UNSET
     past: Past | UnsetType = UNSET  # If it gives an earlier run more steps.
+    # If the key's job is unfinished and has an outdated program, it goes on with that, whatever this circuit
+    # is. Off by default. `KeepProgram` in cli/options.py says why, and when to turn it on.
+    keep_program: bool | UnsetType = UNSET
     inherits_limit: bool | UnsetType = (
         UNSET  # Its user named no limit for its tolerance, so it has that run's.
     )
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)
+        check_update(self.truncation.update)
         if self.ladder:
             self.ladder.check(self.truncation, self.request)
         if self.keep_state is not False and self.request.light_cone:
