@@ -11,7 +11,7 @@ APT := flock $(CURDIR)/Makefile apt-get
 .venv/.setup .venv/.dev oldest newest: export BONDCHAIN_OBJECTS ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/bondchain
 # A test waits for free cores, whatever the number of processes: see tests/scheduling.py.
 TEST_PROCESSES ?= $(shell nproc)
-PYTEST_ARGUMENTS = -p tests.scheduling --dist worksteal --numprocesses $(TEST_PROCESSES) $(PYTEST)
+PYTEST_ARGUMENTS = -p tests.scheduling --dist worksteal --numprocesses $(TEST_PROCESSES)
 
 # Downloads, builds, lint and tests go side by side.
 ifneq ($(filter test durations,$(MAKECMDGOALS)),)
@@ -46,6 +46,7 @@ $(BIN)/uv:
 .venv/.dev: .venv/.setup
 	@echo Installing what the tests import
 	@$(call install,'.[dev]',--compile-bytecode)
+	@$(BIN)/python -m compileall -q tests benchmarks
 	@touch $@
 
 # Only unpacks Debian's package: installing it would start a system service.
@@ -116,7 +117,7 @@ build/python-%/.installed:
 
 test: lint suite  ## Lint, and every test. Try PYTEST='-k drain'.
 suite: dev etcd browser firewall slurm pennylane
-	$(BIN)/pytest $(PYTEST_ARGUMENTS)
+	$(BIN)/pytest $(PYTEST_ARGUMENTS) --durations 10 $(PYTEST)
 
 durations: suite  ## Run every test, and list the long ones in tests/durations.txt, so that they start first.
 durations: override PYTEST += --record-durations

@@ -18,7 +18,7 @@ DURATIONS = Path(__file__).with_name("durations.txt")
 LONG_FROM_S = 20  # A shorter test cannot keep the other cores waiting for long at the end.
 # The tests in any other folder may start a cluster.
 ONE_CORE_FOLDERS = "circuit", "config", "mps", "protocol", "readout", "reference", "results", "simulation"
-SPARE_CORES = 2  # Some test is always waiting for a disk or a timer.
+SPARE_SHARE = 0.25  # So many more cores are dealt out than there are, as clusters often wait for timers.
 TURN_S = 10  # A worker keeps its cores for so long, or one with short tests would spend its time in line.
 
 
@@ -28,7 +28,8 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     if hasattr(config, "workerinput"):
-        cores = Cores(config.rootpath / "build/cores", len(os.sched_getaffinity(0)) + SPARE_CORES)
+        core_count = 2 + int(len(os.sched_getaffinity(0)) * (1 + SPARE_SHARE))
+        cores = Cores(config.rootpath / "build/cores", core_count)
         config.pluginmanager.register(Worker(cores, config.workerinput["workercount"]))
 
 
