@@ -50,7 +50,8 @@ def test_two_runs_side_by_side_never_hold_more_cores_than_there_are(tmp_path):
         (ROOT / "tests/scheduling.py").read_text() + "\nos.sched_getaffinity = lambda _: {0}\n"
     )
     (tmp_path / "durations.txt").touch()
-    command = [sys.executable, "-m", "pytest", "-p", "plugin", "--numprocesses", "2", "--dist", "worksteal"]
+    options = "--disable-plugin-autoload -p xdist -p plugin --numprocesses 2 --dist worksteal"
+    command = [sys.executable, "-m", "pytest", *options.split()]
     runs = [subprocess.Popen(command, cwd=tmp_path) for _ in range(2)]
     assert [run.wait() for run in runs] == [0, 0]
     changes = list(map(int, (tmp_path / "log").read_text().split()))
