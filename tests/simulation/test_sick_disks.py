@@ -13,6 +13,7 @@ from bondchain.protocol.run.run_ahead import LEAST_LEAD_LAYERS
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
+from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harm.leavers import let_leave
 from tests.simulation.harm.sick_disks import SICK_DISKS
 from tests.simulation.harness.limits import constants_set_to
@@ -38,6 +39,22 @@ def test_a_run_saves_elsewhere_if_a_disk_hangs_for_writes(calls):
         cluster.until(lambda: cluster.run.checkpoint_count > count, within_s=20)
         cluster.until(lambda: cluster.run.phase == "done", within_s=300)
         assert cluster.run.attempt == 1
+
+
+def test_a_waiting_run_names_the_disk_on_which_the_only_coordinator_cannot_open_its_circuit():
+    with scene(machine_count=3, grace_s=10.0) as cluster:
+        save(cluster, "suspended")
+        (volume := cluster.machines["m0"].volume).hanging_calls = CHANGES
+        for name in [name for name in volume.entries if name.endswith(".program")]:
+            volume.take_away(name)
+        cluster.crash(cluster.processes["c0"])
+        cluster.world.run_for(30)
+        assert cluster.status().reason.startswith("suspended on request")
+        command(cluster, Retune("r1", held=False))
+        cluster.world.run_for(30)
+        assert cluster.status().reason.startswith("the leader needs the run's circuit on m0")
+        volume.hanging_calls = ()
+        cluster.finish()
 
 
 def test_a_disk_that_answers_at_last_has_not_failed_and_serves_again():

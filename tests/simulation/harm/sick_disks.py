@@ -3,6 +3,7 @@
 Nobody mends the disk until a run's status names it as the reason for a pause. So each run must end or say so.
 """
 
+from bondchain.protocol.leader.status import job_status
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.full_nodes import draw_filling_workload, make_fillable
 from tests.simulation.harm.leavers import let_leave
@@ -59,8 +60,12 @@ def _await_the_end_or_a_reason(cluster, researcher, sick, may_need_it):
     while (run := cluster.observer.ledger.runs[researcher.run]).phase != "done":
         world.run_for(1.0)
         if world.now_s > ENDS_WITHIN_S and (leader := cluster.leader()):
-            controller = leader.core.term.controllers.get(run.id)
-            reasons.add(controller.stall.reason if controller and controller.stall else "")
+            term, roster = leader.core.term, leader.core.roster
+            if controller := term.controllers.get(run.id):
+                reasons.add(controller.stall.reason if controller.stall else "")
+            elif all(cluster.machine_of[name] is sick for name in cluster.coordinator_names):
+                reasons.add(reason := job_status(term.ledger, run.id, roster, term.controllers).reason)
+                may_need_it |= reason.startswith("the leader needs the run's circuit")  # No other can lead.
         if world.now_s > ENDS_WITHIN_S + 60:
             names = [sick.name, *sick.programs]
             is_named = any(name in reason for name in names for reason in reasons)

@@ -462,7 +462,8 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     is_at_hand = all(roster.machines.places(name) for name in run.program_and_request)
     own = roster.own_machine
     is_here = all(roster.machines.has(own, name) for name in run.program_and_request)
-    if run.plan and is_at_hand and not is_here and roster.takes_no_writes(own):
+    wants_nodes = run.plan or not (run.held or run.failure_history.is_set_aside)
+    if wants_nodes and is_at_hand and not is_here and roster.takes_no_writes(own):
         return Stall(f"the leader needs the run's circuit on {own}, whose disk is full or failing", silent)
     may_be_at_hand = is_at_hand or any(map(roster.machines.is_listing, roster.machines))
     if may_be_at_hand or roster.is_term_young:
