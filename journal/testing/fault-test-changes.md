@@ -1169,6 +1169,11 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | Not yet |
 | All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | Not yet |
 | The simulator's observer, "pauses are reported" | At each look it makes a job's status once, not once for each of its runs. Of the 700 kept copies that are at rest, it makes a twentieth, in turn | [That took 80% of the longest seeds](quicker-ci.md). Nothing was asserted of those statuses but that they can be made. Every run with a plan is checked at every look, as before | Not yet |
+| The simulator's check "a sick disk costs only time, or is named" | A run may also wait if the sick disk is the only coordinator's, and status says that the leader needs the run's circuit there | [That wait is documented](../bugs/hangs-and-status/a-waiting-run-did-not-name-the-leaders-disk.md). Looser by that one case, which must name the disk | Not yet |
+| The audit's `lenders_cost_no_restart` | A run that is done has no attempt that a restart could end | [A later fault destroyed a reading](last-checks-of-0.3.md#the-audit). A restart before the end is a breach as before | Not yet |
+| The audit's `gentle_faults_cost_no_rollback` | An attempt with no layout event begins with the first status that shows it with nodes | [A run in batches has none](last-checks-of-0.3.md#the-audit), so its earlier end went unseen. Three forged records that resemble it are still breaches | Not yet |
+| The audit's `running_means_progress` | A change in a long task's share counts as progress. Its age does not | [A slow reading is not nothing](last-checks-of-0.3.md#the-audit). The 15 s are the same | Not yet |
+| The audit's `drain_until_it_says_so` | Its complaint quotes `machine list` | One late drain could not be explained. The 120 s are the same | Not yet |
 
 ## Tests that failed by chance
 

@@ -302,6 +302,7 @@ def a_follower_invents_a_pause(lines: Lines) -> None:
 def a_run_is_running_and_stands_still(lines: Lines) -> None:
     for call in marathon(lines):
         call["body"] |= {"state": "running", "gates_done": 1, "phase": "gates", "phase_done": 0, "attempt": 1}
+        call["body"]["long_tasks"] = []
 
 
 @lie("nothing_runs_on_an_absent_machine")

@@ -146,6 +146,46 @@ def test_a_rollback_counts_against_the_fault_in_which_its_attempt_ended(lines, i
     assert bool(check.check(lines, ["gentle_faults_cost_no_rollback"])[0]) == is_breach
 
 
+@pytest.mark.parametrize(
+    ("statuses", "is_breach"),
+    [
+        pytest.param([status(2), status(9, "paused", ())], False, id="suspended before"),
+        pytest.param([status(2), status(9)], True, id="running before"),
+        pytest.param([status(0.5, "queued", ()), status(9)], True, id="no nodes before it began"),
+        pytest.param([status(9, "paused", ())], True, id="never seen with nodes"),
+    ],
+)
+def test_the_attempt_of_a_run_in_batches_is_dated_by_its_statuses(statuses, is_breach):
+    lines = restarted_at(11, *statuses)
+    for line in lines:
+        if line["kind"] == "body" and line["value"].get("event") == "layout":
+            line["value"]["event"] = "batch"
+    assert bool(check.check(lines, ["gentle_faults_cost_no_rollback"])[0]) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("share_at", "is_breach"),
+    [
+        pytest.param(lambda time: time // 10 / 4, False, id="it grows every 10 s"),
+        pytest.param(lambda time: time // 20 / 4, True, id="it grows every 20 s"),
+        pytest.param(lambda time: 0.5, True, id="only its age grows"),
+    ],
+)
+def test_a_long_task_counts_as_progress_only_when_its_share_grows(share_at, is_breach):
+    still = {
+        "gates_done": 1,
+        "phase": "gates",
+        "phase_done": 0,
+        "members_done": 0,
+        "max_bond": 2,
+        "ladder": None,
+    }
+    statuses = [status(time) for time in range(30)]
+    for each in statuses:
+        each["body"] |= still | {"long_tasks": [{"elapsed_s": each["time"], "done": share_at(each["time"])}]}
+    assert bool(check.check(record(more=statuses), ["running_means_progress"])[0]) == is_breach
+
+
 NO_LEADER = "no coordinator leads: one is being chosen"
 
 
@@ -215,6 +255,8 @@ def restart(time):
         pytest.param([layout(3.5, "m1-0"), *restart(40)], 7, True, id="long after it had got sites"),
         pytest.param([layout(2, "m1-0"), layout(2.5, "m0-0"), *restart(4)], 7, True, id="it once had sites"),
         pytest.param([{"event": "suspended"}, *restart(6)], 7, False, id="the run had given way"),
+        pytest.param([{"event": "done"}, *restart(60)], 7, False, id="a lost reading is made again"),
+        pytest.param([*restart(4), {"event": "done"}], 7, True, id="a restart before the end"),
         pytest.param([pause(4, "no answer from m1-0")], 7, True, id="a pause"),
         pytest.param([layout(3.5, "m1-0"), pause(4, "no answer from m1-0")], 7, False, id="an owner's pause"),
     ],

@@ -80,7 +80,7 @@ def drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
     for name in victims:
         nemesis.drain(name)
     if not wait_for(lambda: all((nemesis.cluster.files(name) / "DRAINED").exists() for name in victims), 120):
-        nemesis.trouble(f"{victims} did not say DRAINED in 120 s")
+        nemesis.trouble(f"{victims} did not say DRAINED in 120 s: {[*map(nemesis.machine, victims)]}")
         return False
     _note_what_they_held(nemesis, victims, 2, before)
     return True

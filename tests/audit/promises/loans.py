@@ -23,7 +23,7 @@ def _has_lost_an_owner(trial: Trial, layouts: list[Line], event: Line) -> bool:
 def lenders_cost_no_restart(trial: Trial) -> Breaches:
     """Nor does a run pause for a silent lender.
 
-    These runs meet no other fault. Their results must also tell that gates were lent.
+    These runs meet no other fault until they are done. Their results must also tell that gates were lent.
     """
     trial.counts.update(f"lenders harmed {harm['phase']}" for harm in trial.lines["lender harmed"])
     trial.counts.update(f"no lender was met {miss['phase']}" for miss in trial.lines["lender missed"])
@@ -34,7 +34,7 @@ def lenders_cost_no_restart(trial: Trial) -> Breaches:
             lately = {"began": event["time"] - NOTICED_WITHIN_S, "time": event["time"]}
             if event["event"] == "layout":
                 layouts.append(event)
-            elif event["event"] == "suspended":  # It has given way to other runs.
+            elif event["event"] in ("suspended", "done"):  # Its attempt has ended in order.
                 layouts = []
             elif event["event"] == "paused" and "no answer from" in event["reason"]:
                 if (

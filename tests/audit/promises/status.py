@@ -17,7 +17,8 @@ TAKE_THE_QUORUM = "kill two coordinators", "kill everything"
 
 def _progress(status: Line) -> tuple:
     names = "gates_done", "phase", "phase_done", "members_done", "max_bond", "attempt"
-    return *(status[name] for name in names), _progress_of_smaller_caps(status)
+    shares = [task["done"] for task in status["long_tasks"] if task["done"]]
+    return *(status[name] for name in names), shares, _progress_of_smaller_caps(status)
 
 
 def _progress_of_smaller_caps(status: Line) -> tuple:
@@ -160,6 +161,12 @@ def work_resumes_in_time(trial: Trial) -> Breaches:
                 yield f"{trial.title(run)} waited {waited_s:.0f} s {what}, from {trial.when(since)}"
 
 
+def _seen_with_nodes(trial: Trial, run: str, attempt: int) -> float:
+    """When the leader first said that this attempt has nodes. A run in batches has no layout event."""
+    calls = (call for call in trial.statuses(run) if call["body"]["attempt"] == attempt)
+    return min((call["time"] for call in calls if call["body"]["nodes"]), default=math.inf)
+
+
 def _seen_without_nodes(trial: Trial, run: str, attempt: int, since: float) -> float:
     """When the leader first said, to a call that began after `since`, that the run has no nodes.
 
@@ -182,9 +189,8 @@ def gentle_faults_cost_no_rollback(trial: Trial) -> Breaches:
             if event["event"] == "layout":
                 laid_out_at[attempt] = event["time"]
             if event["event"] == "restart" and ended_attempt != attempt - 1:
-                given_up_by = _seen_without_nodes(
-                    trial, run, attempt - 1, laid_out_at.get(attempt - 1, math.inf)
-                )
+                began = laid_out_at.get(attempt - 1, _seen_with_nodes(trial, run, attempt - 1))
+                given_up_by = _seen_without_nodes(trial, run, attempt - 1, began)
                 rollbacks.append((run, event, min(event["time"], isolated_at, given_up_by), given_up_by))
     for fault, following in pairwise([*trial.faults, {"began": math.inf}]):
         until = min(fault["time"] + 2, following["began"])
