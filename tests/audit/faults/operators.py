@@ -135,6 +135,7 @@ def other_arithmetic(nemesis: Nemesis) -> None:
         nemesis.cluster.alter_code("odd", "mps/gate.py", "ANOTHER_RELEASE = True")  # So another fingerprint.
     operator = nemesis.load.operator()
     nemesis.cluster.start("odd")
+    nemesis.cluster.format_wiped_disks()  # It is drained below, and was wiped if it has been here before.
     time.sleep(2 * GRACE_S)
     wait_for(lambda: nemesis.machine("odd"), 60, 1)  # A name that the cluster has never heard is refused.
     nemesis.declare("odd", "serving")
