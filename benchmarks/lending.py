@@ -45,11 +45,11 @@ class HeldQuench(Quench):
     def _hold(self, steps: list[Step], layers: int) -> None:
         depth = self._depths[self._middle] + layers
         while self._depths[self._middle] < depth:
-            self._apply(self._step(SMALL_STEP))
+            self._apply(self.step(SMALL_STEP))
 
     def _move_spots(self, layers: int) -> None:
         """One spot, which stays. Its bonds can only double from site to site, so few reach the cap."""
-        self._apply(self._step(1))
+        self._apply(self.step(1))
         width = 2 * self.bond.bit_length() - 2
         self._bonds = list(range(self._middle - width // 2, self._middle + width // 2 - 1))
         self._hold(self._grow(), layers)

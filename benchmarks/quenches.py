@@ -45,10 +45,10 @@ def undone(steps: list[Step]) -> Step:
 
 
 class Quench:
-    """`layers` is the least depth of what follows the growth of the bond."""
+    """`layers` is the least depth of what follows the growth of the bond. With none, it is empty."""
 
     def __init__(
-        self, kind: str, qubits: int, bond: int, layers: int, seed: int = 0, tail: float = TAIL
+        self, kind: str, qubits: int, bond: int | None, layers: int, seed: int = 0, tail: float = TAIL
     ) -> None:
         self.kind, self.qubits, self.bond, self.tail = kind, qubits, bond, tail
         self.gates: list[Gate] = []
@@ -56,6 +56,8 @@ class Quench:
         self._side = math.isqrt(qubits)
         self._bonds, self._middle = list(range(qubits - 1)), qubits // 2  # Of the part that is heated.
         self._correlations = self._at_the_start()  # <-i c[a] c[b]>. Qubit i has the operators 2i and 2i + 1.
+        if bond is None:
+            return
         if kind == "hot_spot":
             self._move_spots(layers)
         else:
@@ -106,7 +108,7 @@ class Quench:
             above[::2][self._ones()] = -1
         return np.diag(above, 1) - np.diag(above, -1)
 
-    def _step(self, size: float) -> Step:
+    def step(self, size: float) -> Step:
         def turns(lefts: Iterable[int], angle: float, yy: float = 1, field: float = 0) -> Iterator[Gate]:
             for left in lefts:
                 xx, z = angle * self._rng.uniform(0.85, 1.15), field + angle * self._rng.uniform(-0.2, 0.2)
@@ -144,7 +146,7 @@ class Quench:
     def _grow(self) -> list[Step]:
         steps = []
         for _ in range(MOST_GROWING_STEPS):
-            steps.append(self._step(1))
+            steps.append(self.step(1))
             cuts = []
             for gate in steps[-1]:
                 self._apply([gate])
@@ -168,7 +170,7 @@ class Quench:
 
     def _turn_back(self, steps: list[Step]) -> None:
         """Weak steps stand between a gate and its inverse, which would else be fused into nothing."""
-        self._apply(self._step(TURNING_STEP) + undone(steps) + undone([self._step(TURNING_STEP)]))
+        self._apply(self.step(TURNING_STEP) + undone(steps) + undone([self.step(TURNING_STEP)]))
 
     def _hold(self, steps: list[Step], layers: int) -> None:
         depth = self._depths[self._middle] + layers
@@ -177,11 +179,11 @@ class Quench:
             steps = []  # Its growing steps are large, and stay.
         while self._depths[self._middle] < depth:
             self._turn_back(steps[-count:])
-            steps[-count:] = [self._step(size) for _ in range(count)]
+            steps[-count:] = [self.step(size) for _ in range(count)]
             self._apply([*itertools.chain(*steps[-count:])])
 
     def _move_spots(self, layers: int) -> None:
-        self._apply([gate for _ in range(2) for gate in self._step(1)])
+        self._apply([gate for _ in range(2) for gate in self.step(1)])
         width, half = 2 * self.bond.bit_length() + 12, self.qubits // 2
         if half <= width:
             raise ValueError(f"two hot spots at bond {self.bond} need over {2 * width + 1} qubits")

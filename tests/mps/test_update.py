@@ -24,7 +24,8 @@ SWAP = np.eye(4)[[0, 2, 1, 3]]
 
 def assert_follows_the_rule(left, right, matrix, truncation, threads=1):
     tensors = left.tensor.dense(), right.tensor.dense()
-    expected = update(left.schmidt, *tensors, matrix, truncation.max_bond, truncation.cutoff)
+    rule = truncation.max_bond, truncation.cutoff, truncation.rule == "compensated", truncation.threshold or 0
+    expected = update(left.schmidt, *tensors, matrix, *rule)
     truncation = replace(truncation, precision="double")
     new_left, new_right = apply_gate(left, right, matrix, 0, truncation, threads)
 

@@ -30,9 +30,9 @@ class Bench:
         return run_trial(self.program, Truncation(cap, self.cutoff), self.start, layers, cores, math.inf)
 
     def outlook(self, trials, cap):
-        return Extrapolation(self.bands, trials, at_the_start(self.start), self.cutoff).outlook(
-            Truncation(cap)
-        )
+        return Extrapolation(
+            self.bands, trials, at_the_start(self.start), Truncation(cap, self.cutoff)
+        ).outlook(Truncation(cap))
 
 
 @pytest.mark.parametrize(

@@ -123,7 +123,10 @@ class Display:
     def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
         """Once, and while there is still time to be saved by starting again."""
         if is_doubtful(log_fidelity_pessimistic):
-            line = "warning: truncation may have taken most of the state; a larger bond cap may be needed"
+            line = (
+                "warning: truncation may have taken most of the state; a larger bond cap may be needed, "
+                "or a lower threshold"
+            )
             self._say_once(line, line)
 
     def _say_once(self, key: object, line: str, style: str = "") -> None:

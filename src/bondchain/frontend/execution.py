@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, partial
 from importlib.metadata import version
+from operator import attrgetter
 from pathlib import Path
 from typing import IO, cast
 
@@ -599,13 +600,12 @@ class Execution:
             )
         if not is_same:
             raise Conflict(f"{folder} is a checkpoint of another circuit.", "repeat the options of its run.")
-        if job.ladder or (job.truncation.max_bond, job.truncation.cutoff) != (
-            truncation.max_bond,
-            truncation.cutoff,
-        ):
+        limits = attrgetter("max_bond", "cutoff", "threshold")
+        if job.ladder or limits(job.truncation) != limits(truncation):
+            threshold = f"--threshold {truncation.threshold}" if truncation.threshold else "no threshold"
             raise BadInput(
                 f"{folder} is a checkpoint of a run with other settings.",
-                f"give --max-bond {truncation.max_bond} --cutoff {truncation.cutoff:g}.",
+                f"give --max-bond {truncation.max_bond} --cutoff {truncation.cutoff:g}, and {threshold}.",
             )
         if job.save_state and until is not None:
             raise BadInput("only the final state can be saved here.", "leave out --until or --save-state.")

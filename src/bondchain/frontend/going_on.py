@@ -104,9 +104,13 @@ def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[A
         for name, each in asdict(settings.request).items()
         if name not in (*OF_ONE_RUN, "bra_digest") and each is not UNSET
     }
+    if (
+        "tolerance" not in given
+    ):  # A threshold and a tolerance exclude each other, so either replaces the other.
+        own["threshold"] = settings.threshold
     caps: Any = [earlier.max_bond]
     if not {"tolerance", "error_bars"} & given.keys():
-        if earlier.tolerance is not None:
+        if earlier.tolerance is not None and not given.get("threshold"):
             own["tolerance"] = earlier.tolerance
         elif earlier.ladder:
             caps, own["error_bars"] = [rung.max_bond for rung in earlier.ladder], True

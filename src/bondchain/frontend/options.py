@@ -23,6 +23,7 @@ from bondchain.frontend.job import JobDescription, is_dynamic, storable
 from bondchain.frontend.overlap import in_order_of_run
 from bondchain.frontend.state import Connect, KeptState, State, state_named
 from bondchain.mps.gate import Truncation
+from bondchain.mps.tensor import MOST_BOND
 from bondchain.readout.request import Request, check_update
 from bondchain.results.ladder import choose_ladder
 from bondchain.results.past import Past
@@ -48,6 +49,12 @@ ACCURACY = [
         "noise_model", Path, None, "An Aer NoiseModel, or a file with the JSON of its to_dict(True).", "noise"
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
+    # A threshold reaches a given error several times sooner than the best cap, in less memory. It is off
+    # because only you know the accuracy that you need, and because the bonds are then not known beforehand.
+    # Turn it on wherever entanglement grows or is uneven. Journal: journal/gate/threshold.md.
+    JobOption(
+        "threshold", float, None, "Keep a bond's k-th state only if it has this times (k/256)² of the weight."
+    ),
     JobOption(
         "precision",
         str,
@@ -61,7 +68,7 @@ ACCURACY = [
     # local observables of an interacting circuit that the cap cuts hard. Journal:
     # journal/gate/compensated-truncation.md.
     JobOption(
-        "truncation", str, "plain", "compensated: states get back the weight that the cap takes from them."
+        "truncation", str, "plain", "compensated: states get back the weight that a cut takes from them."
     ),
     # This gains an estimate of each value's error, which the fidelity cannot give. It is off because it takes
     # a second run: whole jobs took 20% and 33% longer in two measurements (docs/accuracy.md).
@@ -182,14 +189,14 @@ def make_job(
     for option in JOB_OPTIONS:
         if given.get(option.name) is not None:
             values[option.name] = _convert(option.name, option.kind, given[option.name])
-    if max_bond is None and values["tolerance"] is None:
-        raise BadInput("a run needs a bond cap.", "give max_bond (--max-bond), such as 64, or a tolerance.")
-    max_bond = DEFAULT_LARGEST_CAP if max_bond is None else max_bond
-    caps = _convert("the bond cap", list[int], max_bond)
     check_update(values["update"])
+    of_gates = values["cutoff"], values["precision"]
     truncation = Truncation(
-        max(caps, default=0), values["cutoff"], values["precision"], rule=values["truncation"]
+        MOST_BOND, *of_gates, rule=values["truncation"], threshold=values["threshold"] or 0.0
     )
+    max_bond = _default_cap(truncation, values["tolerance"]) if max_bond is None else max_bond
+    caps = _convert("the bond cap", list[int], max_bond)
+    truncation = structs.replace(truncation, max_bond=max(caps, default=0))
     names_a_shot, values["trajectory"] = values["trajectory"] is not None, values["trajectory"] or 0
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
     of_request = {
@@ -212,6 +219,17 @@ def make_job(
         others |= {"past": past, "inherits_limit": names_no_cap and values["tolerance"] is not None}
         others["earlier_name"] = os.fspath(after) if isinstance(after, str | os.PathLike) else ""
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
+
+
+def _default_cap(truncation: Truncation, tolerance: float | None) -> int:
+    if tolerance is not None:
+        return DEFAULT_LARGEST_CAP
+    if not truncation.threshold:
+        raise BadInput(
+            "a run needs a bond cap.",
+            "give max_bond (--max-bond), such as 64, or a threshold or a tolerance.",
+        )
+    return MOST_BOND
 
 
 def _must_be_put_in_order(start: State, request: Request, names_a_shot: bool) -> bool:

@@ -17,6 +17,7 @@
     cost.py         what a gate costs in time
     lent_cost.py    the same, if other nodes compute parts of it
     memory.py       what a gate needs of memory
+    expected_bonds.py  the bonds that a cap or a threshold will lead to
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise

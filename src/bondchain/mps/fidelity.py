@@ -27,7 +27,7 @@ LOG_OF_NOTHING = -800.0  # Stands for log 0, which JSON cannot hold. Its exponen
 WIPED_OUT_WARNING = (
     "Truncation has wiped out the state: neighbouring bonds kept parts of it that do not overlap, so that "
     "nothing was left. The fidelity is 0, and the values in this result are not the circuit's. "
-    "Run again with a larger bond cap or a smaller cutoff."
+    "Run again with a larger bond cap, or a smaller cutoff or threshold."
 )
 
 

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import astuple, force_setattr, replace
 
-from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
+from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, T
 from bondchain.mps.dynamic import drawing
 from bondchain.mps.dynamic.table import as_array
 from bondchain.mps.fans import apply_fan
@@ -26,16 +26,18 @@ from bondchain.system.claims import granted_bytes
 
 SitePair = tuple[Site, Site]
 
-# With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
+# With "auto", a gate goes in single precision where a cap or a threshold hides its rounding: see update.py.
 # "mixed" is another name for that, which stored jobs may hold.
 PRECISIONS = ("auto", "double", "mixed")
-# With "compensated", the states that lose weight to the cap get it back: see update.py.
+# With "compensated", the states that lose weight to a cut get it back: see update.py.
 RULES = ("plain", "compensated")
+THRESHOLD_BOND = 256  # A threshold is the least weight of this state of a bond. kernel/gate.c has it too.
+MOST_DRIFT = 1e-4  # The amplitude that single precision may blur on a bond, for the sake of a threshold.
 
 _SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
 _RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
-_BATCH = struct.Struct("nd3i4d8x")  # And this is its Batch, with no script.
+_BATCH = struct.Struct("n3d3i4d8x")  # And this is its Batch, with no script.
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
     4: (MemoryError, "no room for the gate on bond {}"),
@@ -44,7 +46,10 @@ _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in ker
 
 
 class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
-    """Keep the fewest Schmidt values that discard at most `cutoff` of the weight, and at most `max_bond`."""
+    """Keep the fewest Schmidt values that discard at most `cutoff` of the weight, and at most `max_bond`.
+
+    Of those, keep the k-th only if it has `threshold` (k/256)² of the weight, since its cost grows as k².
+    """
 
     max_bond: int
     cutoff: float = 1e-14
@@ -53,39 +58,61 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     # Compensation is off by default. frontend/options.py says what it gains, why it is off and when to turn
     # it on. Journal: journal/gate/compensated-truncation.md.
     rule: str | UnsetType = UNSET  # One of RULES. "plain" is held as UNSET, so that it is never stored.
+    # A threshold is off by default. frontend/options.py says why. Journal: journal/gate/threshold.md.
+    threshold: float | UnsetType = UNSET  # 0 is held as UNSET, for the same reason.
 
     def __post_init__(self) -> None:
         if self.rule == "plain":
             force_setattr(self, "rule", UNSET)
+        force_setattr(self, "threshold", float(self.threshold) if self.threshold else UNSET)
 
     @property
     def rule_name(self) -> str:
         return "plain" if self.rule is UNSET else self.rule
 
+    def least_weight(self, place: T) -> T:
+        """The least share of the weight with which a bond keeps the state at this place, counted from 1."""
+        weight: T = (self.threshold or 0.0) * (place / THRESHOLD_BOND) ** 2
+        return weight
+
 
 def apply_gate(
-    left: Site, right: Site, matrix: Array, layer: int, truncation: Truncation, threads: int = 1
+    left: Site,
+    right: Site,
+    matrix: Array,
+    layer: int,
+    truncation: Truncation,
+    threads: int = 1,
+    bond_gate_count: int = 0,
 ) -> SitePair:
-    """Apply one gate with the inverse-free update, and advance both sites' clocks and histories."""
+    """Apply one gate with the inverse-free update, and advance both sites' clocks and histories.
+
+    `bond_gate_count` is how many gates their bond has in the whole program. Without it, this is the last.
+    """
     if matrix.shape != (4, 4):
         raise ValueError(f"a gate's matrix is 4 by 4, not {matrix.shape}")
-    return _run(left, right, _pages_of_one_step(left, right, matrix, layer), truncation, threads)
+    pages = _pages_of_one_step(left, right, matrix, layer, bond_gate_count)
+    return _run(left, right, pages, truncation, threads)
 
 
 def swapped(left: Site, right: Site, truncation: Truncation) -> SitePair:
     """With their qubits exchanged. That is no step of a program, so their places in one stay as they were."""
     new_left, new_right = (
-        replace(new, clock=old.clock, layer=old.layer, history=old.history)
+        replace(new, clock=old.clock, layer=old.layer, history=old.history, bond_gates=old.bond_gates)
         for old, new in zip((left, right), apply_gate(left, right, _SWAP, 0, truncation), strict=True)
     )
     return new_left, new_right
 
 
-def _pages_of_one_step(left: Site, right: Site, matrix: Array, layer: int, slot: int = 0) -> Sequence[Page]:
+def _pages_of_one_step(
+    left: Site, right: Site, matrix: Array, layer: int, bond_gate_count: int, slot: int = 0
+) -> Sequence[Page]:
     """The kernel takes gates only from pages."""
     numbers = np.array((layer, left.index, slot), np.uint32)
     step = numbers[:1], numbers[1:2], numbers[2:], for_kernel(matrix, complex)[None]
-    return Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
+    return Page(left.clock, left.history, *step, bond_gate_count=bond_gate_count), Page(
+        right.clock, right.history, *step
+    )
 
 
 def advance(program: Program, left: Site, right: Site, truncation: Truncation, threads: int = 1) -> SitePair:
@@ -130,14 +157,19 @@ def _follow_recipe(
     if matrix == drawing.IDENTITY and not needs_true_schmidt_values:
         return _passed(left, page, step), _passed(right, page, step)
     slot = drawing.one_site_mark(recipe.staircase, matrix)
-    pages = _pages_of_one_step(left, right, as_array(matrix)[0], page.layers.item(step), slot)
+    pages = _pages_of_one_step(
+        left, right, as_array(matrix)[0], page.layers.item(step), page.bond_gate_count, slot
+    )
     return _run(left, right, pages, truncation, threads)
 
 
 def _passed(site: Site, page: Page, step: int) -> Site:
     """The site after a gate that needs no arithmetic."""
     history = history_after(site.history, page.layers[step : step + 1], page.bonds[step : step + 1])
-    return replace(site, clock=site.clock + 1, layer=page.layers.item(step) + 1, history=history)
+    bond_gates = site.bond_gates + (page.bonds.item(step) != site.index)
+    return replace(
+        site, clock=site.clock + 1, layer=page.layers.item(step) + 1, history=history, bond_gates=bond_gates
+    )
 
 
 def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation, threads: int) -> SitePair:
@@ -165,7 +197,8 @@ def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     allows_single = truncation.precision != "double"
     switches = allows_single, truncation.rule == "compensated"
     costs = *COST_TERMS_S, SINGLE_PRECISION_COST
-    return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *switches, *costs)
+    limits = min(truncation.max_bond, 2**31), truncation.cutoff, truncation.threshold or 0.0, MOST_DRIFT
+    return _BATCH.pack(*limits, threads, *switches, *costs)
 
 
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
@@ -173,7 +206,7 @@ def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:-2])
     return (
         site.index, step, record, tensor_for_kernel(site.tensor), for_kernel(site.schmidt, float),
-        page.layers, page.bonds, page.slots, page.matrices,
+        page.layers, page.bonds, page.slots, page.matrices, page.bond_gate_count,
     )  # fmt: skip
 
 

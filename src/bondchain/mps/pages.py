@@ -52,6 +52,7 @@ class Page(Struct, frozen=True, gc=False):
     recipe_bytes: int = 0  # Of their table in the file, once it is inflated.
     opening_s: float = 0.0  # What they should take to decode and to draw.
     fan_sides: Array | None = None  # For each step. Only a program with fans has them.
+    bond_gate_count: int = 0  # How many gates the site's right bond has in the whole program.
 
     @property
     def array_bytes(self) -> int:

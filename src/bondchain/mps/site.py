@@ -53,6 +53,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     undone: float = 0.0  # Sum of each share on the left bond over its gate's angle: see error_bars.py.
     mixed_precision_gates: float = 0.0  # No gate adds to these two. Stored shards have them.
     mixed_precision_misses: float = 0.0
+    bond_gates: float = 0.0  # How many gates the left bond has had in this run. A threshold goes by that.
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
     counts: tuple[int, ...] = ()  # What one step of a sweep of fans hands to the next: see fans.py.
 

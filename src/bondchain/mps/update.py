@@ -11,6 +11,9 @@ Nothing is divided by a Schmidt value (Hastings 2009), so tiny ones do no harm.
 With a symmetry, the pair falls apart into *components*: sets of rows and columns that only zeros join to the
 rest. Each has its own SVD, which keeps those zeros exact, and becomes a sector of the new bond (tensor.py).
 
+A gate's cost grows as the cube of its bonds, so the k-th state of a bond costs as k². A *threshold* keeps it
+only if its weight pays for that. So each bond, at each time, gets the size that is worth its cost.
+
 A cut takes its weight mostly from the light states of bond a, and dividing by one norm hands it to the heavy
 ones. *Compensated* truncation scales each row of the new left site back to the weight that it had in the
 pair, so the cut changes no weight of bond a. That turns the state a little further from the uncut one, and
@@ -22,6 +25,9 @@ and the two new sites hold no more. `may_suit_single` is its guess, and `stands_
 Rounding can repeat itself from gate to gate, and an observable feels it in first order, while it may feel
 truncation only in second. So the *amplitudes* that a bond's gates blur are added up, and their sum must stay
 far below the *weight* that the bond has discarded.
+
+A threshold hides single precision on any bond whose last state must weigh 3e-10. Its rounding then *drifts*
+all the same, so the sum of a bond's blurs is limited, and is spent on its last gates (`may_drift`).
 """
 
 from typing import NamedTuple
@@ -30,10 +36,15 @@ import numpy as np
 from scipy.sparse import bmat, csr_array
 from scipy.sparse.csgraph import connected_components
 
+from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
+HIDING_WEIGHT = 3e-10  # With less, small Trotter steps had up to 16 times the error in single precision.
+HIDDEN_SINGLE_FROM = 16  # Narrower blocks fill too few registers to gain.
+SINGLE_BLUR = 5e-7  # See `single_blur`.
+LATER_BLUR = 1.2  # A bond keeps so many times a gate's blur for each later one, as it may double.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
 LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
 
@@ -53,6 +64,7 @@ def update(
     max_bond: int,
     cutoff: float,
     compensates: bool = False,
+    threshold: float = 0.0,
 ) -> Update:
     """Apply a gate to two dense tensors. `schmidt` belongs to the left one's left bond."""
     a, b = len(left), right.shape[2]
@@ -66,17 +78,19 @@ def update(
         all_vectors.append(vectors @ np.eye(2 * b)[columns])
     values, vectors = np.concatenate(all_values), np.concatenate(all_vectors)
 
-    # Keep the fewest values that the cutoff allows. Of equal ones, the earlier component's come first.
+    # Keep the fewest values that the rules allow. Of equal ones, the earlier component's come first.
     order = np.argsort(-values, kind="stable")
     tails = np.append(np.cumsum(values[order][::-1] ** 2)[::-1], 0) / np.sum(values**2)
-    count = min(max_bond, max(1, int(np.sum(tails > cutoff))))
+    shares = values[order] ** 2 / np.sum(values**2)
+    is_heavy_enough = shares >= threshold * (np.arange(1, len(shares) + 1) / THRESHOLD_BOND) ** 2
+    count = min(max_bond, max(1, int(np.sum((tails[:-1] > cutoff) & is_heavy_enough))))
     kept = np.sort(order[:count])
 
     norm = np.linalg.norm(values[kept])
     new_left, new_right = pair @ vectors[kept].conj().T / norm, vectors[kept]
     cut = Update(new_left.reshape(a, 2, -1), new_right.reshape(-1, 2, b), values[kept] / norm, tails[count])
-    has_cap_cut = count == max_bond and cut.discarded > max(cutoff, LEAST_COMPENSATED)
-    return compensated(cut, schmidt, pair / norm) if compensates and has_cap_cut else cut
+    is_beyond_cutoff = (count == max_bond or threshold) and cut.discarded > max(cutoff, LEAST_COMPENSATED)
+    return compensated(cut, schmidt, pair / norm) if compensates and is_beyond_cutoff else cut
 
 
 def compensated(cut: Update, schmidt: Array, pair: Array) -> Update:
@@ -107,7 +121,7 @@ def effective_rank(matrix: Array) -> float:
 
 def single_blur(bond: int) -> float:
     """The amplitude by which one gate in single precision may move the state."""
-    return float(5e-7 * bond**0.25)
+    return float(SINGLE_BLUR * bond**0.25)
 
 
 def to_discard_for_single(right: Site, max_bond: int) -> float:
@@ -128,6 +142,21 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     will_overflow = np.sum(weights > 2e-4 / max_bond) * growth > 1.1 * max_bond
     is_worth_trying = can_overflow and fills_registers and not has_failed_often
     return bool(is_worth_trying and (has_overflowed or will_overflow))
+
+
+def may_drift(outer_bonds: tuple[int, int], right: Site, threshold: float, later_gates: int) -> bool:
+    """Whether a gate is tried in single precision for its threshold, if its bond has so many gates after it.
+
+    It stands if its new bond is at least half of what hides single precision, and if it passes the kernel's
+    checks of its vectors, of their weights and of what it has really lost.
+    """
+    bond = len(right.schmidt)
+    is_hidden = threshold * (bond / THRESHOLD_BOND) ** 2 >= HIDING_WEIGHT
+    fills_registers = right.tensor.data.size >= 2 * HIDDEN_SINGLE_FROM * bond
+    blur = single_blur(max(bond, *outer_bonds))
+    return (
+        is_hidden and fills_registers and right.blurred + blur * (1 + LATER_BLUR * later_gates) <= MOST_DRIFT
+    )
 
 
 def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:

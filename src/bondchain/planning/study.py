@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, zero_site
@@ -25,7 +26,7 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, series_layers
 from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.reference.state import StateSurvey
-from bondchain.results.ladder import FIRST_CAP
+from bondchain.results.ladder import FIRST_CAP, truncation_of_rung
 from bondchain.system.children import usable_cores
 from bondchain.system.memory import room_bytes, threads_that_fit
 
@@ -139,22 +140,24 @@ class Study:
     @property
     def is_exact(self) -> bool:
         """Has some trial shown all the bonds as they will be?"""
-        own_cap, cutoff = self.truncation.max_bond, self.truncation.cutoff
         return any(
-            each.cap == own_cap
-            or (each.dimensions.max() < each.cap and not each.cut_in_passing(cutoff).any())
+            each.cap == self.truncation.max_bond
+            or (each.dimensions.max() < each.cap and not each.cut_in_passing(self.truncation).any())
             for each in self.whole_trials
         )
 
     def outlook(self, cap: int) -> Outlook:
         """Up to the band in which the run ends."""
-        outlook = self.extrapolation.outlook(replace(self.truncation, max_bond=cap))
+        truncation = replace(
+            truncation_of_rung(self.truncation, min(cap, self.truncation.max_bond)), max_bond=cap
+        )
+        outlook = self.extrapolation.outlook(truncation)
         if (survey := self.given_start.survey) and self.given_start.is_out_of_reach:
             dimensions = np.pad(survey.bond_dimensions, 1, constant_values=1)
             fill = survey.entry_count / (2.0 * dimensions[:-1] @ dimensions[1:])
             if (of_gates := expected_fill(self.program.header)) >= FILLS["Z2"]:  # They conserve no count.
                 fill = max(fill, of_gates)
-            outlook = on_top_of(outlook, dimensions, fill, cap)
+            outlook = on_top_of(outlook, dimensions, fill, saturated_bond(truncation))
         if (least_fidelity := self.request.stop_below_fidelity) is None:
             return outlook
         # The pessimistic fidelity is below this estimate, so the run ends here at the latest.
@@ -180,9 +183,7 @@ class Study:
         most_bytes = STATE_SHARE_OF_ROOM * room_bytes()
         trial = run_trial(self.program, truncation, self.start, self.bands.layers, cores, most_bytes)
         self.trials.append(trial)
-        self.extrapolation = Extrapolation(
-            self.bands, self.trials, at_the_start(self.start), truncation.cutoff
-        )
+        self.extrapolation = Extrapolation(self.bands, self.trials, at_the_start(self.start), truncation)
         seen, cpu_s = trial.outlook(self.bands.gates), (trial.cpu_s[-1] - trial.cpu_s[0]).sum()
         if seen.work_s and cpu_s:
             typical = np.average(np.log(seen.gate_costs_s), weights=seen.gates * seen.gate_costs_s)

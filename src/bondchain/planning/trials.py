@@ -46,10 +46,11 @@ class CapTrial(NamedTuple):
         """By band and bond: what one of these `gates` has added to a running total, on average."""
         return np.asarray(np.diff(totals[:, 1:], axis=0) / np.maximum(gates[: self.band_count], 1))
 
-    def cut_in_passing(self, cutoff: float) -> Array:
+    def cut_in_passing(self, truncation: Truncation) -> Array:
         """By band and bond: whether the cap has cut it, though it is narrower again at the band's end."""
-        most_by_cutoff = (cutoff + ROUNDING) * np.diff(self.clocks[:, 1:], axis=0)
-        is_cut = np.diff(self.discarded[:, 1:], axis=0) > most_by_cutoff
+        most_per_gate = max(truncation.cutoff, self.cap * truncation.least_weight(self.cap))
+        most_without_cap = (most_per_gate + ROUNDING) * np.diff(self.clocks[:, 1:], axis=0)
+        is_cut = np.diff(self.discarded[:, 1:], axis=0) > most_without_cap
         return np.asarray(is_cut & (self.dimensions[1:, 1:-1] < self.cap))
 
     def outlook(self, gates: Array) -> Outlook:

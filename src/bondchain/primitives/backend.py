@@ -69,7 +69,7 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     def __init__(
         self,
-        max_bond: int,
+        max_bond: int | None = None,
         *,
         nodes: int | None = None,
         threads: int | None = None,

@@ -70,7 +70,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     def __init__(
         self,
-        max_bond: int | Iterable[int],
+        max_bond: int | Iterable[int] | None = None,
         *,
         default_precision: float = 0.0,
         seed: Any = None,

@@ -100,7 +100,7 @@ class Launcher:
 
     def __init__(
         self,
-        max_bond: int | Iterable[int],
+        max_bond: int | Iterable[int] | None,
         *,
         nodes: int | None = None,
         threads: int | None = None,

@@ -38,7 +38,7 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
 
     def __init__(
         self,
-        max_bond: int,
+        max_bond: int | None = None,
         *,
         default_shots: int = DEFAULT_SHOTS,
         seed: Seed = None,
@@ -74,7 +74,7 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
         return self._launcher.start(work_for_shots(self._launcher, coerced, self.seed, _by_register))
 
 
-def launcher_of_shots(max_bond: int, **settings: Any) -> Launcher:
+def launcher_of_shots(max_bond: int | None, **settings: Any) -> Launcher:
     launcher = Launcher(max_bond, **settings)
     if launcher.template.ladder:
         raise BadInput("samples have no error bars.", "give one bond cap, or use the Estimator.")

@@ -617,6 +617,11 @@ def check_truncation(truncation: Truncation) -> None:
             f"the cutoff cannot be {truncation.cutoff}.",
             "it is the share of the weight that a gate may discard: at least 0 and below 1, such as 1e-14.",
         )
+    if not 0 <= (truncation.threshold or 0) <= 1:
+        raise BadInput(
+            f"the threshold cannot be {truncation.threshold}.",
+            "it is the least share of the weight for a bond's 256th state: from 0 to 1, such as 1e-8.",
+        )
     if truncation.precision not in PRECISIONS:
         raise BadInput(
             f"the precision cannot be {_quote(truncation.precision)}.",
@@ -625,7 +630,7 @@ def check_truncation(truncation: Truncation) -> None:
     if truncation.rule_name not in RULES:
         raise BadInput(
             f"the truncation cannot be {_quote(truncation.rule_name)}.",
-            'choose "plain", or "compensated", which gives back the weight that the cap takes.',
+            'choose "plain", or "compensated", which gives back the weight that a cut takes.',
         )
 
 

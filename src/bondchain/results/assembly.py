@@ -106,7 +106,7 @@ def _bits_set_without_shots(header: Header, last: Point, measured_qubits: Sequen
 
 def _settings(truncation: Truncation, request: Request) -> Settings:
     of_gates = truncation.precision, truncation.update, truncation.rule_name
-    return Settings(truncation.max_bond, truncation.cutoff, request, *of_gates)
+    return Settings(truncation.max_bond, truncation.cutoff, request, *of_gates, truncation.threshold or None)
 
 
 def result_of_list(members: Sequence[Result]) -> Result:

@@ -139,10 +139,12 @@ def not_converged_warning(result: Result, not_converged_from: dict[str, int]) ->
     """The list is empty if all observables have bars."""
     if not not_converged_from:
         return []
+    is_below_cap = result.settings.threshold and max(result.plain_bond_dimensions) < result.max_bond
+    remedy = "Lower the threshold" if is_below_cap else "Raise the bond cap"
     return [
         f"Not converged: {len(not_converged_from):,} of {len(result.observables):,} observables have no "
         f"error bar, the first of them from about layer {min(not_converged_from.values()):,} on. "
-        "Raise the bond cap, or read earlier."
+        f"{remedy}, or read earlier."
     ]
 
 

@@ -189,6 +189,7 @@ class Settings(Struct, frozen=True):
     precision: str = "double"  # Release 0.1 knew no other precision,
     update: str = "full"  # no warm gates ("auto", which only 0.2 and 0.3 had),
     truncation: str = "plain"  # and, like 0.2, no other truncation.
+    threshold: float | None = None
 
 
 class Rung(Struct, frozen=True):

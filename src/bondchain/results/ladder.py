@@ -28,6 +28,7 @@ MOST_CAPS = 64
 MOST_POINTS = 4 * MAX_POINTS  # Of all the given caps together.
 MOST_RESULTS = 3  # All rungs together may be so many times as large as the largest single result.
 FIRST_CAP = 16  # A gate at a smaller one is hardly quicker.
+THRESHOLD_POWER = 4  # See `truncation_of_rung`.
 CAP_MULTIPLE = 8  # The kernel's tiles are filled best by such bonds.
 
 Cap = Annotated[int, Meta(ge=1, lt=2**31)]
@@ -67,6 +68,11 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
             return
         if not 0 < self.tolerance < math.inf:
             raise BadInput(f"the tolerance cannot be {self.tolerance}.", "choose one above 0, such as 1e-3.")
+        if truncation.threshold:
+            raise BadInput(
+                "a tolerance cannot be given with a threshold: it climbs in the bond cap.",
+                "leave out one of the two. With a threshold, ask for error_bars (--error-bars).",
+            )
         if len(self.caps) > 1:
             raise BadInput("a tolerance chooses its own bond caps.", "give only the largest that it may use.")
         if request.stop_below_fidelity is not None:
@@ -123,6 +129,16 @@ def choose_ladder(
         half_cap = max(1, caps[-1] // 2)
         return Ladder(tuple(sorted({half_cap, *caps})))
     return Ladder(tuple(caps)) if len(caps) > 1 else None
+
+
+def truncation_of_rung(truncation: Truncation, cap: int) -> Truncation:
+    """Of the rung with this cap, from that of the ladder's largest.
+
+    Rungs with one threshold would share all that it cuts, and might not differ at all. So half the cap goes
+    with 16 times the threshold, which leaves about 4 times the error.
+    """
+    threshold = (truncation.threshold or 0.0) * (truncation.max_bond / cap) ** THRESHOLD_POWER
+    return replace(truncation, max_bond=cap, threshold=min(threshold, 1.0))
 
 
 def rounded_cap(cap: float) -> int:

@@ -32,6 +32,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes
+from bondchain.mps.expected_bonds import expected_bond
 from bondchain.mps.gate import Truncation
 from bondchain.mps.memory import any_gate_bytes
 from bondchain.mps.program import Program, gates_by_bond
@@ -256,7 +257,8 @@ def write_list(
                 request = request.seeded(f"{identity} {len(members)}", program.is_dynamic)
             member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
         members.append(member)
-    members = _with_shots_in_groups(_with_large_ones_marked(members))
+    are_costs_guessed = bool(truncation and truncation.threshold)
+    members = _with_shots_in_groups(_with_large_ones_marked(members, are_costs_guessed))
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))
 
 
@@ -308,7 +310,7 @@ def _modelled(
     header, gates = program.header, np.pad(gates_by_bond(program.step_counts), 1)
     places = np.arange(len(gates))
     doublings = np.minimum(np.minimum(places, places[::-1]), 31 if has_start else np.minimum(2 * gates, 31))
-    bonds = np.minimum(2.0**doublings, truncation.max_bond)
+    bonds = np.minimum(2.0**doublings, expected_bond(truncation))
 
     gates_s = gates[1:-1] @ (gate_cost_s(bonds[:-2], bonds[2:]) + DYNAMIC_GATE_S * program.is_dynamic)
     state_bytes, widest = site_bytes(bonds[:-1], bonds[1:]).sum(), int(bonds.max())
@@ -331,10 +333,11 @@ def _total_cost_s(members: Iterable[Member]) -> float:
     return sum(member.cost_s * (member.shot_count or 1) for member in members)
 
 
-def _with_large_ones_marked(members: list[Member]) -> list[Member]:
+def _with_large_ones_marked(members: list[Member], are_costs_guessed: bool) -> list[Member]:
+    """Under a threshold the bonds are not known beforehand, and no list is refused for a guess at them."""
     worth_a_run_s = max(WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE * _total_cost_s(members))
     for member in members:
-        if member.ladder and member.cost_s > LARGE_FROM_S:
+        if member.ladder and member.cost_s > LARGE_FROM_S and not are_costs_guessed:
             raise LargeLadder(
                 f"{member.name} may be too large to get error bars as one of a list.",
                 "run it by itself, or lower the bond cap.",
@@ -350,6 +353,8 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
         # So many shots keep all cores busy in batches too.
         marked = [replace(each, is_large=each.is_large and not each.shot_count) for each in marked]
     if sum(member.is_large for member in marked) > MOST_LARGE_MEMBERS:
+        if are_costs_guessed:
+            return members
         raise BadInput(
             f"more than {MOST_LARGE_MEMBERS:,} of the circuits may each take over {LARGE_FROM_S:g} s.",
             "split the list, or lower the bond cap if the bonds stay far below it.",

@@ -26,7 +26,7 @@ from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
 from bondchain.results.error_bars import ladder_with_error_bars, smaller_cap, with_error_bars
-from bondchain.results.ladder import Climb, Ladder
+from bondchain.results.ladder import Climb, Ladder, truncation_of_rung
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
@@ -60,7 +60,7 @@ class Policy(ABC):
         self._truncation = truncation
 
     def truncation_of(self, member: int) -> Truncation:
-        return replace(self._truncation, max_bond=member)
+        return truncation_of_rung(self._truncation, member)
 
     def of_circuits(self) -> Mapping[int, "Policy"]:
         """Of a list: the policies of those circuits whose rungs are runs."""

@@ -319,6 +319,7 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
         "in single precision": f"{result.counts.single_precision_gates:,}",
         **({"warm gates": f"{result.counts.warm_gates:,}"} if result.counts.warm_gates else {}),
         "truncation": result.settings.truncation,
+        **({"threshold": f"{result.settings.threshold:g}"} if result.settings.threshold else {}),
         "readout mismatch": f"{result.readout_mismatch:.1e}",
     }
 

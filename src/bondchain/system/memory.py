@@ -34,7 +34,9 @@ USUAL_OTHERS_SHARE, USUAL_OTHERS_BYTES = 0.06, 64 * 2**20
 UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
 # A task waits so long before it is refused, as sites that were just given up may still be on their way out.
 WAIT_FOR_ROOM_S = 1.0
-HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
+HOW_TO_NEED_LESS = (
+    "lower the bond cap (memory grows as its square), raise the cutoff or the threshold, or add machines."
+)
 # Address space that is taken and hardly used. It matters only under `ulimit -v`.
 HEAP_ADDRESS_BYTES = 64 * 2**20
 THREAD_ADDRESS_BYTES = 72 * 2**20  # A stack, and the scratch memory of BLAS and of our kernel.

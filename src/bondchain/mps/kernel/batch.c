@@ -1,14 +1,16 @@
 /* A batch: all the gates that are ready in a row of sites. A tiny gate takes less time than a Python call.
  *
- * A gate's precision is chosen here. Where the cap discards much, rounding to 24 bits adds nothing that matters,
- * and a register holds twice as many numbers. These rules only guess. The gate then checks what it really
- * discards and keeps (choose_kept), and its vectors. See update.py. */
+ * A gate's precision is chosen here. Where a cap or a threshold discards much, rounding to 24 bits adds nothing
+ * that matters, and a register holds twice as many numbers. These rules only guess. The gate then checks
+ * what it really discards and keeps (choose_kept), and its vectors. See update.py. */
 #include "gate.c"
 #include "reweighting.c"
 
 #define SINGLE_BLUR 5e-7      /* See single_blur. */
 #define DISCARDED_PER_BLUR 10 /* A bond must have discarded so many times the sum of its blurs. */
 #define SINGLE_FROM 32        /* Narrower blocks fill too few registers to gain. */
+#define HIDDEN_SINGLE_FROM 16 /* The same under a threshold, where tries are seldom in vain. */
+#define LATER_BLUR 1.2        /* A bond keeps so many times a gate's blur for each later one, as it may double. */
 #define CLEAR_WEIGHT 2e-7     /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
 #define STRONG_WEIGHT 2e-4    /* Divided by the cap. If such weights overflow, a gate discards enough. */
 #define CLOCKS_PER_MISS 32    /* A vain try in single precision costs about a third of a gate. */
@@ -24,7 +26,7 @@ typedef struct {
     double block_gates, last_block_layer, single_gates, single_misses, blurred;
     double warm_gates, warm_caution, earlier_gates, earlier_warm_gates;
     double path_amplitude, interference, reweighted, inherited_amplitude, surprise, crossed_weight;
-    double undone, mixed_gates, mixed_misses;
+    double undone, mixed_gates, mixed_misses, bond_gates;
 } Record;
 
 /* This counts the runs that this one continues as well, so that it chooses as an unbroken run would. */
@@ -37,6 +39,7 @@ typedef struct {
     Tensor tensor; /* Borrowed from Python, until a gate replaces it. */
     Record record;
     Size index, step, step_count, matrix_count;
+    Size bond_gate_count; /* Of its right bond, in the whole program. */
     const uint32_t *layers, *bonds, *slots;
     const double (*matrices)[32];
     _Atomic Size stops[2]; /* No gate runs from these layers on: on its left bond, and on its right. */
@@ -47,7 +50,7 @@ typedef struct {
 
 typedef struct {
     Size max_bond;
-    double cutoff;
+    double cutoff, threshold, most_drift;
     int threads, allows_single, compensates;
     double cost_s[4]; /* The three terms of cost.py, and the factor for single precision. */
     Script *script;   /* Only for a lent gate. */
@@ -94,15 +97,27 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
     return has_overflowed || strong_count * growth > 1.1 * cap;
 }
 
+/* Does the threshold hide single precision here, and can the bond afford this blur in all its gates from now on?
+ * So it spends its drift on its last gates, which are the dearest if it grows. */
+static bool may_drift(Tensor right, const Batch *b, const Record *bond, double blur, double later_gates) {
+    bool fills_registers = right.entry_count >= 2 * HIDDEN_SINGLE_FROM * right.left;
+    bool is_affordable = bond->blurred + blur * (1 + LATER_BLUR * later_gates) <= b->most_drift;
+    return hides_single(b->threshold, right.left) && fills_registers && is_affordable;
+}
+
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond,
-                             bool finds_reweighting) {
-    Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
+                             double later_gates, bool finds_reweighting) {
+    Settings settings = {b->max_bond, b->cutoff, b->threshold, b->threads, .compensates = b->compensates};
     settings.finds_reweighting = finds_reweighting, settings.script = b->script;
-    double blur = single_blur(settings.max_bond);
+    double blur = single_blur(MAX(right.left, MAX(left.left, right.right)));
+    if (may_drift(right, b, bond, blur, later_gates))
+        settings.drift = blur;
+    else
+        blur = single_blur(b->max_bond);
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + blur) - bond->discarded;
     if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= age(bond) &&
-        may_suit_single(left, right, matrix, settings.max_bond, settings.least_discarded)) {
+        (settings.drift || may_suit_single(left, right, matrix, b->max_bond, settings.least_discarded))) {
         Outcome out = apply_gate_in_single(left, right, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out.blur = blur, out;
         bond->single_misses++;
@@ -126,14 +141,15 @@ static bool make_product(const Contraction *c, const Tensor *pair, Tensor *out, 
 }
 
 /* A unit stands in for the site `ahead`, and what the gate makes of it turns that site. See recipes.py. */
-static Outcome apply_to_one(Tensor pair[2], int ahead, const void *matrix, const Batch *b, Record *bond) {
+static Outcome apply_to_one(Tensor pair[2], int ahead, const void *matrix, const Batch *b, Record *bond,
+                            double later_gates) {
     Tensor site = pair[ahead], unit, turned;
     Contraction to_unit = {1, 1, ADJOINT_B | UNIT, .factor = 1, .weights[0] = {{{1}, {0}}, {{0}, {1}}}};
     if (!make_product(&to_unit, pair, &unit, false)) return (Outcome){OUT_OF_MEMORY};
     memcpy(unit.schmidt, pair[1].schmidt, unit.left * sizeof(double)), pair[ahead] = unit;
     Batch plain = *b;
     plain.compensates = false; /* This step entangles nothing. It must leave true Schmidt values. */
-    Outcome out = apply_to_pair(pair[0], pair[1], matrix, &plain, bond, false);
+    Outcome out = apply_to_pair(pair[0], pair[1], matrix, &plain, bond, later_gates, false);
     free_data(unit.data), hold(-entries_bytes(&unit));
     if (out.route >= NO_ROUTE_PASSED) return out;
     Tensor *turn = ahead ? &out.right : &out.left;
@@ -220,14 +236,16 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     Tensor pair[] = {left->tensor, right->tensor};
     if (!are_alike(bond_of(pair, true), bond_of(pair + 1, false)) || slot >= left->matrix_count)
         return (Outcome){MISFIT};
-    if (one_site) return apply_to_one(pair, one_site == 1, left->matrices[slot], b, &right->record);
+    double later_gates = MAX(0, left->bond_gate_count - right->record.bond_gates - 1);
+    if (one_site) return apply_to_one(pair, one_site == 1, left->matrices[slot], b, &right->record, later_gates);
     bool is_large = pair[1].left >= THREADS_FROM;
-    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record, is_large);
+    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record, later_gates, is_large);
     if (out.route >= NO_ROUTE_PASSED) return out;
     double moved = out.has_reweighting ? out.strayed[0] + out.strayed[1] : reweighting(pair, pair + 1);
     if (isnan(moved)) return free_data(out.left.data), free_data(out.right.data), (Outcome){OUT_OF_MEMORY};
     right->record.reweighted += moved;
-    note_exposure(&right->record, left->matrices + slot, out.discarded, b->max_bond);
+    /* Under a threshold, the cap may be far above the bond that has cut. */
+    note_exposure(&right->record, left->matrices + slot, out.discarded, b->threshold ? out.right.left : b->max_bond);
     return out;
 }
 
@@ -240,7 +258,7 @@ static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
 
 /* A bond's running totals are kept by the site on its right. */
 static void add_totals(Record *left, Record *right, const Outcome *out, Times before, Times now) {
-    right->discarded += out->discarded;
+    right->discarded += out->discarded, right->bond_gates++;
     double amplitude = sqrt(out->discarded) + out->blur;
     double earlier = MAX(MAX(left->path_amplitude, right->path_amplitude), right->discarded_amplitude);
     right->interference += 2 * amplitude * (earlier - right->discarded_amplitude);

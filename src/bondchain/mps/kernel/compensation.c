@@ -1,4 +1,4 @@
-/* Compensated truncation: each state of the pair's left bond gets back the weight that the cap took from it.
+/* Compensated truncation: each state of the pair's left bond gets back the weight that the cut took from it.
  * update.py explains it, and has the same rule in NumPy.
  *
  * It scales the rows of the finished left site. So it is the same for every route and manner of memory. */
@@ -6,9 +6,10 @@
 #define MOST_GAIN 4 /* Of a state's weight. If it has lost more, what is left of it says little. */
 
 /* The cutoff is left alone, and so is a loss that may be only rounding. */
-INLINE bool has_cap_cut(const Gate *g) {
-    return g->matrix && g->out.right.left == g->settings.max_bond &&
-           g->out.discarded > MAX(g->settings.cutoff, GRAM_RESOLUTION);
+INLINE bool has_cut_beyond_cutoff(const Gate *g) {
+    bool may_be_rounding = IS_SINGLE && g->settings.drift && g->is_loss_unseen;
+    return g->matrix && (g->out.right.left == g->settings.max_bond || g->settings.threshold) &&
+           !may_be_rounding && g->out.discarded > MAX(g->settings.cutoff, GRAM_RESOLUTION);
 }
 
 /* The entries of one state of a left sector, for both values of the qubit. Norms and real factors do not care

@@ -37,8 +37,11 @@
 #define LEAST_SINGLE_WEIGHT 1e-7  /* Single precision may put smaller shares of the weight out of order. */
 #define OFF_PER_WEIGHT 3e-5       /* There, a kept weight may be off by this share of itself, */
 #define OFF_PER_TOTAL 5e-11       /* and by this share of the whole. */
+#define HIDING_WEIGHT 3e-10       /* A threshold hides single precision on a bond whose last state must weigh this. */
+#define OFF_PER_HIDDEN_WEIGHT 0.1 /* In place of OFF_PER_WEIGHT, on such a bond. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define UNSEEN_SHARE 4e-16        /* Rounding can hide the loss of this share of a component's weight. */
+#define UNSEEN_IN_SINGLE 2e-7     /* The same there. At a cap, far more has been lost than that. */
 #define SEEN_PER_UNSEEN 5         /* A loss of so many times that is taken as it is found. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
@@ -67,6 +70,7 @@ typedef struct {
     const char *wanted_rows; /* If a loan merges only some rows of its component: a flag for each. */
     Size tile_rows, tiles_down, tiles_across;
     double kept_weight;
+    double seen_loss;    /* The share that its weights say it discards. */
     double *row_factors; /* Scratch memory for compensation.c. */
     bool is_loss_unseen; /* Its weights cannot resolve it, so residual.c measures it. */
     Outcome out;
@@ -75,6 +79,12 @@ typedef struct {
 
 INLINE int thread_count(const Gate *g) {
     return MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
+}
+
+/* The memory for copies of those old sites that have the other precision. */
+INLINE Size input_doubles(const Gate *g) {
+    return (g->left.is_single != IS_SINGLE) * doubles_of(2 * g->left.entry_count) +
+           (g->right.is_single != IS_SINGLE) * doubles_of(2 * g->right.entry_count);
 }
 
 INLINE Part *part_of(const Gate *g, const Component *c) { return g->parts + (c - g->plan.components); }
@@ -262,13 +272,19 @@ static double unseen_weight(const Gate *g) {
         const Split *s = &part_of(g, c)->split;
         if (s->is_by_gram && drops_states(c)) weight += s->weight;
     }
-    return UNSEEN_SHARE * weight;
+    return (IS_SINGLE && g->settings.drift ? UNSEEN_IN_SINGLE : UNSEEN_SHARE) * weight;
 }
 
-/* Keep the fewest weights that the cutoff allows. Returns false if this route cannot tell how many. */
+/* The least share of the weight with which a bond keeps its k-th state. */
+INLINE double least_weight(double threshold, Size k) { return threshold * (k / 256.0) * (k / 256.0); }
+
+INLINE bool hides_single(double threshold, Size bond) { return least_weight(threshold, bond) >= HIDING_WEIGHT; }
+
+/* Keep the fewest weights that the cap, the cutoff and the threshold allow.
+ * Returns false if this route cannot tell how many. */
 static bool choose_kept(Gate *g) {
     Component *components = g->plan.components;
-    double cutoff = g->settings.cutoff, total = 0, tail = 0, last = 0;
+    double cutoff = g->settings.cutoff, threshold = g->settings.threshold, total = 0, tail = 0, last = 0;
     Size kept = 0, most = 0;
     bool is_blurred = false;
     for (Size k = 0; k < g->plan.count; k++) {
@@ -279,29 +295,34 @@ static bool choose_kept(Gate *g) {
     }
     for (most = MIN(kept, g->settings.max_bond);; kept--) {
         Component *c = lightest(g, &last);
-        if (kept == 1 || (kept <= most && tail + last > cutoff * total)) break;
+        bool is_heavy_enough = !threshold || last >= least_weight(threshold, kept) * total;
+        if (kept == 1 || (kept <= most && is_heavy_enough && tail + last > cutoff * total)) break;
         tail += last, c->kept--;
     }
     double unseen = unseen_weight(g);
     g->is_loss_unseen = unseen > 0 && tail < SEEN_PER_UNSEEN * unseen;
-    g->out.discarded = fmax(tail, unseen) / total, g->kept_weight = total - tail;
+    g->out.discarded = fmax(tail, unseen) / total, g->seen_loss = tail / total, g->kept_weight = total - tail;
 
+    /* A bond that has shrunk to less than half of what hides single precision needs finer weights. */
+    if (IS_SINGLE && g->settings.drift && hides_single(threshold, 2 * kept)) return true;
     if (IS_SINGLE)
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
-    /* A cutoff within the blur needs a finer route, unless the cap cuts far above it. */
+    /* A cutoff within the blur needs a finer route, unless the cap or the threshold cuts above it. */
     bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
+    is_clear |= least_weight(threshold, kept + 1) >= GRAM_RESOLUTION;
     return last > 0 && (cutoff >= GRAM_RESOLUTION || is_clear || !is_blurred);
 }
 
 /* Single precision tells light states apart only if the Gram matrix is graded. If not, it may keep the wrong
  * ones. The product `left` shows what each kept vector really weighs, which is then not its eigenvalue. */
-static bool are_weights_resolved(Work work, const Split *s, Matrix left, double total) {
-    double *found = take_doubles(&work, left.columns);
-    weigh_columns(work, found, left, s->row_weights);
-    for (Size j = 0; j < left.columns; j++)
-        if (fabs(found[j] - s->weights[j]) > OFF_PER_WEIGHT * found[j] + OFF_PER_TOTAL * total) return false;
+static bool are_weights_resolved(Work work, const Gate *g, const Split *s) {
+    double *found = take_doubles(&work, s->left.columns);
+    double share = hides_single(g->settings.threshold, g->right.left) ? OFF_PER_HIDDEN_WEIGHT : OFF_PER_WEIGHT;
+    weigh_columns(work, found, s->left, s->row_weights);
+    for (Size j = 0; j < s->left.columns; j++)
+        if (fabs(found[j] - s->weights[j]) > share * found[j] + OFF_PER_TOTAL * g->kept_weight) return false;
     return true;
 }
 
@@ -315,7 +336,7 @@ static bool find_results(const Gate *g, const Component *c, Part *part) {
     take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */
     s->left = take_matrix(&work, c->rows, c->kept);
     multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
-    if (IS_SINGLE && !are_weights_resolved(work, s, s->left, g->kept_weight)) return false;
+    if (IS_SINGLE && !are_weights_resolved(work, g, s)) return false;
     if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;
 }

@@ -180,9 +180,10 @@ typedef struct {
 
 typedef struct {
     Size max_bond;
-    double cutoff;
+    double cutoff, threshold;
     int threads;
-    double least_discarded; /* A gate in single precision stands only if it discards this much. */
+    double least_discarded; /* At the cap, a gate in single precision stands if it discards this much. */
+    double drift;           /* If this is not 0, it may blur so much wherever the threshold hides that. */
     bool compensates;       /* See compensation.c. */
     bool finds_reweighting; /* Beside its merge. See reweighting.c. */
     struct Script *script;  /* Only a lent gate has one. See script.c. */
@@ -205,7 +206,7 @@ typedef struct {
 
 typedef struct {
     Size max_bond;
-    double cutoff;
+    double cutoff, threshold;
     int is_single, route, compensates, slice, slice_count, threads, finds_reweighting, component_count;
     int32_t first_strips[]; /* The components of the part, each named by its first strip. */
 } Terms;                    /* As loans/steps.py packs them. */

@@ -183,7 +183,7 @@ Loan *begin_loan(Tensor left, Tensor right, const void *matrix, const Terms *t) 
     LentPart *p = calloc(1, sizeof *p);
     if (!p) return NULL;
     Gate *g = &p->gate;
-    *g = (Gate){left, right, matrix, {t->max_bond, t->cutoff, t->threads}, .out = {t->route, left, right}};
+    *g = (Gate){left, right, matrix, {t->max_bond, t->cutoff, t->threshold, t->threads}, .out = {t->route, left, right}};
     g->settings.compensates = t->compensates, g->settings.finds_reweighting = t->finds_reweighting;
     g->out.left.data = g->out.right.data = NULL;
     if (!make_plan(&g->plan, left.table, right.table, matrix)) return free(p), NULL;

@@ -1,11 +1,14 @@
 /* What a cut has really lost, where that is within the rounding of its weights.
  *
- * A Gram matrix finds the loss as a difference of weights, which cannot tell an amplitude of
- * 1e-8 from none. The *residual* is a difference of amplitudes: the pair, merged once more from the old sites,
- * less the product of the new ones. It reads only finished sites, so a lent gate's owner finds the same. */
+ * A Gram matrix finds the loss as a difference of weights, which cannot tell an amplitude of 1e-8 from none, or
+ * one of 4e-4 in single precision. The *residual* is a difference of amplitudes: the pair, merged once more from
+ * the old sites, less the product of the new ones. It reads only finished sites, so a lent gate's owner finds
+ * the same. */
 
 #define RESIDUAL_ROWS 96 /* Of a tile. The bits depend on both. */
 #define RESIDUAL_COLUMNS 128
+#define LOST_PER_SEEN 2 /* Single precision may lose so many times what its weights say, */
+#define HIDDEN_STATES 4 /* and the weight of so many states at the threshold. */
 
 typedef struct {
     Gate *gate;
@@ -38,7 +41,7 @@ static double residual_of_tile(Work work, const Gate *g, PairTile t, int wanted)
         Matrix a = view(g->out.left.data, row->offset + t.top * row->down, t.height, c->kept, row->down);
         Matrix b = view(g->out.right.data, c->offset + column->start + t.left, c->kept, t.width, c->columns);
         c->kept ? multiply(work, rest, SET, a, b) : clear(rest.rows * rest.down, rest.first);
-        const Complex *factors = (const Complex *)g->matrix + 4 * pq;
+        const Complex *factors = (const Complex *)g->matrix_reals + 4 * pq;
         double scale = -1 / sqrt(g->kept_weight); /* The new left site has been normalised. */
         for (Size i = 0; i < t.height; i++) {
             for (int st = 0; st < 4; st++)
@@ -73,23 +76,37 @@ static void residual_task(Work work, void *input, Size index) {
 
 static void sum_residual(Work work, void *input, Size task_count) {
     Residual *r = input;
+    Gate *g = r->gate;
+    g->matrix_reals = as_reals(&work, g->matrix, false, 32);
+    g->left_reals = as_reals(&work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
+    g->right_reals = as_reals(&work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     r->weights = take_doubles(&work, task_count);
     share(work, task_count, residual_task, r);
-    double weight = 0, rounding = ROUNDING_SHARE * 2 * r->gate->right.right;
+    double weight = 0, rounding = IS_SINGLE ? g->settings.drift * g->settings.drift : ROUNDING_SHARE * 2 * g->right.right;
     for (Size i = 0; i < task_count; i++) weight += r->weights[i];
-    r->gate->out.discarded = weight > rounding ? weight : 0;
+    g->out.discarded = weight > rounding ? weight : 0;
 }
 
-/* Charge the gate its residual, once its other work has ended. Returns false if memory ran out. */
-static bool measure_unseen_loss(Gate *g) {
-    /* A site in single precision is blurred by far more, so there UNSEEN_SHARE is near enough. */
-    if (IS_SINGLE || !g->is_loss_unseen || g->left.is_single || g->right.is_single) return true;
+/* Single precision cannot see a light state beside a heavy one with the same support, as a weak gate makes it. */
+INLINE bool has_overlooked_states(const Gate *g) {
+    double at_threshold = least_weight(g->settings.threshold, g->out.right.left);
+    return IS_SINGLE && g->out.discarded > LOST_PER_SEEN * MAX(g->seen_loss, 0) + HIDDEN_STATES * at_threshold;
+}
+
+/* Charge the gate its residual, once its other work has ended. Returns its route, unless it fails here. */
+static Route measure_unseen_loss(Gate *g) {
+    /* A site in single precision is blurred by far more than UNSEEN_SHARE, which is then near enough. */
+    bool is_worth_measuring = IS_SINGLE ? g->settings.drift : !g->left.is_single && !g->right.is_single;
+    if (!g->is_loss_unseen || !is_worth_measuring) return g->out.route;
     Residual r = {g, DIVIDE_UP(largest_sector(bond_of(&g->left, false)), RESIDUAL_ROWS)};
-    Size task_count = g->plan.left->left_count * r.tiles_down;
+    Size task_count = g->plan.left->left_count * r.tiles_down, copies = input_doubles(g);
     Size task_doubles = 5 * matrix_doubles(RESIDUAL_ROWS, RESIDUAL_COLUMNS);
-    g->left_reals = g->left.data, g->right_reals = g->right.data;
+    /* A whole gate has claimed such copies for its merge. The owner of a lent one has not. */
+    if (g->settings.script && copies && claim(8 * copies, 8 * copies) < 8 * copies) return OUT_OF_MEMORY;
     Work work;
-    if (!begin_work(&work, task_count + 8 + FENCE_DOUBLES, task_doubles, thread_count(g) > 1)) return false;
+    if (!begin_work(&work, copies + task_count + 32 + 4 * FENCE_DOUBLES, task_doubles, thread_count(g) > 1))
+        return OUT_OF_MEMORY;
     bool is_measured = fits(work, sum_residual, &r, task_count);
-    return end_work(), is_measured;
+    end_work();
+    return !is_measured ? OUT_OF_MEMORY : has_overlooked_states(g) ? NO_ROUTE_PASSED : g->out.route;
 }

@@ -44,7 +44,7 @@ static void script_task(Work work, void *input, Size unused) {
     g->row_factors = take_doubles(&work, g->left.left);
     read_weights(g);
     if (!settle_weights(g)) {
-        script->failed_count++, script->weights = NULL, g->out.route = NO_ROUTE_PASSED;
+        g->out.route = NO_ROUTE_PASSED;
         return;
     }
     Size sector_count = measure_sites(&g->plan, &g->out.left, &g->out.right);
@@ -67,5 +67,7 @@ static Route follow_script(Gate *g, Route route) {
     g->out.route = route;
     route = fits(work, script_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
-    return route < NO_ROUTE_PASSED && !measure_unseen_loss(g) ? OUT_OF_MEMORY : route;
+    if (route < NO_ROUTE_PASSED) route = measure_unseen_loss(g);
+    if (route == NO_ROUTE_PASSED) script->failed_count++, script->weights = NULL;
+    return route;
 }

@@ -211,7 +211,7 @@ static Route write_components(Work gap, Gate *g) {
 }
 
 static void finish_sites(Gate *g) {
-    if (g->settings.compensates && has_cap_cut(g)) compensate(g);
+    if (g->settings.compensates && has_cut_beyond_cutoff(g)) compensate(g);
 }
 
 /* Returns the route in `g->out` if it has made the new sites. */
@@ -245,8 +245,7 @@ static Demand demand_of(Gate *g, Route route) {
         d.front_doubles += (2 + g->settings.compensates) * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
     }
     if (g->settings.compensates) d.front_doubles += ROUND_UP(g->left.left, 8);
-    if (g->left.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->left.entry_count);
-    if (g->right.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->right.entry_count);
+    d.input_doubles = input_doubles(g);
     d.task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     return g->task_doubles = d.task_doubles, d;
 }
@@ -283,7 +282,7 @@ static Route run_route(Gate *g, Route route) {
     g->out.route = route, g->out.left.data = g->out.right.data = NULL;
     route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
-    if (route < NO_ROUTE_PASSED && !measure_unseen_loss(g)) route = OUT_OF_MEMORY;
+    if (route < NO_ROUTE_PASSED) route = measure_unseen_loss(g);
     if (route >= NO_ROUTE_PASSED) free_data(g->out.left.data), free_data(g->out.right.data);
     return route;
 }

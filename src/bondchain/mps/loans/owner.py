@@ -25,6 +25,7 @@ from bondchain.mps.loans.checks import (
 from bondchain.mps.loans.parts import GatePart, GateTry, find_components
 from bondchain.mps.loans.slicing import cut_into_parts
 from bondchain.mps.loans.steps import (
+    PAUSED,
     Held,
     LoanStage,
     PartTerms,
@@ -104,8 +105,11 @@ class OwnGate:
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
         return GateTry(is_single, paused.route, compensates, max_bond, patterns, sent_bytes)
 
-    def finish(self, failed_count: int, weights: Array, written: Sequence[BlockTensor]) -> SitePair:
+    def finish(self, failed_count: int, weights: Array, written: Sequence[BlockTensor]) -> SitePair | None:
+        """None if the new sites fail the kernel's last check."""
         replayed = self.replay(failed_count, weights, written)
+        if replayed.failure == PAUSED:
+            return None
         raise_if_failed(replayed.failure, self.sites[0].index)
         left, right = (
             site_from_kernel(old, (tensor.shape, tensor.table, tensor.data), *new[1:])
@@ -136,8 +140,9 @@ class CutGate:
     def first_order(self, part: GatePart) -> StepOrder:
         """To weigh the part from the whole old sites."""
         attempt, first_strips = self.attempt, tuple(own.first_strip for own in part.components)
+        truncation = self.gate.truncation
         fields = (
-            attempt.max_bond, float(self.gate.truncation.cutoff), attempt.is_single,
+            attempt.max_bond, float(truncation.cutoff), truncation.threshold or 0.0, attempt.is_single,
             attempt.route, attempt.compensates, part.slice_index, part.slice_count, first_strips,
             8 * sum(part.weighing_lengths),
         )  # fmt: skip

@@ -36,6 +36,7 @@ class PartTerms(Struct, frozen=True, array_like=True):
 
     max_bond: Annotated[int, Meta(ge=1, le=2**31)]
     cutoff: float
+    threshold: float
     is_single: bool
     route: Annotated[int, Meta(ge=BY_GRAM, lt=NO_ROUTE_PASSED)]
     compensates: bool
@@ -118,12 +119,12 @@ class Held:
         self.threads, self.weights_digest, self.reweighting = threads, 0, 0.0
         self._sites = left, right, matrix = order.sites  # The kernel points into these.
         count = len(terms.first_strips)
-        numbers = *astuple(terms)[:7], threads, finds_reweighting, count, *terms.first_strips
+        numbers = *astuple(terms)[:8], threads, finds_reweighting, count, *terms.first_strips
         try:
             self._loan, self.memory_bytes = kernel.plan_loan(
                 (left.table, entries[0], left.is_single), left.schmidt,
                 (right.table, entries[1], right.is_single), right.schmidt,
-                matrix, struct.pack(f"nd{8 + count}i", *numbers),
+                matrix, struct.pack(f"n2d{8 + count}i", *numbers),
             )  # fmt: skip
         except ValueError as error:
             raise BadParcel(str(error)) from error

@@ -35,7 +35,8 @@ def lineage_of(run: Run) -> str:
     # Only jobs without a tag need these to tell them apart.
     settings = inputs.truncation.precision, inputs.truncation.rule_name
     more = () if tag_of(run.id) or settings == ("auto", "plain") else settings
-    return xxh3_64_hexdigest(repr(facts + more).encode())[:12]
+    threshold = (inputs.truncation.threshold,) if inputs.truncation.threshold else ()
+    return xxh3_64_hexdigest(repr(facts + more + threshold).encode())[:12]
 
 
 def with_gaps(lineage: str) -> str:

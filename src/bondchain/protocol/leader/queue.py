@@ -11,7 +11,8 @@ from collections.abc import Callable
 from itertools import islice
 from typing import NamedTuple
 
-from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.cost import gate_cost_s, site_bytes
+from bondchain.mps.expected_bonds import expected_bond
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH
@@ -27,14 +28,16 @@ ROUND_TRIP_S = 1e-3  # Of a small site over a cut. Large ones spend far longer i
 def estimate_claim(run: Run, saved: Saved) -> Claim:
     """What the run's controller would claim, if the gates were spread evenly over the chain."""
     spec, bond_count = run.spec, max(1, run.spec.site_count - 1)
-    max_bond = spec.inputs.truncation.max_bond
+    shards = saved.manifests[0].shards if saved.manifests else spec.inputs.start
+    state_bytes = sum(size_of(shard.file) for shard in shards)
+    usual_bond = math.sqrt(state_bytes / spec.site_count / site_bytes(1.0, 1.0, spec.fill))
+    max_bond = expected_bond(spec.inputs.truncation, usual_bond)
     doublings = min(spec.site_count // 2, 2 * math.ceil(spec.gate_count / bond_count), 32)
     bond = float(min(max_bond, 2**doublings))
     gate_s = gate_cost_s(bond, bond, spec.fill)
     busy_cores = min(bond_count, spec.gate_count) * gate_s / (2 * gate_s + ROUND_TRIP_S)
     useful_threads = min(busy_cores / BUSY_ENOUGH, spec.gate_count * gate_s / LEAST_WORK_S)
     history = run.failure_history
-    shards = saved.manifests[0].shards if saved.manifests else spec.inputs.start
     return Claim(
         run=run.id,
         owner=spec.owner,
@@ -42,7 +45,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
         submitted_s=run.submitted_at,
         arithmetic=run.arithmetic,
         useful_threads=max(1, math.ceil(useful_threads)),
-        state_bytes=sum(size_of(shard.file) for shard in shards) + spec.inputs.bra_bytes,
+        state_bytes=state_bytes + spec.inputs.bra_bytes,
         state_bytes_bound=int(spec.fill * most_state_bytes(spec.site_count, max_bond))
         + spec.inputs.bra_bytes,
         nodes=tuple(run.plan.layout.by_node) if run.plan else (),

@@ -68,7 +68,7 @@ class Balancer:
         self._loans: LoanPlan | None = None  # With any number of nodes, as `useful_threads` last found.
         self._speeds_by_name: dict[str, float] = {}
         self._speeds, self._fronts = Speeds(), Fronts()
-        self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
+        self._forecaster = Forecaster(program, truncation, self._speeds.real_s)
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
         self._first_plan_s, self._last_plan_s = math.inf, -math.inf
         self._last_size = 0.0  # See `_size`.

@@ -23,6 +23,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
+from bondchain.mps.expected_bonds import expected_bond
+from bondchain.mps.gate import Truncation
 from bondchain.mps.lent_cost import LOAN_S
 from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
@@ -144,9 +146,9 @@ def expected_fill(header: Header) -> float:
 
 
 class Forecaster:
-    def __init__(self, program: Program, max_bond: int, real_s: Callable[[Array], Array]) -> None:
+    def __init__(self, program: Program, truncation: Truncation, real_s: Callable[[Array], Array]) -> None:
         """`real_s` turns the modelled costs of gates into measured ones."""
-        self._depth, self._real_s = program.depth, real_s
+        self._depth, self._truncation, self._real_s = program.depth, truncation, real_s
         self._first_fill = expected_fill(program.header)
 
         # Each bond has a curve of its gates against the layer. The curves are laid end to end, by adding an
@@ -159,7 +161,7 @@ class Forecaster:
         # A dimension at most doubles with each site from the chain's end, and quadruples with each gate.
         positions = np.arange(program.site_count + 1)
         doublings = np.minimum(np.minimum(positions, positions[::-1]), 2 * np.pad(self._gate_counts, 1))
-        self._largest_dimensions = np.minimum(max_bond, 2 ** np.minimum(doublings, 32))
+        self._possible_dimensions = 2 ** np.minimum(doublings, 32)
 
     def forecast(
         self,
@@ -225,7 +227,7 @@ class Forecaster:
         # A chain of gates may stay at the dearest bond, or wander. It is then as long as there are layers.
         path_s = max(float((gates * uncut_cycle_s).max()), float(gates @ gate_s) / gates_abreast)
         to_aim_s = max(to_aim_s, float(gates_to_aim @ gate_s) / gates_abreast)
-        cost_at_cap_s = self._real_s(chain.gate_costs_s(self._largest_dimensions))
+        cost_at_cap_s = self._real_s(chain.gate_costs_s(self._largest_dimensions(chain)))
         return Forecast(
             gates=gates,
             work_s=gates * cost_s,
@@ -255,11 +257,16 @@ class Forecaster:
 
     def _likely_dimensions(self, chain: ChainState, expected: Array, done: Array) -> Array:
         """Allow for bonds that have yet to grow. `done` counts each bond's gates so far."""
-        dimensions: Array = np.maximum(chain.bonds, np.minimum(expected, self._largest_dimensions))
+        largest = self._largest_dimensions(chain)
+        dimensions: Array = np.maximum(chain.bonds, np.minimum(expected, largest))
         has_just_begun = done.sum() < np.count_nonzero(self._gate_counts)
         if has_just_begun:  # Little is known, and bonds usually grow fast.
-            return np.asarray(np.maximum(dimensions, self._largest_dimensions))
+            return np.asarray(np.maximum(dimensions, largest))
         return dimensions
+
+    def _largest_dimensions(self, chain: ChainState) -> Array:
+        widest = expected_bond(self._truncation, int(chain.bonds.max()))
+        return np.asarray(np.minimum(widest, self._possible_dimensions))
 
     def _gates_below(self, layers: Array) -> Array:
         """How many gates each bond has below its own one of these layers."""

@@ -139,7 +139,8 @@ def why_too_large(outlook: Outlook, footprint: Footprint, memories_bytes: Sequen
     else:
         return ""
     return (
-        f"if its bonds grow as expected, {what}. Lower the bond cap, raise the cutoff, or give it more memory"
+        f"if its bonds grow as expected, {what}. Lower the bond cap, raise the cutoff or the threshold, or "
+        "give it more memory"
     )
 
 

@@ -5,9 +5,11 @@ controller.py says what the leader asks of it at each tick.
 
 import math
 from collections.abc import Mapping, Sequence
+from functools import cache, partial
 
 from msgspec.structs import replace
 
+from bondchain.mps.expected_bonds import expected_bond, saturated_bond
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.leftovers import lineage_of
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
@@ -78,9 +80,11 @@ class RunController(Controller):
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
         self._lost_s = -math.inf  # When the last attempt was given up.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
-        self._max_bond = run.spec.inputs.truncation.max_bond
-        dense_bytes = most_state_bytes(program.site_count, self._max_bond)
-        self._state_bytes_bound = int(dense_bytes * expected_fill(program.header)) + run.spec.inputs.bra_bytes
+        self._truncation, self._bra_bytes = run.spec.inputs.truncation, run.spec.inputs.bra_bytes
+        self._fill, self._dense_bytes = (
+            expected_fill(program.header),
+            cache(partial(most_state_bytes, program.site_count)),
+        )
 
         start = restart_point(saved)
         serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else (start.serial, start.layer)
@@ -213,7 +217,9 @@ class RunController(Controller):
                 why_too_large(outlook, self._footprint, memories_bytes),
                 outlook.state_bytes,
             )
-        of_disks = disk_room.warning(chain, self._max_bond, foreseen_bytes, written_bytes, self._roster)
+        # Under a threshold, bonds need not go on to the cap, so only the outlook tells how far they will.
+        cap = int(chain.bonds.max()) if self._truncation.threshold else self._truncation.max_bond
+        of_disks = disk_room.warning(chain, cap, foreseen_bytes, written_bytes, self._roster)
         return list(filter(None, [of_memory, of_disks]))
 
     # Memory.
@@ -222,6 +228,12 @@ class RunController(Controller):
         return with_enough_memory(
             draft.run, workers, self.progress.held_bytes, lambda: self._needed_bytes(draft), self._roster
         )
+
+    @property
+    def _state_bytes_bound(self) -> int:
+        """At the cap, or with the bonds that a threshold is expected to lead to."""
+        bond = expected_bond(self._truncation, int(self.progress.bonds.max()))
+        return int(self._dense_bytes(bond) * self._fill) + self._bra_bytes
 
     def _needed_bytes(self, draft: Draft) -> float:
         """Of all its nodes together, in the near future."""
@@ -325,7 +337,9 @@ class RunController(Controller):
         )
         self.progress.footprint = self._footprint
         self._is_in_first_reading = False  # One at the layer that the attempt began from.
-        self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress, self._max_bond)
+        self._time_left: TimeLeft = TimeLeft(
+            self._program.step_counts, self.progress, saturated_bond(self._truncation)
+        )
 
     # While an attempt is under way.
 

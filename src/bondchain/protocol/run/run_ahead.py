@@ -15,6 +15,7 @@ from collections import Counter
 import numpy as np
 
 from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.protocol.bounds import MOST_LAYERS
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, Spec
@@ -42,7 +43,7 @@ class RunAhead:
         every_s = spec.tuning.checkpoint_every_s
         self._asked_every_s = math.inf if every_s is None else every_s
         self._has_large_sites = False  # Some are too large to be retained.
-        cap = min(spec.inputs.truncation.max_bond, 2 ** min(spec.site_count, 30))
+        cap = min(saturated_bond(spec.inputs.truncation), 2 ** min(spec.site_count, 30))
         self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap), spec.fill))
         self._catch_up_layers = 1  # How many the slowest site can make up in time, at its present pace.
         self._just_named: PendingCheckpoint | None = None  # Until it is seen to be committed.
