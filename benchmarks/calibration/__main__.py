@@ -44,9 +44,9 @@ SETS = {
 }
 
 
-def collect_one(rule: str, job: tuple[str, Family, int, Path]) -> None:
+def collect_one(rule: str, threshold: float, job: tuple[str, Family, int, Path]) -> None:
     began_s = time.monotonic()
-    collect(*job, rule)
+    collect(*job, rule, threshold)
     print(f"{job[-1].stem}: {time.monotonic() - began_s:.0f} s", flush=True)
 
 
@@ -109,6 +109,9 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--only", nargs="+", help="these families of the set")
     parser.add_argument("--truncation", choices=RULES, default="plain", help="give each its own folder")
+    parser.add_argument(
+        "--threshold", type=float, default=0, help="of the finest rung; give it its own folder"
+    )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--out", type=Path, default=Path("calibration.json"))
     parser.add_argument("--plot", type=Path)
@@ -127,7 +130,12 @@ def main() -> None:
 
         if options.command == "collect":
             jobs = [(name, chosen[name], *each) for name in paths for each in enumerate(paths[name])]
-            list(pool.map(partial(collect_one, options.truncation), [j for j in jobs if not j[-1].exists()]))
+            list(
+                pool.map(
+                    partial(collect_one, options.truncation, options.threshold),
+                    [j for j in jobs if not j[-1].exists()],
+                )
+            )
         elif options.command == "score":
             score(by_family, options)
         else:

@@ -16,6 +16,7 @@ from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request, observable_name, parse_observable, parse_table
+from bondchain.results.ladder import truncation_of_rung
 from bondchain.results.result import Result
 
 EAGLE_MAGNETISATION = 0.4528  # Kim et al. computed it exactly, from each qubit's light cone.
@@ -62,7 +63,10 @@ def _named_sums(sums: dict[str, list[tuple[float, str]]]) -> tuple[str, ...]:
     )
 
 
-def collect(name: str, family: Family, seed: int, path: Path, rule: str = "plain") -> None:
+def collect(
+    name: str, family: Family, seed: int, path: Path, rule: str = "plain", threshold: float = 0
+) -> None:
+    """With a threshold there are three rungs, whose caps are mostly mere limits."""
     rng = np.random.default_rng([seed, zlib.crc32(name.encode())])
     steps, request = family.build(family.qubits, rng), request_for(family, rng)
     ends = [len(steps) * point // family.points for point in range(family.points + 1)]
@@ -73,7 +77,9 @@ def collect(name: str, family: Family, seed: int, path: Path, rule: str = "plain
         add_gates(circuit, gates)
         circuit.barrier()
     probed = msgspec.structs.replace(request, probes=True)  # Separate runs keep their probes.
-    truncations = (Truncation(cap, family.cutoff, rule=rule) for cap in sorted(family.caps))
+    caps = [max(family.caps) * times for times in (1, 2, 4)] if threshold else sorted(family.caps)
+    largest = Truncation(caps[-1], family.cutoff, rule=rule, threshold=threshold)
+    truncations = (truncation_of_rung(largest, cap) for cap in caps)
     jobs = [JobDescription(circuit, truncation, probed) for truncation in truncations]
     results = [Execution(job, Display(quiet=True)).in_this_process() for job in jobs]
     ladder = Ladder(name, results, *exact_series(family, stretches, request))

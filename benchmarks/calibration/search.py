@@ -20,7 +20,7 @@ import tempfile
 import warnings
 import zlib
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial, reduce
 from pathlib import Path
 from typing import Any
@@ -90,13 +90,16 @@ def circuit_of(trap: Trap, gates: list[Gate], is_first: bool) -> QuantumCircuit:
     return circuit
 
 
-def try_trap(family: str, seed: int, truncation: str | None = None) -> Finding:
+def try_trap(family: str, seed: int, truncation: str | None = None, has_threshold: bool = False) -> Finding:
     rng = np.random.default_rng([seed, zlib.crc32(family.encode())])
     trap = FAMILIES[family](rng)
     strings, (oracle,) = strings_of(trap), ORACLES[trap.oracle](trap.qubits, [trap.gates])
     texts, exact = [text_of(string, trap) for string in strings], np.array(list(map(oracle, strings)))
     options: dict[str, Any] = {"progress": False, "keep_order": True} | trap.options
     options |= {"truncation": truncation} if truncation else {}
+    if has_threshold:  # In every other circuit, the caps are then mere limits.
+        options["threshold"] = spread_evenly(rng, 1e-9, 1e-2)
+        trap = replace(trap, caps=(2**19, 2**20)) if seed % 2 else trap
 
     with tempfile.TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):
         if trap.saved_after:
@@ -107,7 +110,7 @@ def try_trap(family: str, seed: int, truncation: str | None = None) -> Finding:
         result = bondchain.run(circuit, trap.caps, texts, **options)
         errors = np.abs(result.values - exact)
         worst, error_in_tolerances = np.argmax(errors * (1e-6 + np.isfinite(result.errors))), None
-        if errors[worst] > NEGLIGIBLE:
+        if errors[worst] > NEGLIGIBLE and not has_threshold:
             tolerance = errors[worst] * spread_evenly(rng, 0.03, 1)
             for trust in "bars", "estimate":
                 climb = {"tolerance": tolerance, "trust": trust}
@@ -163,6 +166,9 @@ def main() -> None:
     parser.add_argument(
         "--truncation", choices=["plain", "compensated"], help="by default, the release's own"
     )
+    parser.add_argument(
+        "--thresholds", action="store_true", help="draw one for each circuit, and no tolerance"
+    )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + math.ceil(options.circuits / len(options.only)))
@@ -174,7 +180,7 @@ def main() -> None:
     )
     print("|---" * 14 + "|")
     with ProcessPoolExecutor(options.jobs) as pool:
-        attempt = partial(try_trap, truncation=options.truncation)
+        attempt = partial(try_trap, truncation=options.truncation, has_threshold=options.thresholds)
         begun = {family: pool.map(attempt, [family] * len(seeds), seeds) for family in options.only}
         passed = [report(family, dict(zip(seeds, found, strict=True))) for family, found in begun.items()]
     sys.exit(not all(passed))

@@ -46,6 +46,8 @@ class Caller:
             "request": {"every_layers": job.every_layers, "seed": seed, "shots": job.shots},
             "tuning": tuning,
         }
+        if job.threshold:
+            submission["truncation"]["threshold"] = job.threshold
         if keep_state:
             submission["keep_state"] = True
         if job.tolerance:

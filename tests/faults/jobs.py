@@ -42,10 +42,11 @@ class Job(NamedTuple):
     tolerance: float | None = None  # With one, the run climbs a ladder of caps, up to `max_bond` at most.
     shots: int = 0  # With these, so many trajectories are the members of one job.
     points: int = 0  # With these, the workload is "sweep": one circuit with parameters, at so many values.
+    threshold: float = 0.0
 
     @property
     def truncation(self) -> Truncation:
-        return Truncation(self.max_bond, 1e-14)
+        return Truncation(self.max_bond, 1e-14, threshold=self.threshold)
 
     @property
     def is_in_batches(self) -> bool:
@@ -180,6 +181,7 @@ def digest_until(job: Job, gate_index: int) -> str:
         source.write_bytes(job.source())
         options = [f"--max-bond={job.max_bond}", f"--until={gate_index}", f"--out={out}"]
         options += [f"--every-layers={job.every_layers}"] * (job.every_layers is not None)
+        options += [f"--threshold={job.threshold}"] * bool(job.threshold)
         options += [f"--seed={job.seed}"] * job.is_trajectory
         subprocess.run([*BONDCHAIN, "reference", source, *options], check=True, capture_output=True)
         return str(json.loads(out.read_text())["state_digest"])

@@ -38,7 +38,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     last_block_layer: float = 0.0  # One more than the layer of the last of them.
     single_precision_gates: float = 0.0
     single_precision_misses: float = 0.0  # Vain tries. The kernel tries less often after them.
-    blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
+    blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see precision.py.
     # Gates up to release 0.3 could be *warm*: they started from the old basis, which left `schmidt` rough.
     warm_gates: float = 0.0  # How many were. No gate adds to this any more.
     warm_caution: float = 0.0  # Unused. Stored shards have it.

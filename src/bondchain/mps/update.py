@@ -19,15 +19,6 @@ ones. *Compensated* truncation scales each row of the new left site back to the 
 pair, so the cut changes no weight of bond a. That turns the state a little further from the uncut one, and
 the share that the gate reports as discarded is the whole loss of fidelity. The new bond keeps the values of
 the SVD, which are then off by about that share, as after any cut on a neighbouring bond (docs/method.md).
-
-Where the cap discards far more than single precision blurs, the kernel computes in that, at twice the speed,
-and the two new sites hold no more. `may_suit_single` is its guess, and `stands_in_single` its check.
-Rounding can repeat itself from gate to gate, and an observable feels it in first order, while it may feel
-truncation only in second. So the *amplitudes* that a bond's gates blur are added up, and their sum must stay
-far below the *weight* that the bond has discarded.
-
-A threshold hides single precision on any bond whose last state must weigh 3e-10. Its rounding then *drifts*
-all the same, so the sum of a bond's blurs is limited, and is spent on its last gates (`may_drift`).
 """
 
 from typing import NamedTuple
@@ -36,15 +27,9 @@ import numpy as np
 from scipy.sparse import bmat, csr_array
 from scipy.sparse.csgraph import connected_components
 
-from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND
-from bondchain.mps.site import Site
+from bondchain.mps.gate import THRESHOLD_BOND
 from bondchain.mps.tensor import Array
 
-DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
-HIDING_WEIGHT = 3e-10  # With less, small Trotter steps had up to 16 times the error in single precision.
-HIDDEN_SINGLE_FROM = 16  # Narrower blocks fill too few registers to gain.
-SINGLE_BLUR = 5e-7  # See `single_blur`.
-LATER_BLUR = 1.2  # A bond keeps so many times a gate's blur for each later one, as it may double.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
 LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
 
@@ -111,56 +96,3 @@ def components(pair: Array) -> list[tuple[Array, Array]]:
     of_rows, of_columns = np.split(labels, [len(pair)])
     parts = [(np.flatnonzero(of_rows == each), np.flatnonzero(of_columns == each)) for each in range(count)]
     return [(rows, columns) for rows, columns in parts if len(rows) and len(columns)]
-
-
-def effective_rank(matrix: Array) -> float:
-    """Into how many a gate turns each Schmidt value: from 1 to 4."""
-    values = np.linalg.svd(matrix.reshape(2, 2, 2, 2).swapaxes(1, 2).reshape(4, 4), compute_uv=False)
-    return float(16 / np.sum(values**4))
-
-
-def single_blur(bond: int) -> float:
-    """The amplitude by which one gate in single precision may move the state."""
-    return float(SINGLE_BLUR * bond**0.25)
-
-
-def to_discard_for_single(right: Site, max_bond: int) -> float:
-    """How much more the site's left bond must discard to hide one more gate in single precision."""
-    return DISCARDED_PER_BLUR * (right.blurred + single_blur(max_bond)) - right.discarded
-
-
-def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, max_bond: int) -> bool:
-    """Whether a gate is tried in single precision. `right` is its right site, which knows the middle bond."""
-    weights = right.schmidt**2
-    can_overflow = 2 * min(outer_bonds) > max_bond
-    fills_registers = right.tensor.data.size >= 2 * 32 * len(weights)
-    has_failed_often = (right.single_precision_misses - 1) * 32 > right.earlier_gates + right.clock
-    has_overflowed = np.sum(weights > 2e-7) >= max_bond and to_discard_for_single(right, max_bond) <= 0
-
-    rank = effective_rank(matrix)  # A swap across a full bond mostly moves entanglement.
-    growth = 2 if rank > 3.999 and len(weights) >= max_bond else rank
-    will_overflow = np.sum(weights > 2e-4 / max_bond) * growth > 1.1 * max_bond
-    is_worth_trying = can_overflow and fills_registers and not has_failed_often
-    return bool(is_worth_trying and (has_overflowed or will_overflow))
-
-
-def may_drift(outer_bonds: tuple[int, int], right: Site, threshold: float, later_gates: int) -> bool:
-    """Whether a gate is tried in single precision for its threshold, if its bond has so many gates after it.
-
-    It stands if its new bond is at least half of what hides single precision, and if it passes the kernel's
-    checks of its vectors, of their weights and of what it has really lost.
-    """
-    bond = len(right.schmidt)
-    is_hidden = threshold * (bond / THRESHOLD_BOND) ** 2 >= HIDING_WEIGHT
-    fills_registers = right.tensor.data.size >= 2 * HIDDEN_SINGLE_FROM * bond
-    blur = single_blur(max(bond, *outer_bonds))
-    return (
-        is_hidden and fills_registers and right.blurred + blur * (1 + LATER_BLUR * later_gates) <= MOST_DRIFT
-    )
-
-
-def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
-    """If not, or if the kernel's checks of its vectors fail, the gate is done again in double precision."""
-    is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-7
-    discards_enough = found.discarded >= to_discard_for_single(right, max_bond)
-    return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)

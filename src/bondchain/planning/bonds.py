@@ -25,7 +25,7 @@ from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import MOST_DRIFT, Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
-from bondchain.mps.update import HIDDEN_SINGLE_FROM, HIDING_WEIGHT, LATER_BLUR, SINGLE_BLUR
+from bondchain.mps.precision import HIDDEN_SINGLE_FROM, HIDING_WEIGHT, LATER_BLUR, SINGLE_BLUR
 from bondchain.planning.trials import CapTrial
 from bondchain.planning.undoing import StandingGates, dimensions_by_standing, standing_gates
 from bondchain.protocol.placement.outlook import (
@@ -43,7 +43,7 @@ USUAL_SLOPE, LEAST_SLOPE = 0.4, 0.15  # The first serves until two caps can be c
 # So its slope is lowered, by this much for all the weight that it has lost.
 FLATTENING = 2
 LEAST_WEIGHT, MOST_WEIGHT = 1e-30, 0.5  # Less is rounding, and more says nothing of the tail.
-# The kernel goes in single precision from this discarded weight and this size of sector on: see update.py.
+# The kernel goes in single precision from this discarded weight and this size of sector on (precision.py).
 SINGLE_FROM_WEIGHT, SINGLE_FROM_SECTOR = 4e-6, 32
 TAIL_SHARE = 0.1  # A threshold discards as much as this share of a bond's states would weigh at its level.
 

@@ -16,7 +16,8 @@ from bondchain.mps import gate
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.site import read_sites, write_sites, zero_site
-from bondchain.mps.update import may_suit_single, single_blur, stands_in_single, update
+from bondchain.mps.precision import may_suit_single, single_blur, stands_in_single
+from bondchain.mps.update import update
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state, save_state
@@ -75,7 +76,7 @@ def test_every_gate_of_a_circuit_follows_the_rule(gates, first_bits, cap):
     for _, bond, matrix in gates:
         left, right = sites[bond : bond + 2]
         is_tried = may_suit_single((len(left.schmidt), right.tensor.shape[2]), right, matrix, cap)
-        stands = is_tried and stands_in_single(by_the_rule(left, right, matrix, cap), right, cap)
+        stands = is_tried and stands_in_single(*by_the_rule(left, right, matrix, cap)[2:], right, cap)
         matrix = rounded_to_stand(left, right, matrix, cap) if stands else matrix
         apply = (
             assert_as_good_as_double if stands else lambda *gate: apply_gate(*gate[:3], 0, Truncation(cap))

@@ -2,7 +2,7 @@
  *
  * A gate's precision is chosen here. Where a cap or a threshold discards much, rounding to 24 bits adds nothing
  * that matters, and a register holds twice as many numbers. These rules only guess. The gate then checks
- * what it really discards and keeps (choose_kept), and its vectors. See update.py. */
+ * what it really discards and keeps (choose_kept), and its vectors. See precision.py. */
 #include "gate.c"
 #include "reweighting.c"
 
