@@ -60,7 +60,7 @@ CASES = {
     "wide/hubbard-8192": Case("hubbard", 40, 6, 8192, options="--memory 32G"),
     "wide/hubbard-16384": Case("hubbard", 36, 6, 16384, options="--memory 32G"),
     # Small Trotter steps.
-    "steps/64": Case("steps", 256, 2000, 64),
+    "steps/64": both_precisions("steps", 256, 2000, 64),
     "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long.
     "steps/1024": Case("wide_steps", 44, 44, 1024, tolerance=1e-4),
     "steps/z2": Case("steps_z2", 256, 4002, 64),

@@ -18,8 +18,14 @@ SPOT_WIDTH, SPOT_CONTRAST = (
 
 
 class Circuit(NamedTuple):
+    qubits: int
     qasm: str
     exact_values: Callable[[], dict[str, float]]
+
+    @property
+    def names(self) -> list[str]:
+        pairs = (f"{letter}{left} {letter}{left + 1}" for left in range(self.qubits - 1) for letter in "XZ")
+        return [*(f"Z{qubit}" for qubit in range(self.qubits)), *pairs]
 
 
 def free(kind: str, qubits: int, step_count: int, seed: int) -> Circuit:
@@ -30,7 +36,7 @@ def free(kind: str, qubits: int, step_count: int, seed: int) -> Circuit:
     quench = Quench(kind, qubits, None, 0, seed)
     steps = [quench.step(1) for _ in range(step_count)]
     quench = quench.with_steps([list(map(weakened, each)) for each in steps] if kind == "hot_spot" else steps)
-    return Circuit(quench.qasm(), quench.exact_values)
+    return Circuit(qubits, quench.qasm(), quench.exact_values)
 
 
 def interacting(step: Callable[..., Iterator[str]], start_bits: str, step_count: int, seed: int) -> Circuit:
@@ -41,7 +47,7 @@ def interacting(step: Callable[..., Iterator[str]], start_bits: str, step_count:
     lines += [f"x q[{qubit}];" for qubit, bit in enumerate(start_bits) if bit == "1"]
     lines += [*step(len(start_bits), lambda angle: angle * rng.uniform(0.85, 1.15))] * step_count
     qasm = "\n".join([*lines, ""])
-    return Circuit(qasm, partial(_by_state_vector, qasm))
+    return Circuit(len(start_bits), qasm, partial(_by_state_vector, qasm))
 
 
 def _bricks(qubits: int) -> list[str]:

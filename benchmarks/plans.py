@@ -120,6 +120,7 @@ JOBS: dict[str, dict[str, tuple[Files, str]]] = {
         "small-steps": (new("steps_z2", 60, 3200), "--max-bond 4096 --cutoff 1e-12"),
         "capped-steps": (new("steps_u1", 160, 3000), "--max-bond 96"),
         "exact-quench": (new("hopping", 50, 32), "--max-bond 65536"),
+        "threshold": (new("hopping", 60, 44), "--threshold 1e-8"),
         "two-charges": (quench("hubbard", 52, 8192, 10, 7), "--max-bond 8192"),
         "dense": (quench("strong", 34, 900, 6, 7), "--max-bond 900"),
         "torus-series": (lattice(lattices.grid(5, 6, wraps=True), 6), "--max-bond 600 --at-barriers"),

@@ -46,6 +46,7 @@ Release 0.3 added these:
 | [mixed-precision.md](gate/mixed-precision.md) | Only the light rows, and the light corner of the eigenproblem, in single precision |
 | [compensated-truncation.md](gate/compensated-truncation.md) | Give each state back the weight that a cut took from it, but not by default |
 | [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [gone](gate/no-warm-gates.md) |
+| [threshold.md](gate/threshold.md) | A threshold on states, the single precision that it hides, its ladders, and planning for bonds that are not known |
 | [no-warm-gates.md](gate/no-warm-gates.md) | Why warm gates were deleted, and what is left for the states that had them |
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |

@@ -49,6 +49,20 @@ def test_each_quench_fills_its_bond_and_agrees_with_its_exact_answer(kind):
     assert large_bonds.main([kind, "--size", "tiny", "--", "--threads", "1"])
 
 
+def test_a_threshold_is_timed_against_a_cap_with_the_same_error():
+    command = [
+        sys.executable,
+        "-m",
+        "benchmarks.threshold",
+        "--quick",
+        "--seed=1",
+        "--only",
+        "hubbard",
+        "ising",
+    ]
+    assert "| ising | Z2 |" in subprocess.check_output(command, cwd=TOP, text=True)
+
+
 def test_the_cases_of_lending_fill_their_bonds_and_agree_with_their_exact_answers():
     command = [sys.executable, "-m", "benchmarks.lending", "short_chain", "hot_region", "--size", "tiny"]
     subprocess.run(command, cwd=TOP, check=True)

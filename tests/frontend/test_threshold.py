@@ -199,6 +199,16 @@ def test_a_list_with_error_bars_is_not_refused_for_bonds_that_it_will_never_have
     assert result[1].estimated_errors.item() < 1e-3
 
 
+def test_a_plan_goes_by_the_bonds_that_the_threshold_leaves():
+    circuit = joined(steps("none", 8, np.random.default_rng(3)))
+    plan, result = (
+        bondchain.plan(circuit, threshold=1e-2),
+        bondchain.run(circuit, threshold=1e-2, progress=False),
+    )
+    assert plan.cap_binds_at_layer is None and not plan.warnings
+    assert max(result.bond_dimensions) <= plan.largest_bond < 128
+
+
 def test_folders_keys_and_reports_tell_thresholds_apart(tmp_path):
     path = tmp_path / "quench.qasm"
     qasm2.dump(joined(steps("U(1)", 5, np.random.default_rng(0))), path)

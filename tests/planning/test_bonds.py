@@ -2,6 +2,7 @@
 
 import io
 import math
+from functools import partial
 
 import numpy as np
 import pytest
@@ -18,8 +19,8 @@ from bondchain.reference.loop import run_reference
 
 
 class Bench:
-    def __init__(self, folder, name, qubits, layers, cutoff=1e-14):
-        self.cutoff = cutoff
+    def __init__(self, folder, name, qubits, layers, cutoff=1e-14, threshold=0.0):
+        self.at_cap = partial(Truncation, cutoff=cutoff, threshold=threshold)
         job = make_job(workloads.write(folder / "circuit.qasm", name, qubits, layers), 1024, [])
         self.program = Program(io.BytesIO(compile_job(job, folder / "program").path.read_bytes()))
         self.bands, self.start = Bands.of(self.program, cutoff), list(map(zero_site, range(qubits)))
@@ -27,12 +28,12 @@ class Bench:
     def trial(self, cap, band_count=None, threads=1):
         layers = self.bands.layers[: band_count and band_count + 1]
         cores = TimedCores(threads, math.inf)
-        return run_trial(self.program, Truncation(cap, self.cutoff), self.start, layers, cores, math.inf)
+        return run_trial(self.program, self.at_cap(cap), self.start, layers, cores, math.inf)
 
     def outlook(self, trials, cap):
-        return Extrapolation(
-            self.bands, trials, at_the_start(self.start), Truncation(cap, self.cutoff)
-        ).outlook(Truncation(cap))
+        return Extrapolation(self.bands, trials, at_the_start(self.start), self.at_cap(cap)).outlook(
+            self.at_cap(cap)
+        )
 
 
 @pytest.mark.parametrize(
@@ -46,6 +47,22 @@ def test_work_and_size_are_foreseen_from_far_smaller_caps(name, qubits, layers, 
     assert real.dimensions.max() >= 128
     assert 1 / 1.6 < foreseen.work_s / real.work_s < 1.6
     assert 1 / 1.5 < foreseen.state_bytes / real.state_bytes < 1.5
+
+
+@pytest.mark.parametrize(
+    ("name", "qubits", "layers", "threshold"),
+    [("lab", 30, 16, 1e-4), ("hopping", 40, 24, 1e-7), ("hubbard", 24, 5, 1e-6), ("parity", 30, 30, 1e-6)],
+)
+def test_so_are_they_under_a_threshold_with_a_cap_that_is_a_mere_limit(
+    name, qubits, layers, threshold, tmp_path
+):
+    bench = Bench(tmp_path, name, qubits, layers, threshold=threshold)
+    foreseen = bench.outlook([bench.trial(32), bench.trial(64)], 2**20)
+    real = bench.trial(2**20).outlook(bench.bands.gates)
+    print(real.dimensions.max(), foreseen.work_s / real.work_s, foreseen.state_bytes / real.state_bytes)
+    assert real.dimensions.max() >= 128
+    assert 1 / 2 < foreseen.work_s / real.work_s < 2
+    assert 1 / 2 < foreseen.state_bytes / real.state_bytes < 2
 
 
 def test_hot_spots_are_seen_to_cool_though_no_trial_can_undo_them(tmp_path):

@@ -45,7 +45,7 @@ FLATTENING = 2
 LEAST_WEIGHT, MOST_WEIGHT = 1e-30, 0.5  # Less is rounding, and more says nothing of the tail.
 # The kernel goes in single precision from this discarded weight and this size of sector on (precision.py).
 SINGLE_FROM_WEIGHT, SINGLE_FROM_SECTOR = 4e-6, 32
-TAIL_SHARE = 0.1  # A threshold discards as much as this share of a bond's states would weigh at its level.
+TAIL_SHARE = 0.2  # A threshold discards as much as this share of a bond's states would weigh at its level.
 
 
 class Bands(NamedTuple):

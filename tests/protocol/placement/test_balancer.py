@@ -73,6 +73,15 @@ def test_an_even_load_is_cut_evenly_and_noise_moves_nothing() -> None:
     assert len(driver.reasons) == 1
 
 
+def test_the_first_cuts_under_a_threshold_do_not_crowd_where_a_huge_cap_would_be_filled() -> None:
+    program, start = brickwork(64, 400), chain(64, 1, layer=0)
+    truncations = Truncation(2**20), Truncation(2**20, threshold=1e-9), Truncation(256)
+    at_huge_cap, under_threshold, at_usual_cap = (
+        Balancer(program, each, True).propose(0.0, start, crew(8), None).layout for each in truncations
+    )
+    assert under_threshold == at_usual_cap != at_huge_cap
+
+
 def test_the_cuts_follow_a_hot_spot() -> None:
     driver = Driver(brickwork(376, 400), crew(8))
     driver.run(chain(376, 64))

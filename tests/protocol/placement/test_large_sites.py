@@ -49,6 +49,15 @@ def test_a_waiting_run_is_estimated_by_its_blocks():
     assert dense.work_left_s > 150 * blocks.work_left_s
 
 
+def test_a_waiting_run_under_a_threshold_claims_nothing_for_a_cap_that_is_a_mere_limit():
+    def claim_of(truncation):
+        spec = Spec("ada", "key", "name", Inputs("a-1.program", "b-1.request", truncation), 60, 900)
+        return estimate_claim(Run("r1", spec, 0.0), Saved())
+
+    assert claim_of(Truncation(2**20, threshold=1e-9)) == claim_of(Truncation(256))
+    assert claim_of(Truncation(256)).is_short and not claim_of(Truncation(2**20)).is_short
+
+
 def test_a_large_state_is_planned_at_twice_its_size_and_a_small_one_at_what_its_readings_keep():
     footprint = Footprint(of_small_sites=5.0)
     assert footprint.mean(chain_at(1024)) == 5

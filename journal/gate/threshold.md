@@ -1,0 +1,1 @@
+# A threshold on states
