@@ -6,7 +6,7 @@ neither that it has a file, nor that it lacks one: silence is never taken for lo
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from itertools import combinations, islice, permutations
 from typing import NamedTuple
 
@@ -15,11 +15,15 @@ from msgspec import Struct, field
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import (
+    FORMATTED,
     FRESH,
+    LASTING_MARKS,
     MARKS,
     PARTIAL,
     Listing,
     folder_of,
+    is_formatted,
+    is_sound,
     run_of,
     sharing_key,
     store_mark_folder,
@@ -28,7 +32,6 @@ from bondchain.protocol.messages import Identity, Inventory, ProgressNote, Seque
 from bondchain.protocol.names import job_number
 from bondchain.schemas.guest_names import name_and_groups
 
-MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
 MANY_PLACES = 4  # Such a file is a program on its way to all machines, and each that lacks it asks for it.
 
 
@@ -51,6 +54,7 @@ class KnownMachine(Struct):
     doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
+    to_take_back: set[str] = set()  # The jobs in its trash that the ledger has. Its list waits for them.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     is_leaving: bool = False  # See leader/departures.py, for this and the next four.
     may_leave: bool = False
@@ -72,9 +76,11 @@ class KnownMachine(Struct):
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
-    noted_mark: str = ""  # Of the folder that the machine itself remembers, which may be another.
     noted_progress: ProgressNote | None = None  # See progress_notes.py.
     is_foreign: bool = False
+    is_formatted: bool = False
+    has_format_mark: bool = False  # A sound one. A formatted folder of an earlier release has none yet.
+    has_been_blank: bool = False  # It has listed an unformatted folder that no upgrade may format.
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
     stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
@@ -99,6 +105,7 @@ class Machines(dict[str, KnownMachine]):
         self._clock, self._declared = clock, declared
         self.copy_count = self._configured_copy_count = copy_count
         self.store_id = ""
+        self.kept_runs: Container[str] = ()  # Those of the ledger.
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
         # See leader/departures.py, for these two. The first has new holders, by run and file.
@@ -284,6 +291,11 @@ class Machines(dict[str, KnownMachine]):
         if inventory.serial <= machine.inventory_serial:
             return
         assert machine.keeper is not None, "only a file keeper's inventory is taken"
+        for job, is_in_trash in () if machine.guest else inventory.trashed.items():
+            if is_in_trash and job in self.kept_runs:
+                machine.to_take_back.add(job)
+            else:
+                machine.to_take_back.discard(job)
         for name in inventory.added:
             if name not in machine.files and job_number(run_of(name)):
                 machine.arrival_count += 1
@@ -308,15 +320,18 @@ class Machines(dict[str, KnownMachine]):
         machine.fresh_marks = frozenset(name for name in whole if name.startswith(FRESH))
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
-        marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
-        machine.marks, machine.noted_mark = marks, "" if machine.guest else inventory.noted_mark
+        marks = frozenset(name for name in whole if name.startswith(LASTING_MARKS))
+        machine.marks = marks
         machine.noted_progress = inventory.noted_progress
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
+        machine.has_format_mark = FORMATTED in map(folder_of, filter(is_sound, whole))
+        machine.is_formatted = is_formatted(whole)
         machine.is_listed = inventory.is_readable and not machine.is_foreign
-        machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
+        machine.inventory_serial = inventory.serial
+        machine.is_complete = inventory.is_complete and not machine.to_take_back
         if before != (machine.marks, machine.fresh_mark, machine.fresh_marks, machine.is_listed):
             self._in_doubt = None
         machine.drain_id = "" if machine.guest else inventory.drain_id
@@ -328,6 +343,7 @@ class Machines(dict[str, KnownMachine]):
                 self._forget_lister(key, machine.keeper.machine)
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
+        machine.to_take_back = set()
         self._in_doubt = None
         self.files_version += 1
 

@@ -9,7 +9,16 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
+from bondchain.protocol.cluster.discards import with_cost_of_gone
+from bondchain.protocol.cluster.disks import (
+    count_apart,
+    unformatted_machines,
+    warning_of_unformatted,
+    why_counted_as_one,
+    why_foreign,
+    why_standing_in,
+    why_unformatted,
+)
 from bondchain.protocol.cluster.losses import is_believed_to_have, missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
@@ -82,7 +91,7 @@ def job_status(
     if not stale:
         main = replace(main, needs=need_of(job, runs[0], (ledger.saved[run.id] for run in runs), roster))
     if isinstance(job, Run):
-        return main
+        return with_cost_of_gone(main, ledger, name, roster)
     if job.spec.outline:
         furthest = Counter[tuple[int | None, int | None]]()  # The rungs of a circuit count only once.
         for run in runs:
@@ -110,7 +119,7 @@ def job_status(
     warnings = [each.warnings for each in unfinished]
     if detail and job.phase != "cancelled":  # The job still needs what its finished runs have saved.
         warnings += [_warnings_of_files(run, ledger.saved[run.id], roster) for run in runs]
-    return replace(
+    whole = replace(
         main,
         run=short_id(name),
         id=name,
@@ -134,6 +143,7 @@ def job_status(
         ladder=ladder,
         climb=job.decision.climb,
     )
+    return with_cost_of_gone(whole, ledger, name, roster)
 
 
 def first_start(runs: Iterable[Run]) -> float | None:
@@ -422,7 +432,8 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 pace_of(node.report.timings),
             )
         )
-    disk_errors = roster.backoff.details(Why.READ_HANGS)
+    disk_errors = {name: why_unformatted(roster.machines[name]) for name in unformatted_machines(roster)}
+    disk_errors |= roster.backoff.details(Why.READ_HANGS)
     disk_errors |= roster.backoff.details(Why.HUNG_DISK) | roster.backoff.details(Why.DISK_FAILED)
     foreign = (name for name, machine in roster.machines.items() if machine.is_foreign)
     disk_errors |= dict.fromkeys(foreign, "its data folder belongs to another store")
@@ -471,6 +482,7 @@ def _warnings_of_files(run: Run, saved: Saved, roster: Roster) -> tuple[str, ...
             roster.strays.warning(),
             why_foreign(roster),
             why_standing_in(roster),
+            warning_of_unformatted(roster),
             why_counted_as_one(roster),
         ],
     )
