@@ -48,8 +48,8 @@ def on_gate(_, sites):
     bonds.append(max(len(site.schmidt) for site in sites))
 
 result, _ = run_reference(Program(open(program, "rb")), job.truncation, job.request, on_gate=on_gate)
-timing = result.timing
-json.dump([result.observables, timing.kernel_cpu_s, timing.critical_path_s, max(sizes), max(bonds)], sys.stdout)
+costs = result.timing.kernel_cpu_s, result.timing.critical_path_s, max(sizes), max(bonds)
+json.dump([result.observables, *costs], sys.stdout)
 """
 
 

@@ -96,7 +96,7 @@ def test_the_kernel_chooses_single_precision_by_the_rule(bond, threshold, later_
 @pytest.mark.parametrize("angle", 10.0 ** np.arange(-7, -1.9, 0.5))
 @pytest.mark.parametrize("seed", range(3))
 def test_single_precision_neither_hides_nor_drops_a_light_state_beside_a_heavy_one(seed, angle):
-    """Two qubits are on their own, in the middle of a wide bond with one heavy state. A weak gate joins them."""
+    """A weak gate joins two lone qubits, in the middle of a wide bond that has one heavy state."""
     rng = np.random.default_rng(seed)
     weights = np.append(1, np.full(31, 1e-5))
     middle = np.einsum("ab,s,t->astb", np.diag(weights**0.5), noise(rng, 2), noise(rng, 2)).ravel()
@@ -129,7 +129,7 @@ def test_bits_depend_on_no_lender_thread_or_manner_of_memory(kind, threshold, pr
 
 @pytest.fixture(scope="module")
 def still_state():
-    """A scrambled state, and 400 layers that do nothing to it. Rounding then repeats itself from gate to gate."""
+    """A scrambled state, and 400 layers that do nothing. Rounding then repeats itself from gate to gate."""
     scrambling = brickwork(12, 10, 0)
     idle = [(layer, bond, np.eye(4)) for layer in range(10, 410) for bond in range(layer % 2, 11, 2)]
     return program_of(12, scrambling + idle)

@@ -69,7 +69,7 @@ def run(
         circuit: A Qiskit circuit, or the path of an OpenQASM 2, OpenQASM 3 or QPY file. A list of them
             is one job, whose result has one for each: see `Result.members`.
         max_bond: The bond cap. Several make a ladder, which gives error bars: see `Result.ladder`.
-            With a `tolerance` it is only a limit, and 1,024 by default. With a `threshold` there need be none.
+            With a `tolerance` it is only a limit, and 1,024 by default. A `threshold` needs none.
         observables: A string such as "X10 Y11" or "0.5 Z0 Z1 - X3", a `Pauli` or a `SparsePauliOp`; a list
             of them; or a dictionary that names them. By default, Z on every qubit.
         parameters: Values for a parametrised circuit: a row for each point, in the order of

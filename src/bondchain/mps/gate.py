@@ -26,7 +26,7 @@ from bondchain.system.claims import granted_bytes
 
 SitePair = tuple[Site, Site]
 
-# With "auto", a gate goes in single precision where a cap or a threshold hides its rounding: see precision.py.
+# With "auto", a gate goes in single precision where a cap or a threshold hides that: see precision.py.
 # "mixed" is another name for that, which stored jobs may hold.
 PRECISIONS = ("auto", "double", "mixed")
 # With "compensated", the states that lose weight to a cut get it back: see update.py.

@@ -23,9 +23,9 @@ import numpy as np
 from bondchain.mps.cost import SINGLE_PRECISION_COST, T
 from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import MOST_DRIFT, Truncation
+from bondchain.mps.precision import HIDDEN_SINGLE_FROM, HIDING_WEIGHT, LATER_BLUR, SINGLE_BLUR
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
-from bondchain.mps.precision import HIDDEN_SINGLE_FROM, HIDING_WEIGHT, LATER_BLUR, SINGLE_BLUR
 from bondchain.planning.trials import CapTrial
 from bondchain.planning.undoing import StandingGates, dimensions_by_standing, standing_gates
 from bondchain.protocol.placement.outlook import (

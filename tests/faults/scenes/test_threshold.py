@@ -1,4 +1,4 @@
-"""A run under a threshold keeps its bits, and its choice of precision, while its sites move and its nodes die."""
+"""A run under a threshold keeps its bits and its choices of precision while sites move and nodes die."""
 
 from pathlib import Path
 

@@ -15,8 +15,8 @@ from bondchain.errors import BadInput
 from bondchain.mps import gate
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
-from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.precision import may_suit_single, single_blur, stands_in_single
+from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.update import update
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference

@@ -51,7 +51,7 @@ def test_a_waiting_run_is_estimated_by_its_blocks():
 
 def test_a_waiting_run_under_a_threshold_claims_nothing_for_a_cap_that_is_a_mere_limit():
     def claim_of(truncation):
-        spec = Spec("ada", "key", "name", Inputs("a-1.program", "b-1.request", truncation), 60, 900)
+        spec = Spec("ada", "key", "name", Inputs("a-1.program", "b-1.request", truncation), 60, 600)
         return estimate_claim(Run("r1", spec, 0.0), Saved())
 
     assert claim_of(Truncation(2**20, threshold=1e-9)) == claim_of(Truncation(256))
