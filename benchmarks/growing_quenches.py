@@ -95,15 +95,15 @@ class Family(NamedTuple):
 
 
 FAMILIES = {
-    "hubbard": Family("U(1) x U(1)", partial(free, "hubbard", 64), 13, 3000, 1e-9),
-    "hot_spot": Family("U(1)", partial(free, "hot_spot", 120), 14, 3000, 1e-9),
-    "grid": Family("U(1)", partial(free, "grid", 36), 11, 1100, 1e-8),
-    "ising": Family("Z2", partial(free, "ising", 48), 34, 1000, 1e-8),
-    "strong": Family("none", partial(free, "strong", 40), 18, 1000, 1e-8),
+    "hubbard": Family("U(1) x U(1)", partial(free, "hubbard", 64), 9, 3000, 1e-8),
+    "hot_spot": Family("U(1)", partial(free, "hot_spot", 120), 11, 2000, 1e-8),
+    "grid": Family("U(1)", partial(free, "grid", 36), 9, 1100, 1e-8),
+    "ising": Family("Z2", partial(free, "ising", 40), 30, 1000, 1e-8),
+    "strong": Family("none", partial(free, "strong", 32), 19, 1000, 1e-8),
     "xxz": Family("U(1)", partial(interacting, _xxz, "01" * 12), 24, 1000, 1e-8),
     "square": Family("Z2", partial(interacting, _square, "0" * 24), 12, 1000, 1e-8),
-    "kicked": Family("none", partial(interacting, partial(_ising, 1.0, 1.3, 0.7), "0" * 24), 17, 1000, 1e-8),
+    "kicked": Family("none", partial(interacting, partial(_ising, 1.0, 1.3, 0.7), "0" * 24), 15, 1000, 1e-8),
     "tilted": Family(
-        "none", partial(interacting, partial(_ising, 0.4, 0.56, 0.36), "0011" * 6), 42, 1000, 1e-8
+        "none", partial(interacting, partial(_ising, 0.4, 0.56, 0.36), "0011" * 6), 40, 1000, 1e-8
     ),
 }

@@ -26,7 +26,7 @@ from benchmarks.growing_quenches import FAMILIES
 
 MOST_ERROR = 0.02  # The caps leave about 1e-3.
 MOST_THRESHOLDS, STRIDE = 6, 3  # A third of the threshold leaves 0.6 of the error.
-QUICK_STEPS, QUICK_CAP, QUICK_THRESHOLD = 0.5, 1 / 32, 1e3  # These multiply a family's own.
+QUICK_STEPS, QUICK_CAP, QUICK_THRESHOLD = 0.5, 1 / 25, 1e2  # These multiply a family's own.
 
 # This uses nothing that release 0.3 lacks, unless it is given a threshold.
 ONE_RUN = """
@@ -97,8 +97,9 @@ def compare(name: str, options: argparse.Namespace, cores: Semaphore) -> tuple[R
         runs = list(pool.map(run_at, [threshold * STRIDE**0.5, threshold / STRIDE**0.5]))
         error = capped.result().error
         while len(runs) < MOST_THRESHOLDS and len({each.error < error for each in runs}) == 1:
-            is_too_fine = runs[0].error < error
-            runs.append(run_at(max(runs).setting * STRIDE if is_too_fine else min(runs).setting / STRIDE))
+            nearest = min(runs, key=lambda run: abs(np.log(run.error / error)))  # The error goes as its root.
+            beyond = STRIDE ** (0.5 if nearest.error < error else -0.5)
+            runs.append(run_at(nearest.setting * (error / nearest.error) ** 2 * beyond))
     return capped.result(), at_error(runs, error)
 
 
