@@ -1259,6 +1259,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | Nine tests of mount points in `test_draining.py`, and `say_that_the_disk_is_new` in `test_renamed_machines.py` | The operator's word is `format`, where it was `machine serve`, and the refusal must name that command. The expected failure must pass. A folder that has served for long must now stay out of the ledger, also after `machine serve`. The case of a note that cannot be written keeps only its lost notes | The same. The notes of folders and the day are gone | Not yet checked |
 | `test_a_damaged_mark_is_written_again_and_then_removed` | It counts six marks, for four | Each folder has a third, which is damaged too | Not yet checked |
 | `host_put_back` and its tests in `test_old_store_and_revocations.py`, and `bare_mount_points_vouch_for_an_old_store.py` | The scene always hides the stamp, and has two finished runs. Every call of the API must get 503 but the list and the status of one's own runs, where three calls had to. The late disk is one of three. The script became a test, also for machines that the store has never seen | The same. P61 names the exception | Not yet checked |
+| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain`, and the audit's lone machine of another release | The expected failure must pass. That machine's wiped disk is formatted when it returns | The same. A formatted disk is not taken for an unmounted one | Not yet checked |
 | Three tests in `tests/runtime/test_folder_note.py` | They are deleted | So is the note of a folder. `tests/simulation/files/test_formatting.py` holds what it was for | Not yet checked |
 
 ## The trash

@@ -569,12 +569,7 @@ def test_a_drained_machine_that_was_called_gone_does_not_serve_for_a_moment_when
         assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
 
 
-LOOKS_UNMOUNTED = pytest.mark.xfail(
-    reason="its files look like those of an unmounted disk", raises=Breach, strict=True
-)
-
-
-@pytest.mark.parametrize("is_in_the_trash", [True, pytest.param(False, marks=LOOKS_UNMOUNTED)])
+@pytest.mark.parametrize("is_in_the_trash", [True, False])
 def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain(is_in_the_trash):
     with story(machine_count=3) as told:
         cluster, holder = told.cluster, told.confirmed[0][0]
