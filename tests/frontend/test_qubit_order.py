@@ -159,7 +159,7 @@ def test_what_cannot_be_had_in_another_order_is_refused_with_the_fix(tmp_path):
     program, state, circuit = tmp_path / "program", tmp_path / "state", far_bell_pairs(3)
     program.write_bytes(compiled_bytes(circuit))
     run(circuit, save_state=state)
-    with pytest.raises(BadInput, match="save that with --keep-order"):
+    with pytest.raises(BadInput, match="save that with `keep_order`"):
         run(program, entropies=True)
     program.write_bytes(compiled_bytes(circuit, keep_order=True))
     with pytest.raises(BadInput, match="another order than the program starts with"):

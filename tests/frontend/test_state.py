@@ -149,12 +149,15 @@ def test_bad_tensors_are_refused_by_their_site(tensors, words):
 def test_other_mistakes_are_bad_input(tmp_path):
     from quimb.tensor import MPS_rand_state
     from tenpy.networks import mps, site
+    from tenpy.networks.purification_mps import PurificationMPS
 
     state, circuit = made("dense")[0], QuantumCircuit(8)
+    thermal = PurificationMPS.from_infiniteT([site.SpinHalfSite()] * 2, unit_cell_width=2)
     product = partial(mps.MPS.from_product_state, p_state=[0, 0], unit_cell_width=2)
     for mistake, words in [
         (lambda: State.from_tenpy(state.to_quimb()), "not a state of TeNPy's"),
         (lambda: State.from_tenpy(product([site.SpinSite(1)] * 2)), "site 0 is not one qubit"),
+        (lambda: State.from_tenpy(thermal), "purification of a mixed state"),
         (lambda: State.from_tenpy(product([site.SpinHalfSite()] * 2, bc="infinite")), "finite"),
         (lambda: State.from_quimb([ONE]), "not a state of quimb's"),
         (lambda: State.from_quimb(MPS_rand_state(4, 2, cyclic=True)), "legs of site 0"),

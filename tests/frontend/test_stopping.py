@@ -96,10 +96,17 @@ def test_on_a_cluster_it_is_accepted_while_somebody_waits(circuit, expected, tmp
             assert any(f"bondchain accept {run}" in line for line in waiter.stderr)
             assert "the error estimates meet the tolerance at cap" in bondchain("status", run).stdout
             bondchain("suspend", run, check=True)
-            bondchain("accept", run, check=True)
+            said = bondchain("accept", run, check=True).stderr
             waiter.stderr.read()
         assert compared(json.loads((tmp_path / "out").read_text())) == expected
-        bondchain("accept", run, check=True)  # A repeat does no harm.
+        assert f"ends at cap {expected['rungs'][-1]['max_bond']}," in said
+        assert bondchain("accept", run, check=True).stderr == said  # A repeat does no harm.
+
+        too_fine = *SETTINGS[:2], "--tolerance", 1e-11, *SETTINGS[4:]
+        unmet = bondchain("submit", circuit, *too_fine, check=True).stdout.strip()
+        said = bondchain("accept", unmet, check=True).stderr
+        assert f"run {unmet} goes on" in said and "--partial" in said
+        bondchain("cancel", unmet, check=True)
 
         plain = bondchain("submit", circuit, "--max-bond", 2, check=True).stdout.strip()
         assert "has no climb to end" in bondchain("accept", plain).stderr

@@ -47,6 +47,10 @@ def saved(tmp_path):
         ",\na,b\n0.2,-0.3\n0.8,9e-5\n",
         "a,b\n0.2,-0.3\n0.8,9e-5\n",
         '\ufeff# swept\n"b";"a"\n-0.3;0.2\n9e-5;0.8\n',
+        "B,A\n-0.3,0.2\n9e-5,0.8\n",
+        ",a,b\n0,0.2,-0.3\n1,0.8,9e-5\n",
+        "\tb\ta\n0\t-0.3\t0.2\n1\t9e-5\t0.8\n",
+        "\t0.2\t-0.3\n\t0.8\t9e-5\n",
         "b a\n-0.3 0.2\n9e-5 0.8\n",
         "#TODO\n#A,B\n####\n#RUN 3\n# N/A; see below\n0.2,-0.3 #first!\n#0.5,0.6\n#1E-3,2\n0.8,9e-5#OK\n",
         from_numpy(np.savetxt),
@@ -100,15 +104,19 @@ def test_a_spreadsheets_error_is_no_comment(saved, error, row):
         ("a,b\n,\n0.3,0.4\n", ":2: this row has only empty cells"),
         ('"",""\n0.3,0.4\n', ":1: this row has only empty cells"),
         ("0.1,0.2\n0.3,\n", ":2: this row has 1 cells"),
-        ("0.1\t0.2\n\t0.3\n", ":2: this row has 1 cells"),
+        ("0.1\t0.2\n\t0.3\n", ":2: column 1 is empty"),
         ("nan,NaN\n0.1,0.2\n", ":1: column 1 has 'nan'"),
         ("0.1,1e999\n", ":1: column 2 has '1e999'"),
         ("0.1,1_0\n", ":1: column 2 has '1_0'"),
         ('0.1,"0.2\n', ":1: cannot read it"),
-        ("NA,NA\n0.1,0.2\n", ":1: the heading names 'NA', but"),
-        ("a,a\n0.1,0.2\n", ":1: the heading names 'a', twice"),
+        ("NA,NA\n0.1,0.2\n", ":1: the heading has no column for 'a'"),
+        ("a,a\n0.1,0.2\n", ":1: the heading names 'a' twice"),
+        ("A,b,A\n0.1,0.2,0.3\n", ":1: the heading names 'a' twice"),
+        ("note,a,b\n0.1,0.2\n", ":2: this row has 2 cells"),
+        ("a b note\n0.1 7\n", ":2: this row has 2 cells"),
+        ("a,b,note\n0,1,0,2,x\n", ":2: this row has 5 cells"),
+        ("# B A\n0.1 0.2\n", ":1: this comment has the parameters in another order"),
         ("b\n0.1\n", ":1: the heading has no column for 'a'"),
-        (",a,b\n0,0.1,0.2\n", ":1: column 1 has no name"),
         ("a,b\n0.1,0.2\na,b\n0.3,0.4\n", ":3: column 1 has 'a'"),
         ("0,1\n0.0,0.2\n", ":1: this row may be a heading"),
         ("# b a\n0.1 0.2\n", ":1: this comment has the parameters in another order"),
@@ -128,6 +136,8 @@ def test_a_doubtful_table_is_refused(saved, content, words):
     [
         "C(0,1) = Z0 Z1\n-X1",
         "\ufeffC(0,1) = Z0 Z1\r\n\r\n-X1\r\n",
+        "C(0,1) = Z0 Z1  # neighbours, at J = 1\n-X1# the field\n",
+        '"C(0,1) = Z0 Z1",# quoted\n-X1\t# and #2\n',
         '"C(0,1) = Z0 Z1",,\n,,\n-X1,,\n',
         '# wanted\n#Z0\n#Z0 Z1\n"# a, b"\n  C(0,1) = Z0 Z1\t\n""\n"-X1";\n',
     ],
@@ -228,13 +238,15 @@ class Frame:
         return np.array(VALUES)
 
 
-@pytest.mark.parametrize(("frame", "order"), [(Frame("b", "a"), [1, 0]), (Frame(0, 1), [0, 1])])
+@pytest.mark.parametrize(
+    ("frame", "order"), [(Frame("b", "a"), [1, 0]), (Frame("B", "A"), [1, 0]), (Frame(0, 1), [0, 1])]
+)
 def test_a_data_frame_is_read_by_its_names_if_they_are_the_parameters(frame, order):
     result = bondchain.run(swept(), 2, parameters=frame, progress=False)
     np.testing.assert_allclose(result.values, np.cos(VALUES)[:, order])
 
 
-@pytest.mark.parametrize("frame", [Frame("b", "A"), Frame("b", "b"), Frame("Unnamed: 0", "a")])
+@pytest.mark.parametrize("frame", [Frame("b", "c"), Frame("b", "b"), Frame("Unnamed: 0", "a")])
 def test_a_data_frame_is_not_read_by_its_order_against_a_name(frame):
     with pytest.raises(BadInput, match="not in that parameter's place"):
         bondchain.run(swept(), 2, parameters=frame, progress=False)
@@ -279,3 +291,24 @@ def test_a_single_named_tuple_is_one_point():
 def test_a_named_tuple_may_hold_columns():
     result = bondchain.run(swept(), 2, parameters=Backward(a=[1.0, 2.0], b=[0.0, 0.5]), progress=False)
     np.testing.assert_allclose(result.values, np.cos([[1.0, 0.0], [2.0, 0.5]]))
+
+
+def test_columns_that_name_no_parameter_are_passed_over_and_listed(saved):
+    path, told = saved('run;b;note;a;more\nfirst;-0.3;"x; y";0.2;\nsecond;9e-5;;0.8;7\n'), []
+    assert read_parameters(path, lambda: ["a", "b"], told.append).tolist() == VALUES
+    assert len(told) == 1 and told[0].endswith("passed over: run, note, more.")
+
+
+def test_letter_case_counts_where_it_tells_parameters_or_columns_apart(saved):
+    assert read_parameters(saved("a,A\n1,2\n"), lambda: ["A", "a"]).tolist() == [[2, 1]]
+    assert read_parameters(saved("A,a\n1,2\n"), lambda: ["a"], print).tolist() == [[2]]
+    with pytest.raises(BadInput, match="no column for 'A'"):
+        read_parameters(saved("a,b\n1,2\n"), lambda: ["A", "a"])
+
+
+def test_a_hash_may_be_part_of_a_name_and_is_refused_if_it_may_be_either(saved):
+    content = 'run #2 = Z0 # first\nH = X0  # field\n  + X1  # h = 2\n"Z0 #1 = Z1"\n'
+    assert read_observables(saved(content)) == ["run #2 = Z0", "H = X0 + X1", "Z0 #1 = Z1"]
+    for line, words in ("Z0 # as m = Z1", "may begin a comment"), ("Z0,#N/A", "spreadsheet's error"):
+        with pytest.raises(BadInput, match=words):
+            read_observables(saved(line))

@@ -268,7 +268,7 @@ def test_python_has_the_same_option(tmp_path):
     folder = OldFolder("24e3b521", "half-plain", tmp_path)
     run = partial(run_in_python, tmp_path / "chain.qasm", 8, dir=tmp_path / "half-plain", progress=False)
     if is_other := folder.before.runs["r1"].arithmetic != own_arithmetic():
-        with pytest.raises(BadInput, match="new-arithmetic"):
+        with pytest.raises(BadInput, match="`new_arithmetic`"):
             run()
     with warnings.catch_warnings(action="ignore"):  # Of its truncation.
         assert len(run(new_arithmetic=True).arithmetic_changes) == is_other

@@ -159,7 +159,7 @@ def test_trusting_the_estimate_gives_the_first_rungs_of_the_default_climb():
 
 
 def test_a_tolerance_that_only_the_bars_miss_says_so():
-    with pytest.warns(UserWarning, match="estimates were below it at cap 32, where --trust estimate stops"):
+    with pytest.warns(UserWarning, match='estimates were below it at cap 32, where `trust="estimate"` stops'):
         assert run(quench(14), 32, "Z6", tolerance=0.12).tolerance_met is False
 
 

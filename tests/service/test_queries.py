@@ -119,9 +119,21 @@ def test_the_shots_so_far_are_a_smaller_job_with_the_same_seed(cluster, tmp_path
     client.cancel(run)
     so_far = client.result(run, partial=True)
     assert 0 < so_far.trajectory_count < 20_000
+    saved = client.status(run)
+    assert so_far.trajectory_count <= saved.shots_done < saved.shot_count == 20_000
     fewer = Request(shots=so_far.trajectory_count, seed=1)
     expected = client.wait(client.submit(program, submission(16, request=fewer)))
     assert (so_far.plain_samples, so_far.observables) == (expected.plain_samples, expected.observables)
+
+
+@pytest.mark.parametrize("shot_count", [2, 1001])
+def test_the_status_of_shots_counts_them_and_not_their_groups(cluster, tmp_path, shot_count):
+    (program := tmp_path / "program").write_bytes(random_chain(0, 4, 4).to_bytes())
+    client = cluster.user().client
+    client.wait(run := client.submit(program, submission(4, request=Request(shots=shot_count, seed=1))))
+    status = client.status(run)
+    assert status.member_count < shot_count
+    assert status.saved_members == f"{shot_count:,} of {shot_count:,} shots"
 
 
 def test_large_shots_have_a_start_and_a_result_after_the_first_of_them(cluster, tmp_path):

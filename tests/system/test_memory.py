@@ -35,8 +35,17 @@ def test_no_machine_has_room_for_everything():
             "sys/fs/cgroup/memory/memory.usage_in_bytes": f"{400 * MIB}\n",
             "sys/fs/cgroup/memory/memory.stat": f"total_active_file {300 * MIB}\n",
         },
+        *(
+            {
+                "proc/self/cgroup": "0::/job\n",
+                "sys/fs/cgroup/job/memory.max": f"{most}\n",
+                "sys/fs/cgroup/job/memory.high": f"{high}\n",
+                "sys/fs/cgroup/job/memory.current": f"{100 * MIB}\n",
+            }
+            for most, high in [("max", 500 * MIB), (900 * MIB, 500 * MIB), (500 * MIB, 900 * MIB)]
+        ),
     ],
-    ids=["v2", "v1"],
+    ids=["v2", "v1", "only memory.high", "a lower memory.high", "a higher memory.high"],
 )
 def test_a_control_groups_limit_counts(tmp_path, files):
     for name, text in files.items():

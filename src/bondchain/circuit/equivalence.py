@@ -171,7 +171,7 @@ def _has_same_wiring(old: Header, new: Header) -> bool:
     notes = {"needs_zero_start": False, "hides_measurements": False, "has_global_phase": False}
     notes |= {"bits_read_first": False, "ends_between_points": False, "named_registers": False}
     notes |= {"initial_layout": False, "opens_with_barrier": False, "is_only_a_kick": False}
-    notes |= {"moved_spares": False}
+    notes |= {"moved_spares": False, "hides_a_count": False}
     if not any(has_moved(each.wiring.final_layout) for each in (old, new)):
         notes["final_layout"] = False
     wirings = ((replace(each.wiring, **notes), each.earlier_values) for each in (old, new))

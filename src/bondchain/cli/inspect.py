@@ -125,7 +125,7 @@ def _show(found: Status) -> None:
         "note": "this is not the leader's word, and may be out of date" if found.stale else "",
         "phase": f"gates, {outlook}".rstrip(", ") if found.phase == "gates" else outlook,
         "gates": f"{found.gates_done:,} of {found.gate_count:,}",
-        "saved": f"{found.members_done:,} of {found.member_count:,} members" if found.member_count else saved,
+        "saved": found.saved_members if found.member_count else saved,
         "largest bond": f"{found.largest_bond} of at most {found.max_bond}",
         "truncation error": f"{found.truncation_error:.3e}",
         "fidelity": f"{format_fidelity(found.log_fidelity_pessimistic)} (pessimistic)",

@@ -169,7 +169,8 @@ def _read_job(
         check_each_is_one(texts := [*(observe or ()), *listed])
         job = make_job(circuits[0], caps, texts, connect, **options | files)
         if table := _only("--parameters", parameters):
-            job = job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
+            names = cache(partial(parameter_names, circuits[0]))
+            job = job.for_points(read_parameters(table, names, lambda note: Display().say(f"note: {note}")))
         return with_states_in_order(job.for_each(circuits) if len(circuits) > 1 else job)
 
     return JobAsGiven(job_for, arguments)

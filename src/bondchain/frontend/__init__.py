@@ -9,6 +9,7 @@
     execution.py  running it in this process, on a new cluster, or on a shared one
     planning.py   `bondchain.plan`
     options.py    the options of a job, each declared once
+    keywords.py   those options as messages name them to a caller in Python
     text_files.py lists of observables and tables of parameters, as people save them
     remote.py     submitting to a shared cluster, and following the run
     stopping.py   ending a climb to a tolerance where its error estimates meet it

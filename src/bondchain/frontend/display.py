@@ -100,7 +100,7 @@ class Display:
             news.add(f"{status.state}: {status.reason}")
         self.tell_of_climb(status.run, status.ladder, status.climb)
         if status.restart_count:
-            members, gate = f"{status.members_done:,} members", f"gate {status.saved_gate_index or 0:,}"
+            members, gate = status.saved_members, f"gate {status.saved_gate_index or 0:,}"
             line = f"resumed from {members if status.member_count else gate}"
             self._say_once((status.run, status.restart_count), line, "yellow")
         for line in sorted(news - self._news):
@@ -189,7 +189,7 @@ def _describe_placement(status: Status) -> str:
     if status.ladder:
         parts.append(f"cap {status.max_bond}")
     if status.member_count:
-        parts.append(f"{status.members_done:,} of {status.member_count:,} members saved")
+        parts.append(f"{status.saved_members} saved")
     elif status.saved_gate_index is not None:
         parts.append(f"gate {status.saved_gate_index:,} saved on {where_saved(status)}")
     return ", ".join(parts)

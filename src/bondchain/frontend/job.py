@@ -19,6 +19,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.operators import other_width
 from bondchain.frontend.state import KeptState, State
+from bondchain.frontend.text_files import columns_by_name
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, UnusedNoise
 from bondchain.mps.tensor import Array
@@ -310,8 +311,9 @@ def _heading(values: Any) -> tuple[str, ...]:
 
 def _column_order(columns: list[str], names: list[str]) -> list[int]:
     """Of a data frame: by their names if those are the parameters', or else as they stand."""
-    if sorted(columns) == sorted(names):
-        return list(map(columns.index, names))
+    found = columns_by_name(columns, names)
+    if len(columns) == len(names) and all(len(each) == 1 for each in found):
+        return [column for (column,) in found]
     place_of = {name: place for place, name in enumerate(names)}
     if misplaced := [name for place, name in enumerate(columns) if place_of.get(name, place) != place]:
         raise BadInput(

@@ -19,6 +19,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.execution import shards_for_members
 from bondchain.frontend.job import JobDescription, compile_job
+from bondchain.frontend.keywords import keywords_in_errors
 from bondchain.frontend.run import describe_host, describe_job
 from bondchain.frontend.state import KeptState, State
 from bondchain.launch.one_host import HostOptions
@@ -41,6 +42,7 @@ MOST_FETCHED_BYTES, LOADED_SHARE_OF_ROOM = 2**28, 1 / 4  # For a larger state, a
 _COSTING_NOTHING = ("on_series", "new_arithmetic", "keep_program", "progress")  # Arguments of `run`.
 
 
+@keywords_in_errors()
 def plan(
     circuit: Any,
     max_bond: int | Iterable[int] | None = None,

@@ -19,6 +19,7 @@ from bondchain.frontend.circuit_files import one_by_one
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription, as_rows
+from bondchain.frontend.keywords import keywords_in_errors, with_keywords
 from bondchain.frontend.operators import narrowest_width, observable_texts
 from bondchain.frontend.options import JOB_OPTIONS, make_job, with_states_in_order
 from bondchain.frontend.state import Connect, KeptState, State
@@ -35,6 +36,7 @@ __all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "describe_
 PathLike = str | os.PathLike[str]
 
 
+@keywords_in_errors()
 def run(
     circuit: "QuantumCircuit | PathLike | Sequence[QuantumCircuit | PathLike]",
     max_bond: int | Iterable[int] | None = None,
@@ -116,7 +118,7 @@ def run(
             # The folder may hold one point of a file as a sweep, which is how release 0.3 ran it.
             result = Execution(job.of_list([job]), display).by(runner)[0]
     for warning in result.warnings:
-        warnings.warn(warning, stacklevel=2)
+        warnings.warn(with_keywords(warning), stacklevel=3)  # One frame is the decorator's.
     return result
 
 

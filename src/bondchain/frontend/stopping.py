@@ -18,3 +18,17 @@ STOPPED = (
 
 def can_stop_at_estimate(status: Status) -> bool:
     return status.ended_at is None and status.climb is not None and status.climb.is_past_estimate
+
+
+def describe_acceptance(status: Status) -> str:
+    """What becomes of a climb whose estimates have just been accepted."""
+    run, climb = status.id, status.climb
+    if climb and climb.estimate_met_at:
+        return f"Run {run} ends at cap {climb.estimate_met_at:,}, whose error estimates meet the tolerance."
+    if status.ended_at is not None:
+        return f"Run {run} has ended, and no cap's error estimates meet the tolerance."
+    return (
+        f"No cap's error estimates meet the tolerance yet, so run {run} goes on until one's do, or to its "
+        f"limit. To stop it now, say `bondchain cancel {run}`. `bondchain result {run} --partial` then "
+        "gives the best that it has."
+    )

@@ -8,14 +8,18 @@ import io
 import itertools
 import math
 import re
+import warnings
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
+from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
+from bondchain.readout.request import parse_operators
 
 _SEPARATORS = ";,\t "  # The first of these that a table has is its separator: a semicolon goes with 0,5.
 _ANY_SEPARATORS = re.compile(r'[\s;,"]+')
@@ -26,6 +30,7 @@ _NUMBER_FIX = "write a number there, with a decimal point and no separator of th
 class _Row(NamedTuple):
     line: int
     cells: list[str]
+    empty_count: int = 0  # Of the empty cells that follow those.
 
 
 def read_observables(path: Path) -> list[str]:
@@ -47,9 +52,7 @@ def can_be_listed(observables: Sequence[str]) -> bool:
 def _observables(path: Path, lines: Iterator[tuple[int, str]]) -> list[str]:
     observables, indent = list[str](), 0
     for number, line in lines:
-        text = line.strip().rstrip(_SEPARATORS)  # A spreadsheet pads its rows, and may quote them.
-        if re.fullmatch('"([^"]|"")*"', text):
-            text = next(csv.reader([text]))[0].strip()
+        text = _as_one_cell(_before_comment(path, number, line))
         if _begins_with_an_error(text):
             raise _spreadsheet_error(path, number, text)
         if not text or text.startswith("#"):
@@ -75,8 +78,46 @@ def _observables(path: Path, lines: Iterator[tuple[int, str]]) -> list[str]:
     return observables
 
 
-def read_parameters(path: Path, parameter_names: Callable[[], Sequence[str]]) -> Array:
-    """A row for each point, and a column for each name. Only a heading makes it ask for the names."""
+def _as_one_cell(line: str) -> str:
+    text = line.strip().rstrip(_SEPARATORS)  # A spreadsheet pads its rows, and may quote them.
+    return next(csv.reader([text]))[0].strip() if re.fullmatch('"([^"]|"")*"', text) else text
+
+
+def _before_comment(path: Path, number: int, line: str) -> str:
+    """A name may have a # in it too, as in "run #2 = Z0"."""
+    if line.lstrip().lstrip('"').startswith("#"):
+        return line
+    for at in (found.start() for found in re.finditer("#", line)):
+        before, comment = line[:at], line[at:].rstrip()
+        if before.count('"') % 2 or ("=" in comment and not _is_an_observable(_as_one_cell(before))):
+            continue
+        if _begins_with_an_error(comment):
+            raise _spreadsheet_error(path, number, comment)
+        if "=" in comment and _is_an_observable(_as_one_cell(comment)):
+            raise BadInput(
+                f"{path}:{number}: this # may begin a comment, or be part of a name.",
+                "take the = out of the comment. If it is a name, put the whole line in quotes.",
+            )
+        return before
+    return line
+
+
+def _is_an_observable(text: str) -> bool:
+    """A bare number does not count, as it may end a comment such as "J = 1"."""
+    try:
+        (terms,) = parse_operators((text,), MAX_QUBITS).values()
+    except BadInput:
+        return False
+    return any(string for _, string in terms)
+
+
+def read_parameters(
+    path: Path, parameter_names: Callable[[], Sequence[str]], tell: Callable[[str], object] = warnings.warn
+) -> Array:
+    """A row for each point, and a column for each name. Only a heading makes it ask for the names.
+
+    The user is told of named columns that are passed over, since those may be meant for a parameter.
+    """
     if (data := _content(path)).startswith(np.lib.format.MAGIC_PREFIX):
         return _array(path, data)
     lines = list(_lines(path, data))
@@ -88,8 +129,12 @@ def read_parameters(path: Path, parameter_names: Callable[[], Sequence[str]]) ->
         raise BadInput(f"{path}: it holds no numbers.", "write a row of values for each point.")
     if heading:
         columns = _columns_of(path, heading, parameter_names())
-        return np.array([_numbers(path, row, heading) for row in rows])[:, columns]
-    table = np.array([_numbers(path, row, rows[0]) for row in rows])
+        table = np.array([_numbers(path, row, heading, columns) for row in rows])
+        used = set(columns)
+        if unused := [name[:40] for at, name in enumerate(heading.cells) if name and at not in used]:
+            tell(f"{path}: these columns name no parameter, and are passed over: {', '.join(unused[:8])}.")
+        return table
+    table = np.array([_numbers(path, row, rows[0], range(len(rows[0].cells))) for row in rows])
     _check_has_no_heading_of_numbers(path, rows)
     for number, line in lines:
         if number < rows[0].line:
@@ -150,17 +195,21 @@ def _rows(path: Path, lines: list[tuple[int, str]]) -> list[_Row]:
     """Without the empty lines, and the empty cells at the ends of rows."""
     filled = [line.strip() for _, line in lines if line.strip(_SEPARATORS)]
     separator = next((each for each in _SEPARATORS if any(each in line for line in filled)), ",")
-    rows = []
+    # A tab before a line is an empty first cell, as pandas writes above its index, unless all lines have one.
+    is_indented = all(line.startswith("\t") for _, line in lines if line.strip())
+    rows, blanks = [], " " if separator == "\t" and not is_indented else None
     for number, line in lines:
         try:
-            (given,) = csv.reader([line.strip()], delimiter=separator, skipinitialspace=True, strict=True)
+            (given,) = csv.reader(
+                [line.strip(blanks)], delimiter=separator, skipinitialspace=True, strict=True
+            )
         except csv.Error as error:
             raise BadInput(f"{path}:{number}: cannot read it: {error}.", "check its quotes.") from None
         cells = [cell.strip() for cell in given] if line.strip(_SEPARATORS) else []
         while cells and not cells[-1]:
             cells.pop()
         if cells or separator in line.strip(" ") or '"' in line:
-            rows.append(_Row(number, cells))
+            rows.append(_Row(number, cells, len(given) - len(cells)))
     return rows
 
 
@@ -182,38 +231,44 @@ def _is_a_name(cell: str) -> bool:
     return not re.match(r"[-+.\d]|nan$|inf$", cell, re.IGNORECASE)
 
 
-def _numbers(path: Path, row: _Row, first: _Row) -> list[float]:
-    for column, cell in enumerate(row.cells, start=1):
-        if not (_NUMBER.fullmatch(cell) and math.isfinite(float(cell))):
+def _numbers(path: Path, row: _Row, first: _Row, columns: Sequence[int]) -> list[float]:
+    """Those in these columns. Any other column may hold text, or nothing."""
+    for column in (each for each in columns if each < len(row.cells)):
+        if not (_NUMBER.fullmatch(cell := row.cells[column]) and math.isfinite(float(cell))):
             problem = f"has {cell[:40]!r}, which is not a finite number" if cell else "is empty"
-            raise BadInput(f"{path}:{row.line}: column {column} {problem}.", _NUMBER_FIX)
-    if len(row.cells) != len(first.cells):
+            raise BadInput(f"{path}:{row.line}: column {column + 1} {problem}.", _NUMBER_FIX)
+    if not max(columns, default=-1) < len(row.cells) <= len(first.cells) <= len(row.cells) + row.empty_count:
         raise BadInput(
             f"{path}:{row.line}: this row has {len(row.cells):,} cells, and line {first.line} has "
             f"{len(first.cells):,}.",
             "give each row a number for every parameter, with a decimal point.",
         )
-    return list(map(float, row.cells))
+    return [float(row.cells[column]) for column in columns]
 
 
 def _columns_of(path: Path, heading: _Row, names: Sequence[str]) -> list[int]:
     fix = (
         f"name each parameter once: {', '.join(names[:8])}{', ...' * (len(names) > 8)}. Begin a title with #."
     )
-    column_of, known = dict[str, int](), set(names)
-    for column, name in enumerate(heading.cells):
-        if not name:
-            problem = f"column {column + 1} has no name."
-            raise BadInput(
-                f"{path}:{heading.line}: {problem}", "if it numbers the rows, save them without it."
-            )
-        if name not in known or name in column_of:
-            problem = "twice" if name in known else "but the circuit has no such parameter"
-            raise BadInput(f"{path}:{heading.line}: the heading names {name[:40]!r}, {problem}.", fix)
-        column_of[name] = column
-    if missing := [name for name in names if name not in column_of]:
-        raise BadInput(f"{path}:{heading.line}: the heading has no column for {missing[0]!r}.", fix)
-    return [column_of[name] for name in names]
+    found = columns_by_name(heading.cells, names)
+    for name, columns in zip(names, found, strict=True):
+        if len(columns) != 1:
+            problem = f"names {name!r} twice" if columns else f"has no column for {name!r}"
+            raise BadInput(f"{path}:{heading.line}: the heading {problem}.", fix)
+    return [column for (column,) in found]
+
+
+def columns_by_name(heading: Sequence[str], names: Sequence[str]) -> list[list[int]]:
+    """For each name, the columns that have it. Letter case counts only where it tells two things apart."""
+    alike, name_counts = defaultdict[str, list[int]](list), Counter(name.casefold() for name in names)
+    for column, title in enumerate(heading):
+        alike[title.casefold()].append(column)
+
+    def columns_of(name: str) -> list[int]:
+        exact = [column for column in alike[name.casefold()] if heading[column] == name]
+        return exact if exact or name_counts[name.casefold()] > 1 else alike[name.casefold()]
+
+    return list(map(columns_of, names))
 
 
 def _check_has_no_heading_of_numbers(path: Path, rows: list[_Row]) -> None:
@@ -236,7 +291,8 @@ def _check_comment_names_no_other_order(
 ) -> None:
     """`np.savetxt` writes its heading as a comment."""
     words = list(filter(None, _ANY_SEPARATORS.split(comment.strip().lstrip("#"))))
-    if len(words) == width > 1 and words != (names := list(parameter_names())) and set(words) == set(names):
+    found = columns_by_name(words, parameter_names()) if len(words) == width > 1 else []
+    if all(found) and found != sorted(found):
         raise BadInput(
             f"{path}:{number}: this comment has the parameters in another order than the circuit has.",
             "remove its # to have the columns read by these names, or else delete it.",

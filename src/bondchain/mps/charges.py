@@ -76,7 +76,9 @@ def name_of(charges: Sequence[Charge]) -> str:
     return "x".join(factors) or "U(1)"
 
 
-def symmetry_warnings(symmetry: Symmetry, block_gates: int, gate_count: int, bond: int) -> list[str]:
+def symmetry_warnings(
+    symmetry: Symmetry, block_gates: int, gate_count: int, bond: int, hides_a_count: bool = False
+) -> list[str]:
     """For a run that applied `gate_count` gates, and whose largest bond is `bond`."""
     warnings = []
     if symmetry.cleared > NOTABLE_NOISE:
@@ -84,11 +86,20 @@ def symmetry_warnings(symmetry: Symmetry, block_gates: int, gate_count: int, bon
             "Tiny entries of the gates were taken for a transpiler's rounding, and cleared. On one qubit "
             f"they add up to {symmetry.cleared:.0e}. If they are physics, give the circuit untranspiled."
         )
+    is_mostly_dense = gate_count - block_gates > DENSE_SHARE * gate_count
+    if hides_a_count and is_mostly_dense and bond >= LEAST_BOND:
+        warnings.append(
+            "A matrix on three or more qubits conserves the number of ones, but the gates that it was split "
+            f"into do not. So {gate_count - block_gates:,} of {gate_count:,} gates ran without blocks. If "
+            "the whole circuit conserves that number, write the matrix with two-qubit gates that do: at "
+            f"bond {bond} each is about {_ratio(bond, 1, _FILLS['U(1)']):.1f} times as fast."
+        )
+        return warnings
     was_never_there = symmetry.broken_at is not None and not (symmetry.broken_at[0] and symmetry.charges)
     if symmetry.name == "none" or was_never_there or bond < LEAST_BOND:
         return warnings
     fill = min((_FILLS[charge.group] for charge in symmetry.charges), default=_FILLS["U(1)"])
-    if gate_count - block_gates > DENSE_SHARE * gate_count:
+    if is_mostly_dense:
         if symmetry.broken_at:
             layer, left = symmetry.broken_at
             why = f"was lost in layer {layer:,}, at a gate on sites {left} and {left + 1}"

@@ -24,6 +24,7 @@ MOST_MAGNIFICATION = 1e5
 MOST_SURPRISE = math.log(MOST_MAGNIFICATION)
 LOG_OF_NOTHING = -800.0  # Stands for log 0, which JSON cannot hold. Its exponential is exactly 0.
 
+_OPENING = "The pessimistic fidelity is"
 WIPED_OUT_WARNING = (
     "Truncation has wiped out the state: neighbouring bonds kept parts of it that do not overlap, so that "
     "nothing was left. The fidelity is 0, and the values in this result are not the circuit's. "
@@ -52,16 +53,22 @@ def is_doubtful(log_fidelity: float) -> bool:
     return log_fidelity < math.log(DOUBTFUL_FIDELITY)
 
 
-def fidelity_warning(log_estimate: float, log_pessimistic: float) -> str | None:
+def fidelity_warning(log_estimate: float, log_pessimistic: float, is_dynamic: bool = False) -> str | None:
     """What to tell the researcher once truncation may have taken most of the state."""
     if not is_doubtful(log_pessimistic):
         return None
     verdict = "no longer describes" if is_doubtful(log_estimate) else "may no longer describe"
+    check = "a run at a larger cap, with the same seed, shows" if is_dynamic else "error bars say"
     return (
-        f"The pessimistic fidelity is {format_fidelity(log_pessimistic, 2)} and the fidelity estimate is "
+        f"{_OPENING} {format_fidelity(log_pessimistic, 2)} and the fidelity estimate is "
         f"{format_fidelity(log_estimate, 2)}: the state {verdict} the circuit as a whole. Local observables "
-        "may still be close; error bars say how close."
+        f"may still be close; {check} how close."
     )
+
+
+def is_truncation_warning(warning: str) -> bool:
+    """Its advice has changed between releases, so a stored one is known by its opening words."""
+    return warning.startswith(_OPENING) or warning == WIPED_OUT_WARNING
 
 
 def format_fidelity(log: float | None, digits: int = 6) -> str:

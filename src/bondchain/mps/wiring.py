@@ -47,6 +47,7 @@ class Wiring(Struct, frozen=True):
     # As it was written, only phases precede its first barrier. So that ends no step: see results/joining.py.
     opens_with_barrier: bool | UnsetType = UNSET
     is_only_a_kick: bool | UnsetType = UNSET  # It has gates, but no layer that `every_layers` counts.
+    hides_a_count: bool | UnsetType = UNSET  # A wide gate conserves the number of ones, and its parts do not.
 
     @classmethod
     def of(

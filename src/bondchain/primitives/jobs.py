@@ -28,6 +28,7 @@ from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution, check_cancelled
 from bondchain.frontend.job import JobDescription
+from bondchain.frontend.keywords import keywords_in_errors, with_keywords
 from bondchain.frontend.options import ACCURACY, SPEED, START, check_names, make_job, noise_text
 from bondchain.frontend.run import choose_runner, describe_host
 from bondchain.frontend.state import State, renumbered
@@ -99,6 +100,7 @@ class Launcher:
     transpiled circuit's initial layout.
     """
 
+    @keywords_in_errors()
     def __init__(
         self,
         max_bond: int | Iterable[int],
@@ -175,6 +177,7 @@ class Launcher:
         def run(job: JobDescription) -> Result:
             return self._runner(Execution(job, display, cancelled=cancelled))
 
+        @keywords_in_errors()
         def work() -> Any:
             by_pub = list(map(described, pubs))
             jobs = [job for own in by_pub for job in own]
@@ -185,7 +188,7 @@ class Launcher:
                         results = run(JobDescription.of_list(jobs)).members
                 results = results or [run(job) for job in jobs]
             if results and (found := chief_warnings(results)):
-                warnings.warn(" ".join(text for _, text in found), stacklevel=1)
+                warnings.warn(" ".join(with_keywords(text) for _, text in found), stacklevel=1)
             in_order = iter(results)
             shares = (list(islice(in_order, len(own))) for own in by_pub)
             return combine([pub.finish(share) for pub, share in zip(pubs, shares, strict=True)], job_id)

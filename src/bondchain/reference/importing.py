@@ -93,7 +93,12 @@ def sites_of_tenpy(state: Any) -> list[Site]:
         raise BadInput(f"the state has the boundary condition {state.bc!r}.", "give a finite one.")
     chain = []
     for site, kind in enumerate(state.sites):
-        if kind.dim != 2 or state.get_B(site, None).rank != 3:
+        if state.get_B(site, None).rank != 3:
+            raise BadInput(
+                f"site {site} has more than one physical leg, as in the purification of a mixed state.",
+                "give a pure state. To keep the ancillas, make each of them a site of its own.",
+            )
+        if kind.dim != 2:
             raise BadInput(f"site {site} is not one qubit.", "give a state whose sites have two states each.")
         # Each bond's Schmidt values must be there once. Wherever they are already, none has to be divided by.
         is_canonical = site + 1 < state.L and None not in state.form[site : site + 2]

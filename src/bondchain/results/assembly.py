@@ -183,10 +183,10 @@ def start_layer_of(header: Header) -> int:
     return first if header.wiring.opens_with_barrier else min(0, first - 1)
 
 
-def truncation_warning(found: Point | Result) -> str | None:
+def truncation_warning(found: Point | Result, is_dynamic: bool) -> str | None:
     estimate, pessimistic = found.log_fidelity_estimate, found.log_fidelity_pessimistic
     pessimistic = estimate if pessimistic is None else pessimistic  # Release 0.1 had only the estimate.
-    return WIPED_OUT_WARNING if found.wiped_out else fidelity_warning(estimate, pessimistic)
+    return WIPED_OUT_WARNING if found.wiped_out else fidelity_warning(estimate, pessimistic, is_dynamic)
 
 
 @cache
@@ -197,10 +197,11 @@ def _namesakes(kind: type[Struct], source: type[Struct]) -> list[tuple[str, str]
 
 
 def _warnings(header: Header, request: Request, last: Point) -> list[str]:
-    warnings = [truncation_warning(last)]
+    warnings = [truncation_warning(last, header.is_dynamic)]
     pessimistic = last.log_fidelity_pessimistic or last.log_fidelity_estimate
     bond = max(last.bond_dimensions, default=1)
-    warnings += symmetry_warnings(header.symmetry, sum(last.block_gates), last.gate_index, bond)
+    counts = sum(last.block_gates), last.gate_index
+    warnings += symmetry_warnings(header.symmetry, *counts, bond, bool(header.wiring.hides_a_count))
     threshold = request.stop_below_fidelity
     ended_early = last.final and last.gate_index < header.gate_count
     if threshold and ended_early and pessimistic < math.log(threshold):

@@ -420,6 +420,8 @@ class ListOutline(Struct, frozen=True):
     shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows. One that has a run keeps its place.
     has_shapes: bool = False
     is_noise_mistaken: bool | UnsetType = UNSET  # As in `MemberList`.
+    # If members are groups of shots: how many shots all have, and how many the first member has.
+    shot_counts: tuple[int, int] | UnsetType = UNSET
 
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:
@@ -440,6 +442,7 @@ class ListOutline(Struct, frozen=True):
     @classmethod
     def of(cls, listed: MemberList) -> "ListOutline":
         members = listed.members
+        shot_count = sum(member.shot_count for member in members)
         return cls(
             len(members),
             max(member.site_count for member in members),
@@ -449,4 +452,5 @@ class ListOutline(Struct, frozen=True):
             listed.is_one_circuit,
             has_shapes=bool(listed.shapes),
             is_noise_mistaken=listed.is_noise_mistaken,
+            shot_counts=(shot_count, members[0].shot_count) if shot_count else UNSET,
         )

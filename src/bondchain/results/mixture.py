@@ -23,6 +23,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.mps.fidelity import is_truncation_warning
 from bondchain.readout.point import Correlations
 from bondchain.results.arithmetic import joined
 from bondchain.results.assembly import GATE_COUNTS, totals_of, truncation_warning
@@ -233,7 +234,7 @@ def _with_means(
     root = reduce(lambda later, earlier: earlier.joined(later, unseen), reversed(branches))
     numbers = [iter(each.data) for each in (root.means, root.errors, root.truncation, root.bonds.astype(int))]
     whole = _filled(whole, *numbers)
-    other_warnings = [warning for warning in first.warnings if warning != truncation_warning(first)]
+    other_warnings = [warning for warning in first.warnings if not is_truncation_warning(warning)]
     return replace(
         whole,
         trajectory_count=root.shot_count,
@@ -241,7 +242,7 @@ def _with_means(
         counts_whole_jump=root.has_unseen_part,
         plain_series=_filled(whole.plain_series, *numbers) if whole.plain_series else None,
         outcomes=dict(sorted(outcomes.items())),
-        warnings=[*filter(None, [truncation_warning(whole)]), *other_warnings],
+        warnings=[*filter(None, [truncation_warning(whole, is_dynamic=True)]), *other_warnings],
         block_gates=[],
         last_block_layers=[],
         settings=replace(first.settings, request=replace(first.settings.request, shots=root.shot_count)),

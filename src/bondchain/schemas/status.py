@@ -74,9 +74,19 @@ class Status(Struct, frozen=True, kw_only=True):
     swings: tuple[int, ...] = ()  # For each cut, over how many sites it swings.
     member_count: int = 0  # Of a list of circuits,
     members_done: int = 0  # and how many of their results are saved.
+    shot_count: int = 0  # If members are groups of a dynamic circuit's shots: of all those shots,
+    shots_done: int | None = None  # and how many are saved. A list of such circuits does not say.
     stray_count: int = 0  # Runs on the cluster's disks that the store does not know.
     long_tasks: tuple[LongTask, ...] = ()  # The oldest of those that have been under way for over a second.
     lenders: tuple[str, ...] = ()  # The nodes that lend their cores to its large gates.
+
+    @property
+    def saved_members(self) -> str:
+        """In the units that its owner has asked for, such as "1,024 of 50,000 shots"."""
+        if self.shots_done is not None:
+            return f"{self.shots_done:,} of {self.shot_count:,} shots"
+        unit = "circuits or groups of shots" if self.shot_count else "members"
+        return f"{self.members_done:,} of {self.member_count:,} {unit}"
 
 
 class OutOfReach(Struct, frozen=True):

@@ -48,18 +48,21 @@ class _CgroupFiles(NamedTuple):
     """Where one version of control groups keeps its figures."""
 
     mount: str
-    limit: str
+    limits: tuple[str, ...]  # The lowest counts. Beyond `memory.high` a group is not killed, but it crawls.
     use: str
     # In memory.stat: the cache of files, which counts as used but can be dropped.
     cache_keys: tuple[str, ...]
 
 
 _CGROUP_V2 = _CgroupFiles(
-    "sys/fs/cgroup", "memory.max", "memory.current", ("inactive_file", "active_file", "slab_reclaimable")
+    "sys/fs/cgroup",
+    ("memory.max", "memory.high"),
+    "memory.current",
+    ("inactive_file", "active_file", "slab_reclaimable"),
 )
 _CGROUP_V1 = _CgroupFiles(
     "sys/fs/cgroup/memory",
-    "memory.limit_in_bytes",
+    ("memory.limit_in_bytes",),
     "memory.usage_in_bytes",
     ("total_inactive_file", "total_active_file"),
 )
@@ -436,11 +439,12 @@ def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
     """The limit and the use of each control group that has a limit: the process's own, and any above it."""
     for version, group in _own_cgroups(root):
         for folder in (root / version.mount / part for part in (group, *group.parents)):
-            limit = _read(folder / version.limit).strip()
-            if limit.isdigit() and int(limit) < 2**60:  # Version 1 says "no limit" with a huge number.
+            texts = (_read(folder / name).strip() for name in version.limits)
+            limit = min((int(text) for text in texts if text.isdigit()), default=2**60)
+            if limit < 2**60:  # Version 1 says "no limit" with a huge number.
                 counts = dict(row.split() for row in _read(folder / "memory.stat").splitlines())
                 cache = sum(int(counts.get(key, 0)) for key in version.cache_keys)
-                yield int(limit), int(_read(folder / version.use) or 0) - cache
+                yield limit, int(_read(folder / version.use) or 0) - cache
 
 
 def _read(path: Path) -> str:

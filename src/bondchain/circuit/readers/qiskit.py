@@ -86,6 +86,8 @@ def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: 
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
     with choices.while_reading(circuit), deviations.collected() as found:
         parsed = read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
+    if found.hides_a_count:
+        parsed = parsed._replace(wiring=replace(parsed.wiring, hides_a_count=True))
     return parsed._replace(synthesis_error=found.total)  # A circuit that was read twice counts twice.
 
 

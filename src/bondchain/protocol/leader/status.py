@@ -95,6 +95,7 @@ def job_status(
         members_done = main.members_done + sum(run.spec.inputs.shot is None for run in done_members)
         members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], runs)
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
+        main = replace(main, shots_done=_count_shots(members_done, ledger.saved[name], job.spec.outline))
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
     state, reason = _job_state(job, unfinished, stale)
@@ -269,6 +270,8 @@ def run_status(
         swings=tuple(cut.swing for cut in layout.cuts) if layout else (),
         member_count=outline.member_count if outline else 0,
         members_done=members_done,
+        shot_count=outline.shot_counts[0] if outline and outline.shot_counts else 0,
+        shots_done=_count_shots(members_done, saved, outline) if outline else None,
         long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
         lenders=tuple(controller.lendings) if controller and plan else (),
     )
@@ -293,6 +296,15 @@ def _count_small_members(saved: Saved, outline: ListOutline) -> int:
     return sum(each.member_count for each in saved.begun) + sum(
         stop - first - (bisect_left(large, stop) - bisect_left(large, first)) for first, stop in batches
     )
+
+
+def _count_shots(members_done: int, saved: Saved, outline: ListOutline) -> int | None:
+    """Of one circuit, whose groups of shots are all of one size but for the last."""
+    if not (outline.is_one_circuit and outline.shot_counts):
+        return None
+    (shot_count, group_size), group_count = outline.shot_counts, outline.member_count
+    is_last_saved = any(each.batch.stop == group_count for each in saved.batches)
+    return max(0, members_done * group_size - is_last_saved * (group_count * group_size - shot_count))
 
 
 def _shot_of(run: Run) -> tuple[int | None, int | None]:

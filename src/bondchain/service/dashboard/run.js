@@ -49,6 +49,12 @@ function stateFigures(run, peak) {
   ];
 }
 
+function savedMembers(run) {
+  if (run.shots_done !== null) return ["Shots saved", number(run.shots_done), `of ${number(run.shot_count)}`];
+  const unit = run.shot_count ? " circuits or groups of shots" : "";
+  return ["Members saved", number(run.members_done), `of ${number(run.member_count)}${unit}`];
+}
+
 function whyNoMap(run) {
   if (run.member_count) return "Lists, sweeps and shots have no picture.";
   return hasEnded(run) ? "No picture was saved." : "The picture begins with the first gates.";
@@ -210,7 +216,7 @@ export class RunPage {
         progressFigure(run),
         this.#time(state),
         ...(run.member_count
-          ? [["Members saved", number(run.members_done), `of ${number(run.member_count)}`]]
+          ? [savedMembers(run)]
           : [...stateFigures(run, peak), ["Checkpoints", number(run.checkpoint_count), saved(run)]]),
       ),
       ladderCard(run),

@@ -45,7 +45,8 @@ def test_versions_that_lose_data_are_refused(install, version: str) -> None:
 
 
 @pytest.mark.parametrize(
-    ("version", "advised"), [("3.4.23", "3.4.42"), ("3.4.42", ""), ("3.5.6", "3.5.28"), ("3.5.28", "")]
+    ("version", "advised"),
+    [(each, "3.5.37") for each in ("3.4.23", "3.4.45", "3.5.6", "3.5.28", "3.5.36")] + [("3.5.37", "")],
 )
 def test_others_run_with_a_warning_until_their_last_known_bug_is_fixed(install, version, advised) -> None:
     path, found = install(version), find_etcd()

@@ -218,7 +218,8 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
     """None unless it is given by numbers."""
     kind = type(operation)
     if _is_a_matrix(operation):
-        return synthesis.of_unitary(matrix_of(operation), _backwards(operation.num_qubits))
+        deviations.note_synthesis(matrix := matrix_of(operation))
+        return synthesis.of_unitary(matrix, _backwards(operation.num_qubits))
     if is_reversed(operation):
         return None
     if kind is gates.StatePreparation and has_vector(operation):

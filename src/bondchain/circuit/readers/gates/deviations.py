@@ -2,6 +2,7 @@
 
 A definition is checked deep inside blocks and modifiers, and only once however often its gate is called.
 So the check notes what it finds for whoever is collecting, and a `Gate` notes its own again at each call.
+A synthesis that hides a conserved count from the compiler is noted in the same way, for a warning.
 """
 
 from collections.abc import Iterator
@@ -19,21 +20,32 @@ _collecting = ContextVar["Collected | None"]("collecting", default=None)
 
 class Collected:
     total: float = 0.0
+    hides_a_count: bool = False
 
 
 @contextmanager
 def collected() -> Iterator[Collected]:
-    """What is noted meanwhile goes here alone."""
+    """The deviations that are noted meanwhile go here alone."""
     token = _collecting.set(found := Collected())
     try:
         yield found
     finally:
         _collecting.reset(token)
+        if outer := _collecting.get():
+            outer.hides_a_count |= found.hides_a_count
 
 
 def note(deviation: float) -> None:
     if deviation and (found := _collecting.get()):
         found.total = min(found.total + deviation, MOST_DISTANCE)
+
+
+def note_synthesis(matrix: Array) -> None:
+    """A wide gate may move ones between its qubits and keep their number. Its parts do not keep it."""
+    if len(matrix) > 4 and (found := _collecting.get()):
+        ones = np.array([state.bit_count() for state in range(len(matrix))])
+        rows, columns = np.nonzero(abs(matrix) > synthesis.TOLERANCE)
+        found.hides_a_count |= bool(np.array_equal(ones[rows], ones[columns]) and np.any(rows != columns))
 
 
 def may_keep(found: Array, wanted: Array, probe: Array, tolerance: float = synthesis.TOLERANCE) -> bool:

@@ -143,7 +143,7 @@ def small_matrix(operation: Any) -> Array | None:
         return None
     matrix = own_matrix(operation)
     if not operations.are_unitary(matrix[None]):
-        raise _not_unitary(operation.name)
+        raise _not_unitary(operation.name, matrix)
     return matrix
 
 
@@ -153,7 +153,7 @@ def own_matrix(operation: Any) -> Array:
     if (matrix := _computed_here(operation)) is None:
         matrix = np.asarray(guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
     if matrix.shape != (2**operation.num_qubits,) * 2:
-        raise _not_unitary(name)
+        raise Refusal(f"the matrix of `{name}` is not unitary.", "give it the size of its qubits.")
     return matrix
 
 
@@ -175,7 +175,7 @@ def orthonormal(columns: Array, name: str) -> Array:
     overlaps = algebra.product(operations.adjoint(columns), columns)
     error = np.sqrt(algebra.squares(overlaps - np.eye(len(overlaps))).max())
     if not error <= ROUNDED_DIGITS:  # Written so that NaN fails too.
-        raise _not_unitary(name)
+        raise _not_unitary(name, columns)
     return columns if error < 1e-14 else synthesis.nearest_isometry(columns)
 
 
@@ -201,5 +201,13 @@ def check_bound(name: str, parameters: Sequence[Any]) -> None:
         raise refusals.unbound(name, unbound)
 
 
-def _not_unitary(name: str) -> Refusal:
-    return Refusal(f"the matrix of `{name}` is not unitary.", "correct it, or give it more digits.")
+def _not_unitary(name: str, columns: Array) -> Refusal:
+    overlaps = algebra.product(operations.adjoint(columns), columns)
+    may_be_rounded = abs(overlaps - np.eye(len(overlaps))).max() < 0.02  # As with two digits.
+    fix = (
+        "correct it. A gate cannot project or damp: use a measurement, a reset or a `Kraus` channel for that."
+    )
+    return Refusal(
+        f"the matrix of `{name}` is not unitary.",
+        "correct it, or give it more digits." if may_be_rounded else fix,
+    )

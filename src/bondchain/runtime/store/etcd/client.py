@@ -20,6 +20,8 @@ from bondchain.system.shortage import as_json
 _KEEP_TRYING_S = 3.0  # Longer than an election, which takes 1 to 2 s.
 _RETRY_AFTER_S = 0.05
 _FINAL_CODES = {3, 5, 8, 9}  # gRPC's invalid, not found, exhausted and precondition: all members would agree.
+# These have such a code, but are one member's word: it has no vote, or is far behind with applying the log.
+_OWN_REFUSALS = "not supported for learner", "too many requests"
 
 
 class EtcdRefused(StoreError):
@@ -188,5 +190,5 @@ class EtcdClient:
         if response.is_success:
             return response.content
         error = response.json()
-        is_final = error["code"] in _FINAL_CODES and "not supported for learner" not in error["message"]
+        is_final = error["code"] in _FINAL_CODES and not any(own in error["message"] for own in _OWN_REFUSALS)
         raise (EtcdRefused if is_final else StoreError)(error["message"])

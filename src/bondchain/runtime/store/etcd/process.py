@@ -29,13 +29,15 @@ GO_SETTINGS = {
 _SNAPSHOT_EVERY, _RARE_SNAPSHOT_EVERY = 2000, 50_000
 
 _FIX = "install etcd 3.4.23 or a later 3.4 (Debian: apt install etcd-server), or 3.5.6 or a later 3.5."
-# By series: the first release that we run, and the first with no bug that we know to lie on our paths.
-_VERSIONS = {(3, 4): (23, 42), (3, 5): (6, 28)}
+_FIRST_RELEASES = {(3, 4): 23, (3, 5): 6}  # Of each series that we run.
+# The first with no bug that we know to lie on our paths. Earlier ones, and all of 3.4, do not sync the folder
+# of a defragmented database.
+_ADVISED = 3, 5, 37
 
 
 class EtcdProgram(NamedTuple):
     path: str
-    warning: str  # Empty unless a later release of its series would be safer.
+    warning: str  # Empty unless a later release would be safer.
 
 
 def find_etcd() -> EtcdProgram:
@@ -57,12 +59,12 @@ def _checked(path: str) -> EtcdProgram:
     if not (match := re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+))", printed)):
         raise BadInput(f"{path} does not tell its version.", _FIX)
     version, series, patch = match[1], (int(match[2]), int(match[3])), int(match[4])
-    if series > max(_VERSIONS):  # log.py reads etcd's files, whose format is not a promise.
+    if series > max(_FIRST_RELEASES):  # log.py reads etcd's files, whose format is not a promise.
         raise BadInput(f"{path} is etcd {version}, which is too new for bondchain.", _FIX)
-    if series not in _VERSIONS or patch < _VERSIONS[series][0]:
+    if series not in _FIRST_RELEASES or patch < _FIRST_RELEASES[series]:
         raise BadInput(f"{path} is etcd {version}, which can lose data.", _FIX)
-    if patch < (advised := _VERSIONS[series][1]):
-        later = f"{series[0]}.{series[1]}.{advised}"
+    if (*series, patch) < _ADVISED:
+        later = ".".join(map(str, _ADVISED))
         return EtcdProgram(
             path, f"etcd {version} has rare bugs that {later} has fixed. Install that if you can"
         )
