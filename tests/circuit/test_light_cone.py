@@ -113,7 +113,7 @@ def test_a_series_by_layers_has_the_same_points_and_error_bars_that_hold():
     "option", [{"shots": 1}, {"amplitudes": "0000"}, {"entropies": True}, {"spectra": 1}], ids=str
 )
 def test_what_belongs_to_the_whole_state_is_refused(option):
-    with pytest.raises(BadInput, match="without (`light_cone`|--light-cone)"):
+    with pytest.raises(BadInput, match="without `light_cone`"):
         run(kicked_ising(4, 1), "Z0", **option)
 
 

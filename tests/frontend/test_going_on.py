@@ -283,7 +283,7 @@ def test_a_folder_that_holds_a_single_point_as_a_sweep_is_resumed(tmp_path):
     in_folder = partial(run, path, 4, dir=tmp_path / "run", nodes=1, shots=50)
     as_sweep = in_folder(parameters=[[1.5]])
     assert in_folder(parameters={"turn": 1.5}).plain_samples == as_sweep[0].plain_samples
-    with pytest.raises(BadInput, match="own --dir"):
+    with pytest.raises(BadInput, match="own `dir`"):
         in_folder(parameters={"turn": 1.4})
 
 

@@ -162,10 +162,10 @@ def test_without_shots_the_result_is_one_trajectory_and_says_so(program):
     [
         ({"error_bars": True}, "compare the means"),
         ({"tolerance": 0.1}, "compare the means"),
-        ({"amplitudes": "00000"}, "--trajectory K"),
-        ({"spectra": 1}, "--trajectory K"),
-        ({"save_state": "state"}, "--trajectory K"),
-        ({"trajectory": 1}, "--shots 1"),
+        ({"amplitudes": "00000"}, "`trajectory=K`"),
+        ({"spectra": 1}, "`trajectory=K`"),
+        ({"save_state": "state"}, "`trajectory=K`"),
+        ({"trajectory": 1}, "`shots=1`"),
     ],
 )
 def test_what_a_mixture_does_not_have_is_refused(program, options, fix, monkeypatch):

@@ -43,7 +43,7 @@ def run(folder, text, **options):
 )
 def test_an_edit_that_changes_the_result_but_not_the_final_state_is_refused(tmp_path, first, edited, options):
     result = run(tmp_path, first, **options)
-    with pytest.raises(BadInput, match="own --dir"):
+    with pytest.raises(BadInput, match="own `dir`"):
         run(tmp_path, edited, **options)
     assert run(tmp_path, first, **options).state_digest == result.state_digest
 
@@ -55,7 +55,7 @@ def test_a_start_state_that_is_turned_by_a_small_angle_is_another(tmp_path):
         return tmp_path / str(angle)
 
     run(tmp_path, FIRST_STEP, start_state=start_state(0.5))
-    with pytest.raises(BadInput, match="own --dir"):
+    with pytest.raises(BadInput, match="own `dir`"):
         run(tmp_path, FIRST_STEP, start_state=start_state(0.5 + 1e-7))
 
 
@@ -68,7 +68,7 @@ def folder_job(folder, is_list):
 def test_a_start_state_with_the_same_shards_in_other_bases_is_another(tmp_path, is_list):
     job = folder_job(tmp_path / "run", is_list)
     first = job(start_state=all_spins_along([1, 1]))
-    with pytest.raises(BadInput, match="own --dir"):
+    with pytest.raises(BadInput, match="own `dir`"):
         job(start_state=all_spins_along([1, 1j]))
     rounded_otherwise = all_spins_along([1, 1 + 4e-16])
     assert job(start_state=rounded_otherwise).state_digest == first.state_digest
@@ -84,7 +84,7 @@ def test_a_start_state_that_has_lost_weight_is_another(tmp_path, is_list):
         folder_job(tmp_path / "run", is_list),
     )
     job(start_state=bondchain.State.from_arrays(cut.to_arrays()))
-    with pytest.raises(BadInput, match="own --dir"):
+    with pytest.raises(BadInput, match="own `dir`"):
         job(start_state=cut)
 
 
@@ -92,5 +92,5 @@ def test_a_start_state_that_gives_a_named_seed_other_draws_is_another(tmp_path):
     state = all_spins_along([1, 1], 3)
     heir = bondchain.State(state.sites, state.label._replace(parent="0" * 32))
     run(tmp_path, MEASURED, start_state=state, shots=20, seed=1)
-    with pytest.raises(BadInput, match="own --dir"):
+    with pytest.raises(BadInput, match="own `dir`"):
         run(tmp_path, MEASURED, start_state=heir, shots=20, seed=1)
