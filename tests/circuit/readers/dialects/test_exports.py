@@ -71,7 +71,7 @@ def test_quantinuums_classical_statements(tmp_path, statements, bits):
     [
         (QUANTINUUM + "b = ((a + b) >> 1);", ":6: this formula's value depends"),
         (QUANTINUUM + "RZZ(0.1) q[0],q[1];\nnone q[0];", ":7: "),
-        ("OPENQASM 3.0;\nqubit[1] q;\n#pragma braket noise bit_flip(0.1) q[0]", "(?s):3: .*--noise"),
+        ("OPENQASM 3.0;\nqubit[1] q;\n#pragma braket noise bit_flip(0.1) q[0]", "(?s):3: .*`noise_model`"),
         ("OPENQASM 3.0;\nqubit[1] q;\n#pragma braket unitary([[1, 1], [0, 1]]) q[0]", ":3: .*not unitary"),
         ("OPENQASM 3.0;\nqubit[2] q;\n#pragma braket unitary([[1, 0], [0, 1]]) q[0], q[1]", ":3: "),
         ("OPENQASM 3.0;\nqubit[1] q;\npragma other thing\nx q;", "(?s):3: .*delete this line"),
