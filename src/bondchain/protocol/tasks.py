@@ -309,9 +309,7 @@ class ScanFiles(Task):
 
     known: frozenset[str]
     keeper_epoch: tuple[int, int]  # Of the file keeper that asks.
-    note_id: str = ""  # These three are as in `FileOrders`.
-    expected_mark: str = ""
-    store_id: str = ""
+    store_id: str = ""  # As in `FileOrders`.
 
 
 class Scanned(NamedTuple):
@@ -322,8 +320,8 @@ class Scanned(NamedTuple):
     drain_id: str = ""  # From the file DRAINED. Empty if there is none.
     is_nearly_full: bool = False
     free_bytes: int | None = None
-    noted_mark: str = ""  # These two are as in `Inventory`.
-    noted_progress: ProgressNote | None = None
+    noted_progress: ProgressNote | None = None  # As in `Inventory`.
+    trashed_jobs: frozenset[str] = frozenset()
 
 
 class FetchFile(Task):
@@ -337,6 +335,7 @@ class WriteMark(Task):
     """Write a small file of random bytes to this folder. Gives its name."""
 
     folder: str
+    beside: str = ""  # Write nothing if the folder lacks this file.
 
 
 class RecordDrain(Task):
@@ -360,6 +359,17 @@ class DeleteFolder(Task):
     """It may also name a single file."""
 
     folder: str
+    to_trash: bool = False  # It is a run of a deleted job.
+
+
+class TakeFromTrash(Task):
+    """Put the files of these jobs back where they were."""
+
+    jobs: frozenset[str]
+
+
+class TendTrash(Task):
+    """Erase what is too old, or in the way. Gives the bytes that can be written before more must go."""
 
 
 class CheckFiles(Task):

@@ -18,6 +18,7 @@ from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.world import Breach
 from tests.simulation.promises.given_up import left_lying
+from tests.simulation.promises.trash import left_in_the_trash
 
 FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
 
@@ -41,6 +42,7 @@ def _first_flaw(cluster, all_are_content):
         _flaws_of_runs(cluster),
         _loans_left(cluster),
         _untaken_chances(cluster),
+        left_in_the_trash(cluster),
         due_folders,
         _dead_keys(cluster),
     )
@@ -88,7 +90,7 @@ def _untaken_chances(cluster):
     well = [each for each in well if each.name not in ledger.cluster.machines]
     if len(well) < cluster.shape.copy_count:
         return
-    # For a day, folders that may be mere mount points count as one machine.
+    # Until they are formatted, folders that may be mere mount points count as one machine.
     unmarked_count = sum(each.volume.may_lack_marks for each in well)
     due_count = min(3, len(well) - max(0, unmarked_count - 1))
     for name, saved in ledger.saved.items():
