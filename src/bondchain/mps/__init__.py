@@ -5,6 +5,7 @@
     gate.py         the gate, a pure function of two sites
     fans.py         a phase between one qubit and all those on one side of it
     update.py       the same rule in plain NumPy, to read and to test against
+    precision.py    when that goes in single precision
     contraction.py  other products of tensors, for readings and measurements
     basis.py        the basis in which a site is stored
     charges.py      which charges the gates conserve
@@ -17,6 +18,7 @@
     cost.py         what a gate costs in time
     lent_cost.py    the same, if other nodes compute parts of it
     memory.py       what a gate needs of memory
+    expected_bonds.py  the bonds that a cap or a threshold will lead to
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise

@@ -103,7 +103,7 @@ class Launcher:
     @keywords_in_errors()
     def __init__(
         self,
-        max_bond: int | Iterable[int],
+        max_bond: int | Iterable[int] | None,
         *,
         nodes: int | None = None,
         threads: int | None = None,
