@@ -1,5 +1,8 @@
 """A figure shows all that the result has, or says what it leaves out."""
 
+import io
+import re
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
@@ -63,3 +66,12 @@ def test_products_that_the_run_kept_whole_are_not_written_out():
     result = bondchain.run(brickwork(20, 1), 4, products, progress=False)
     (family,) = group_observables(result).families.values()
     assert list(family.values()) == products
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_name_that_the_usual_font_lacks_is_left_to_the_viewer_or_to_another_font():
+    """Matplotlib brings a font with the script letter. None can have the other, which is no character."""
+    plate, _ = plate_of("series", brickwork(4, 2), {"左端": "Z0", "\U0001d49c\u0378": "Z1"}, every_layers=1)
+    assert plate.save(picture := io.BytesIO(), "svg") == set()
+    assert re.search("<text[^>]*>左端</text>", picture.getvalue().decode())
+    assert plate.save(io.BytesIO(), "png") - set("左端") == {"\u0378"}

@@ -388,10 +388,11 @@ def test_every_figure_shows_what_its_result_holds_and_nothing_else(seed):
 def test_a_map_paints_no_qubit_that_was_not_read():
     circuit, observables = brickwork(40, 3, barrier_every=1), ["Z0", "Z2", "Z4", "Z39"]
     result = bondchain.run(circuit, 8, observables, at_barriers=True, correlations="XY 0 1 2 20")
-    drawn = check_figures(result)
+    drawn = {plate.name: plate for plate in plates(result)}
     for name, qubits in ("observables", "0 2 4 39"), ("correlations", "0 1 2 20"):
         assert [label.get_text() for label in panels_of(drawn[name])[0].get_xticklabels()] == qubits.split()
         assert "not read" in drawn[name].caption
+        CHECKS[name](drawn[name], result)
 
 
 def test_named_observables_of_one_shape_each_keep_their_curve():

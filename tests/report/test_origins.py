@@ -9,7 +9,7 @@ import bondchain
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.run import as_ladder
-from bondchain.report.page import command
+from bondchain.report.repeating import command
 from bondchain.results.result import Origin
 from tests.circuits import ghz
 from tests.command import bondchain as call

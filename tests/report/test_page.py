@@ -18,11 +18,15 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.request import Request
 from bondchain.report.figures import plates
-from bondchain.report.page import command, page
+from bondchain.report.page import page
+from bondchain.report.repeating import command
 from bondchain.results.assembly import assemble
 from bondchain.results.result import Frame, Origin
 from tests.circuits import brickwork
 from tests.command import BONDCHAIN, bondchain, result_of, workload
+from tests.etcd_cluster import eventually
+from tests.faults.jobs import HARMFUL_JOB
+from tests.faults.scene import Traps
 from tests.report.test_figures_against_results import check_figures
 
 FIGURES = {"series", "observables", "caps", "convergence", "correlations"}
@@ -51,10 +55,11 @@ def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):
     assert all(again[key] == first[key] for key in ("settings", "state_digest", "series", "samples"))
 
 
-@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
 def test_the_command_takes_a_name_that_looks_like_an_observable_and_a_comma(tmp_path):
     first = package.run(workload("ising", tmp_path, 4, 2), 4, {"Z0, turned": "X0"})
-    assert bondchain(*command(first)[1:], cwd=tmp_path).returncode == 0
+    bondchain(*command(first)[1:], "--out", "again.json", cwd=tmp_path, check=True)
+    assert package.load(tmp_path / "again.json").observables == {"Z0 turned": first.values[0]}
+    assert "lost a comma" in page(first, [])
 
 
 BONDS = [f"-1.0 Z{i % 5} Z{i % 5 + 1}" for i in range(40)]
@@ -164,6 +169,43 @@ def test_a_run_can_be_reported_while_it_goes_on(tmp_path):
             run.terminate()
     text = (tmp_path / "report.html").read_text()
     assert "not finished" in text and "Observables in time" in text
+
+
+def test_the_report_of_a_failed_run_says_why_and_calls_no_value_final(tmp_path):
+    traps, circuit = Traps(tmp_path / "traps"), workload("lab", tmp_path, HARMFUL_JOB.qubits, 50)
+
+    def say(*words):
+        return bondchain(*words, "--dir", "run", cwd=tmp_path, check=True).stdout
+
+    def status():
+        return json.loads(say("status", "--json"))
+
+    def report(*words):
+        bondchain("report", *words, cwd=tmp_path, check=True)
+        return (tmp_path / "report.html").read_text()
+
+    traps.put("hold", layer=20)
+    traps.arm("harmful gate", "raise", once=False)
+    subprocess.run(
+        [*traps.launcher, BONDCHAIN, "cluster", "up", "--nodes", "2", "--dir", tmp_path / "run"], check=True
+    )
+    try:
+        say("submit", circuit, "--max-bond", 8, "--every-layers", 4)
+        eventually(lambda: status()["point_count"] > 1)
+        traps.remove("hold")
+        eventually(lambda: status()["state"] == "failed")
+        say("result", "r1", "--partial", "--out", "so-far.json")
+        pages = [report("--dir", "run"), report("so-far.json")]
+    finally:
+        say("cluster", "down")
+    for text in *pages, report("--dir", "run"):
+        assert re.search(r"The run has failed: [^<]*ArithmeticError", text) and "not finished" not in text
+        assert "Final values" not in text and re.search(r"<h2>Values after \d+ of \d+ gates", text)
+
+
+def test_a_list_that_lacks_members_is_not_taken_for_finished():
+    result = package.run([brickwork(3, 2)] * 2, 4).with_origin(Origin(unfinished="The run was cancelled."))
+    assert "The run was cancelled. These are its first 2 members." in page(result, [])
 
 
 @pytest.mark.parametrize("arguments", [[], ["missing.json"], ["junk.json"], ["--dir", "."]])

@@ -155,12 +155,17 @@ def test_a_cancelled_run_stays_cancelled_and_can_be_deleted(cluster, tmp_path):
         client.delete(run)
 
 
-def test_the_list_holds_the_newest_runs_in_order(cluster, tmp_path):
+def test_the_list_holds_the_runs_that_have_ended_last_in_the_order_of_their_ids(cluster, tmp_path):
     client = cluster.user().client
-    runs = [client.submit(bell(tmp_path), submission()) for _ in range(12)]
-    for run in runs:
-        client.wait(run)
-    assert [each.id for each in client.runs(limit=11)] == runs[1:]
+    long_run = client.submit(workload("lab", tmp_path, 30, 40_000), submission(64))
+    client.change(long_run, suspended=True)
+    runs = []
+    for _ in range(12):
+        runs.append(client.submit(bell(tmp_path), submission()))
+        client.wait(runs[-1])
+    assert [each.id for each in client.runs(limit=11)] == [long_run, *runs[1:]]
+    client.cancel(long_run)
+    assert [each.id for each in client.runs(limit=11)] == [long_run, *runs[2:]]
 
 
 def climb(*caps: int):

@@ -102,6 +102,7 @@ def test_a_list_shows_the_values_of_its_members(cluster, browser, kind):
     result = open_finished(cluster, browser, circuits, max_bond=8, **options)
     rows = rows_of_values(browser)
     assert rows == printed_rows(result)[1:3] and ("±" in rows[0]) == ("bars" in kind)
+    assert kind != "sweep" or [row[2] for row in rows] == ["0.3", "0.9"]
     browser.sees(".card .heading", "2 of 2 members")
     browser.sees(".notes", "observables of member 0 have a column")
 

@@ -24,6 +24,7 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import noise
+from bondchain.results.fields import MOST_SWEPT
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, are_all_small
 
@@ -46,6 +47,9 @@ def compile_points(
             from bondchain.circuit.readers import sweep as reader
 
             circuit = reader.load(source) if isinstance(source, bytes) else source
+            reader.check_count(circuit, values.shape[1])
+            swept = swept_parameters([parameter.name for parameter in circuit.parameters], values)
+            points = [point._replace(swept=own) for point, own in zip(points, swept, strict=True)]
             if (found := reader.read_sweep(circuit, values, options)) is None:
                 for point, row in zip(points, values, strict=True):
                     with refusals_named(point.name):
@@ -69,6 +73,16 @@ def compile_points(
             with refusals_named(point.name):
                 program = shape.program_at(row)
             yield _with_program(point, program)
+
+
+def swept_parameters(names: Sequence[str], values: Array) -> list[tuple[tuple[str, float], ...]]:
+    """For each point, the names and values by which tables and figures show it.
+
+    Those are all parameters if there are few, or else those that vary if they are few, or else none.
+    """
+    columns = np.flatnonzero((values != values[0]).any(axis=0) | (len(names) <= MOST_SWEPT))
+    kept: list[int] = columns.tolist() if len(columns) <= MOST_SWEPT else []
+    return [tuple((names[at], float(row[at])) for at in kept) for row in values]
 
 
 def parameter_names(path: Path, name: str) -> list[str]:

@@ -176,8 +176,8 @@ def _as_shards(state: State | None) -> tuple[bytes, ...]:
     return StateNote(state.survey).encoded(), shard.getvalue()
 
 
-def _origin_of_member(number: int, asked: JobDescription) -> Origin:
-    origin = Origin(shown_name(asked.name))
+def _origin_of_member(number: int, asked: JobDescription, own: Result) -> Origin:
+    origin = Origin(shown_name(asked.name), swept=own.origin.swept)
     return (
         origin
         if asked.values is None
@@ -501,7 +501,7 @@ class Execution:
         ) as rounds:
             for ended in rounds:
                 for number, encoded in ended.items():
-                    yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))
+                    yield number, _RESULTS.decode(encoded).with_origin(members[number].origin)
                     gates_done += members[number].gate_count
                 self._check_cancelled()
                 if time.monotonic() - self._shown_s > SHOW_EVERY_S:
@@ -543,7 +543,7 @@ class Execution:
                 program = Program(io.BytesIO(circuit.data))
                 own = dataclasses.replace(asked, request=circuit.request)  # That has the member's seed.
                 result = self._run_chain(own, program, on_gate, self._patience(patience_s))
-            yield result.with_origin(Origin(member.name))
+            yield result.with_origin(member.origin)
             self._gates_before = gates_after
             on_gate(0, ())
 
@@ -721,6 +721,8 @@ class Execution:
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
         named = enumerate(zip(result.members, self._job.members, strict=False))
-        members = tuple(own.with_origin(_origin_of_member(number, asked)) for number, (own, asked) in named)
+        members = tuple(
+            own.with_origin(_origin_of_member(number, asked, own)) for number, (own, asked) in named
+        )
         result = replace(result, timing=timing, members=members).with_origin(origin, result.timeline)
         return result.with_state(self._state) if self._state else result

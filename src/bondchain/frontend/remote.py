@@ -15,7 +15,7 @@ from bondchain.frontend.job import JobDescription, compile_job, write_sources
 from bondchain.frontend.state import RUN_PREFIX
 from bondchain.frontend.stopping import BY_COMMAND, can_stop_at_estimate
 from bondchain.results.result import Origin, Result
-from bondchain.schemas.status import Status
+from bondchain.schemas.status import Status, why_unfinished
 from bondchain.schemas.submission import Submission
 
 COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluster's check of a program.
@@ -62,4 +62,6 @@ def with_history(client: Client, run: str, result: Result) -> Result:
     """A cluster's result, with the run's name and timeline, which a report needs."""
     status = client.status(run)
     final_state = RUN_PREFIX + status.id if result.state_digest else ""
-    return result.with_origin(Origin(status.name, final_state=final_state), client.timeline(run))
+    unfinished = why_unfinished(status.state, status.reason)
+    origin = Origin(status.name, final_state=final_state, unfinished=unfinished)
+    return result.with_origin(origin, client.timeline(run))

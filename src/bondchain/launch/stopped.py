@@ -10,6 +10,7 @@ from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
 from bondchain.results.result import Origin, Result
 from bondchain.runtime.store.store import read_frames, read_ledger
 from bondchain.schemas.refusals import Refused
+from bondchain.schemas.status import why_unfinished
 from bondchain.service.assembling import Assembly, check_has_result
 from bondchain.service.checkpoints import newest_checkpoint
 
@@ -30,7 +31,10 @@ class StoppedFolder:
         except Refused as refusal:
             raise BadInput(str(refusal)) from None
         frames = read_frames(self._read, self._ledger.main_run(name).id)
-        return found.with_origin(Origin(self._ledger.job(name).spec.name), frames)
+        job = self._ledger.job(name)
+        return found.with_origin(
+            Origin(job.spec.name, unfinished=why_unfinished(job.phase, job.reason)), frames
+        )
 
     def save_checkpoint(self, run: str, folder: Path) -> Checkpoint:
         try:

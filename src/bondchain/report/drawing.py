@@ -1,5 +1,6 @@
 """What all figures are made of: panels, curves, heat maps and labels. Nothing here knows of a result."""
 
+import warnings
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ from matplotlib.ticker import LogFormatter, MaxNLocator
 from numpy.typing import ArrayLike
 
 from bondchain.mps.tensor import Array
+from bondchain.readout.request import CONTROL_CHARACTER
+from bondchain.report.fonts import add_fallback_fonts, unusual_characters
 
 INK, MUTED, RULE = "#1c2430", "#667085", "#d9dde4"
 NOT_READ = "#aab1bd"  # No colour map here has this grey.
@@ -41,9 +44,17 @@ class Plate:
     caption: str
     figure: Figure
 
-    def save(self, target: Path | IO[bytes], format: str) -> None:
-        with matplotlib.rc_context(fname=STYLE):
+    def save(self, target: Path | IO[bytes], format: str) -> set[str]:
+        """Returns the characters that it had to draw as boxes, since no installed font has them."""
+        boxes, style = set[str](), dict[Any, str]()
+        if format != "svg":
+            boxes = add_fallback_fonts(self.figure)
+        elif unusual_characters(self.figure):
+            style["svg.fonttype"] = "none"  # Its texts stay texts, and the viewer finds fonts for them.
+        with matplotlib.rc_context(style, fname=STYLE), warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Glyph .* missing from|Matplotlib currently does not support")
             self.figure.savefig(target, format=format, dpi=160, metadata={"Date": None})
+        return boxes
 
 
 def new_figure(height: float) -> Figure:
@@ -190,7 +201,8 @@ def make_logarithmic(axes: Axes) -> None:
 
 def labels(names: Iterable[str]) -> list[str]:
     """Short, but no two alike. Matplotlib leaves one that begins with `_` out of a legend."""
-    short = [name if len(name) <= 32 else f"{name[:18]}…{name[-13:]}" for name in names]
+    one_line = (CONTROL_CHARACTER.sub("?", " ".join(name.split())) for name in names)
+    short = [name if len(name) <= 32 else f"{name[:18]}…{name[-13:]}" for name in one_line]
     counts = Counter(short)
     distinct = (each if counts[each] == 1 else f"{each} ({at})" for at, each in enumerate(short, 1))
     return [f" {each}" if each.startswith("_") else each for each in distinct]

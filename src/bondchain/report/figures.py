@@ -2,7 +2,7 @@
 
 import matplotlib
 
-from bondchain.report import state_figures, value_figures
+from bondchain.report import member_figures, state_figures, value_figures
 from bondchain.report.drawing import STYLE, Plate
 from bondchain.results.result import Result
 
@@ -17,8 +17,11 @@ FIGURES = (
     state_figures.bonds,
     state_figures.truncation_error,
 )
+FIGURES_OF_A_LIST = member_figures.values, member_figures.truncation_error
 
 
 def plates(result: Result) -> list[Plate]:
     with matplotlib.rc_context(fname=STYLE):
-        return [plate for draw in FIGURES if (plate := draw(result))]
+        return [
+            plate for draw in (FIGURES_OF_A_LIST if result.members else FIGURES) if (plate := draw(result))
+        ]

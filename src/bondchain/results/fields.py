@@ -37,6 +37,7 @@ Floats = NDArray[np.float64]
 Complexes = NDArray[np.complex128]
 Values = NDArray[Any]  # Floats, or complex numbers if an observable is not Hermitian.
 T = TypeVar("T")
+MOST_SWEPT = 4  # Parameters in `Origin.swept`. Each is a column of a table, and a leader holds every point's.
 
 
 def _read_as(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
@@ -215,6 +216,8 @@ class Origin(Struct, frozen=True):
     point: int | None = None  # Its number in a sweep,
     parameters: tuple[float, ...] = ()  # and its values, if the client that sent them has filled this in.
     after: str = ""  # The file or the name of the run that it follows, if it was given so.
+    swept: dict[str, float] = {}  # Of a point of a sweep: see `swept_parameters` in circuit/sweep.py.
+    unfinished: str = ""  # If the run had not ended well when this was fetched: a sentence that says why.
 
 
 class Frame(Struct, frozen=True):

@@ -20,6 +20,7 @@ A point of a sweep first gets a program of its own: see protocol/leader/point_pr
 
 import io
 import math
+import sys
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
@@ -44,6 +45,7 @@ from bondchain.readout.request import (
     share_of_sample_limit,
     share_of_size_limit,
 )
+from bondchain.results.fields import MOST_SWEPT, Origin
 from bondchain.results.ladder import Ladder
 from bondchain.results.shot_trial import try_first_shot
 
@@ -70,6 +72,8 @@ COMMON_TIME_SHARE = (
 WALK_STEP_S = 2e-9  # For each entry of a site's tensor, in one sample or one character of the request.
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
+Name = Annotated[str, Meta(max_length=255)]
+Number = Annotated[float, Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 
 
 class LargeLadder(BadInput):
@@ -77,12 +81,13 @@ class LargeLadder(BadInput):
 
 
 class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    name: Annotated[str, Meta(max_length=255)]
+    name: Name
     size_bytes: Count  # Of its program.
     request: Count  # Its place among the list's requests.
     seed: int | None = None
     ladder: Ladder | None = None
     shape: Count | None = None  # Its place among the list's shapes, if it is a point of a sweep.
+    swept: Annotated[dict[Name, Number], Meta(max_length=MOST_SWEPT)] = {}  # As in `Origin`.
     # The rest is found from its program, whatever a client says.
     site_count: int = 0
     gate_count: int = 0
@@ -96,6 +101,10 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     first_shot: int = 0  # from this one on. The program lies in the file only once, for shot 0.
     common_count: float = 0.0  # See shot_trial.py, for this and the next.
     rare_share: float = 1.0
+
+    @property
+    def origin(self) -> Origin:
+        return Origin(self.name, swept=self.swept)
 
     @property
     def shots(self) -> range:
@@ -118,6 +127,7 @@ class ListedCircuit(NamedTuple):
     shape: bytes = b""
     typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are to be left out.
+    swept: tuple[tuple[str, float], ...] = ()  # The items of `Member.swept`.
 
 
 class PointProgram(Struct, frozen=True, array_like=True):
@@ -211,7 +221,8 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         file.seek(self._ends[number] - member.size_bytes)
         request = replace(self.requests[member.request], seed=member.seed)
         shape = b"" if member.shape is None else self.shapes[member.shape]
-        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes), shape=shape)
+        data, swept = file.read(member.size_bytes), tuple(member.swept.items())
+        return ListedCircuit(member.name, request, member.ladder, data, shape=shape, swept=swept)
 
 
 def decode_list(data: bytes) -> MemberList:
@@ -239,7 +250,7 @@ def write_list(
     """
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
-    for name, request, ladder, data, _, shape, typical_program, _ in circuits:
+    for name, request, ladder, data, _, shape, typical_program, _, swept in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
@@ -255,7 +266,7 @@ def write_list(
             if identity is not None:
                 request = request.seeded(f"{identity} {len(members)}", program.is_dynamic)
             member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
-        members.append(member)
+        members.append(replace(member, swept={shown_name(key): value for key, value in swept}))
     members = _with_shots_in_groups(_with_large_ones_marked(members))
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))
 

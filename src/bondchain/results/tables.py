@@ -13,7 +13,7 @@ import msgspec
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.readout.point import Amplitude
 from bondchain.readout.request import CONTROL_CHARACTER, cut_name
-from bondchain.results.fields import Bar, ResultFields, Rung, Series
+from bondchain.results.fields import MOST_SWEPT, Bar, ResultFields, Rung, Series
 from bondchain.results.ladder import Climb, describe_outlook
 
 WIDEST_PADDING = 40  # A longer cell, such as a whole Hamiltonian, does not widen its column.
@@ -126,9 +126,23 @@ def _names_in_member_table(members: Sequence[ResultFields]) -> list[str]:
     return list(members[0].observables)[: SERIES_COLUMNS_WITH_BARS if has_bars else SERIES_COLUMNS]
 
 
+def swept_columns(members: Sequence[ResultFields]) -> dict[str, list[float | None]]:
+    """The parameters of a sweep, if they are few. Each has its value in each member, or None."""
+    origins = [member.origin for member in members]
+    # Without their names, as in a result of release 0.3, parameters go by their places.
+    has_names = any(origin.swept for origin in origins)
+    by_member = [origin.swept if has_names else _by_place(origin.parameters) for origin in origins]
+    names = {name: None for own in by_member for name in own}
+    return {name: [own.get(name) for own in by_member] for name in names} if len(names) <= MOST_SWEPT else {}
+
+
+def _by_place(values: Sequence[float]) -> dict[str, float]:
+    return {f"parameter {at}": value for at, value in enumerate(values)} if len(values) <= MOST_SWEPT else {}
+
+
 def _member_table(members: Sequence[ResultFields], most_rows: int | None) -> TextTable:
     """A row for each member of a list, with the first few observables of the first member."""
-    names = _names_in_member_table(members)
+    names, swept = _names_in_member_table(members), swept_columns(members)
     has_estimates = any(member.error_estimates for member in members)
 
     def cells(member: ResultFields, name: str) -> list[str]:
@@ -142,10 +156,19 @@ def _member_table(members: Sequence[ResultFields], most_rows: int | None) -> Tex
         values = [cell for name in names for cell in cells(member, name)]
         bond = max(member.plain_bond_dimensions, default=1)
         values += [_overlap_text(member.plain_overlap)] if member.plain_overlap else []
-        return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
+        parameters = ["" if own[number] is None else f"{own[number]: .10g}" for own in swept.values()]
+        return [
+            str(number),
+            member.origin.circuit,
+            *parameters,
+            *values,
+            str(bond),
+            f"{member.truncation_error:.2e}",
+        ]
 
     rows = [row(number, member) for number, member in enumerate(members[:most_rows])]
-    columns = _column_names(names, has_estimates, has_overlap=members[0].plain_overlap is not None)
+    columns = [*_column_names(swept, has_estimates=False, has_overlap=False)]
+    columns += _column_names(names, has_estimates, has_overlap=members[0].plain_overlap is not None)
     heading = ["member", "circuit", *columns, "largest bond", "truncation"]
     return TextTable(rows, heading, left_out=len(members) - len(rows))
 

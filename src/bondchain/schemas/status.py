@@ -79,6 +79,14 @@ class Status(Struct, frozen=True, kw_only=True):
     lenders: tuple[str, ...] = ()  # The nodes that lend their cores to its large gates.
 
 
+def why_unfinished(state: str, reason: str) -> str:
+    """A sentence for `Origin.unfinished`, from a job's state and reason. It is empty for one that is done."""
+    if state == "done":
+        return ""
+    outcome = {"failed": "has failed", "cancelled": "was cancelled"}.get(state, "is not finished")
+    return f"The run {outcome}: {reason.rstrip('.')}." if reason else f"The run {outcome}."
+
+
 class OutOfReach(Struct, frozen=True):
     """A part of what a run has saved, with files that no machine can serve just now."""
 

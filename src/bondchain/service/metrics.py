@@ -50,8 +50,13 @@ class Metrics(Collector):
     def _queue(self) -> Iterable[Metric]:
         shares = self._queries.queue()
         return [
-            _gauge("runs_running", "Runs that have nodes.", "owner", {s.owner: s.running for s in shares}),
-            _gauge("runs_waiting", "Runs that have none.", "owner", {s.owner: s.waiting for s in shares}),
+            _gauge(
+                "runs_running",
+                "Runs that compute.",
+                "owner",
+                {s.owner: s.running for s in shares},
+            ),
+            _gauge("runs_waiting", "Queued or paused runs.", "owner", {s.owner: s.waiting for s in shares}),
             _gauge("owner_threads", "Threads held.", "owner", {s.owner: s.threads for s in shares}),
         ]
 

@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Iterator, Mapping
 from contextlib import nullcontext, suppress
 from functools import partial
-from itertools import islice
+from heapq import nlargest
 from typing import NamedTuple
 
 import msgspec
@@ -217,13 +217,20 @@ class Queries:
         return reason + (f" ({'; '.join(notes)})" if notes else "")
 
     def runs(self, caller: Caller, limit: int) -> list[Summary]:
-        """The caller's unfinished jobs and the newest `limit` of the others, oldest first."""
+        """The caller's unfinished jobs and the `limit` that have ended last, in the order of their ids."""
         roster = self._process.roster
         with self._process.leading() as term:
             ledger = term.ledger
-            newest_first = reversed(ledger.runs if caller.operator else ledger.jobs_of(caller.user))
-            all_ended = (job for job in newest_first if job == job_of(job) and job not in term.unfinished)
-            ended = list(islice(all_ended, limit))
+            names = [] if not limit else list(ledger.runs) if caller.operator else ledger.jobs_of(caller.user)
+        # There may be very many, so they are ranked without the lock. Some may be deleted meanwhile.
+        jobs = (
+            ledger.jobs.get(name) or ledger.runs.get(name) for name in names[::-1] if name == job_of(name)
+        )
+        all_ended = (job for job in jobs if job and job.phase not in UNFINISHED)
+        last_ended = nlargest(limit, all_ended, key=lambda job: job.ended_at or 0)
+        with self._process.leading() as term:
+            ledger = term.ledger
+            ended = [job.id for job in last_ended if job.id in ledger.runs and job.id not in term.unfinished]
             excerpt = ledger.excerpt(ended)
             unfinished = [job for job in term.unfinished if _may_see(caller, ledger.runs[job])]
             summaries = [_summarise(ledger, job, roster, term.controllers) for job in unfinished]
@@ -252,14 +259,19 @@ class Queries:
     def queue(self) -> list[Share]:
         with self._process.leading() as term:
             jobs = [term.ledger.runs_in(job) for job in term.unfinished]
-            threads = {name: node.identity.threads for name, node in self._process.roster.nodes.items()}
+            with_nodes = (own[0].id for own in jobs if any(run.plan for run in own))
+            roster = self._process.roster
+            statuses = [
+                job_status(term.ledger, job, roster, term.controllers, detail=False) for job in with_nodes
+            ]
+            threads = {name: node.identity.threads for name, node in roster.nodes.items()}
         runs = [run for own in jobs for run in own]
         held = [(run.spec.owner, node) for run in runs if run.plan for node in run.plan.layout.by_node]
         sharer_counts = Counter(node for _, node in held)
         held_threads = defaultdict[str, float](float)
         for owner, node in held:
             held_threads[owner] += threads.get(node, 0) / sharer_counts[node]
-        running = Counter(own[0].spec.owner for own in jobs if any(run.plan for run in own))
+        running = Counter(status.owner for status in statuses if status.state != "paused")
         waiting = Counter(own[0].spec.owner for own in jobs) - running
         owners = sorted(running | waiting)
         return [Share(owner, running[owner], waiting[owner], held_threads[owner]) for owner in owners]

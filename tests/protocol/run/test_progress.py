@@ -33,6 +33,7 @@ def steps_of_brickwork(site_count):
 def paced(bonds_at_second, steps_a_second, seconds):
     """A chain of 20 sites with 1,000 steps each, watched once a second."""
     progress = Progress(20, 0, (), 0.0)
+    progress.was_reported[:] = True
     time_left = TimeLeft(steps_of_brickwork(20), progress, max_bond=256)
     for second in range(seconds):
         progress.bonds[1:-1] = bonds_at_second(second)
@@ -51,12 +52,30 @@ def test_the_time_left_counts_the_growth_that_is_to_come():
     """The bonds double every 50 steps. A step takes as long as it should, which is 1 s at the cap."""
     progress, bonds = Progress(200, 0, (), 0.0), np.minimum(2 ** (np.arange(1000) / 50), 256).round()
     time_left, times_s = TimeLeft(steps_of_brickwork(200), progress, 256), gate_cost_s(bonds, bonds) * 25
+    progress.was_reported[:] = True
     for step in range(350):
         progress.bonds[1:-1], progress.clocks[:] = bonds[step], step + 1
         progress.computed_s += times_s[step]
         time_left.observe()
     # With the bonds as they are, it would be a seventh of that.
     assert time_left.stage().left_s == pytest.approx(times_s[350:].sum(), rel=0.3)
+
+
+@pytest.mark.parametrize("late_sites", [range(0), range(9, 11), range(10, 20)])
+def test_the_gates_from_before_a_restart_do_not_pass_for_speed(late_sites):
+    """Each site goes on from step 400 at 10 steps a second. The first reports lack some sites."""
+    progress = Progress(20, 400, (), 0.0)
+    time_left = TimeLeft(steps := steps_of_brickwork(20), progress, max_bond=16)
+    for second in range(5):
+        sites = [site for site in range(20) if second or site not in late_sites]
+        layer = 400 + 10 * second
+        rows = [[site, layer * steps[site] // 1000, layer, layer, min(16, 2**site)] for site in sites]
+        progress.absorb(
+            {"n0": RunReport("r1", 2, 1, np.array(rows), np.tile([0, 0, 1, 1.0], (len(rows), 1)))}
+        )
+        progress.computed_s = float(second)
+        time_left.observe()
+    assert time_left.stage().left_s == pytest.approx(56, rel=0.25)
 
 
 def test_nothing_is_claimed_before_any_work_has_been_seen():

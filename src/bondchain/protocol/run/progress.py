@@ -66,7 +66,7 @@ class Progress:
         self.reached = np.full(site_count, start_layer)  # The layer after each site's last gate.
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.is_reported = np.full(site_count, True)  # In the newest report of some node.
-        self._was_reported = np.full(site_count, False)  # In any report.
+        self.was_reported = np.full(site_count, False)  # In any report.
         self._holders = np.full(site_count, "", object)  # The node that last reported each.
         self.bonds = np.ones(site_count + 1, np.int64)
         self._measures = np.repeat([[0.0], [0.0], [1.0], [1.0]], site_count, axis=1)
@@ -84,7 +84,7 @@ class Progress:
     @property
     def is_measured(self) -> bool:
         """Every site has been reported. Until then, bonds are guesses, and the sums lack some sites."""
-        return bool(self._was_reported.all())
+        return bool(self.was_reported.all())
 
     @property
     def slowest(self) -> int:
@@ -204,7 +204,7 @@ class Progress:
         self._surprise = max(self._surprise, sum(report.surprise for report in reports.values()))
         self.is_reported[:] = False
         self.is_reported[np.concatenate([report.sites[:, 0] for report in reports.values()])] = True
-        self._was_reported |= self.is_reported
+        self.was_reported |= self.is_reported
 
         # A site is in two reports if it moved between them. The row with the higher clock is the later one,
         # so rows are written in the order of their clocks, and those older than what we know are left out.
@@ -255,13 +255,14 @@ class TimeLeft:
         self._work_done_s = 0.0
         self._weighed_clocks, self._weighed_s = progress.clocks.astype(float), -np.inf
         self._step_costs_s = np.zeros(len(step_counts))  # By site, as last weighed.
+        self._was_known = np.full(len(step_counts), False)  # Whether its weighed clock came from a report.
         self._reading_done = 0.0
         self._gate_counts, self._max_bond = gates_by_bond(step_counts), max_bond
         self._growth = Growth()
         self._outlook: Outlook | None = None  # It is made only if somebody asks, and once for each weighing.
 
     def observe(self) -> None:
-        """Call it only once every site has been reported, or loading would pass for work."""
+        """Call it only once the sites are loaded."""
         progress = self._progress
         if self._are_gates_done:
             begun = sum(task.done for task in progress.long_tasks if task.work == "reading")
@@ -316,9 +317,12 @@ class TimeLeft:
         step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4
         # Long gates count as far as they have got. One that begins again takes nothing back.
         clocks = np.maximum(self._weighed_clocks, progress.clocks + progress.shares_of_next_gates())
-        self._work_done_s += float((clocks - self._weighed_clocks) @ (step_costs_s + self._step_costs_s)) / 2
+        # A site that is first reported late brings its gates from before this attempt or this leader.
+        new_steps = np.where(self._was_known, clocks - self._weighed_clocks, 0)
+        self._work_done_s += float(new_steps @ (step_costs_s + self._step_costs_s)) / 2
         self._work_rate.add(now_s, self._work_done_s)
         self._weighed_clocks, self._weighed_s, self._step_costs_s = clocks, now_s, step_costs_s
+        self._was_known = progress.was_reported.copy()
         self._growth.see(self._gates_done(clocks), chain.bonds)
         self._outlook = None
 

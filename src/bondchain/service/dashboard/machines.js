@@ -2,7 +2,20 @@
 
 import { get, now } from "./api.js";
 import { h, s } from "./dom.js";
-import { badge, card, count, empty, figures, foreign, muted, number, percent, sum, table } from "./parts.js";
+import {
+  badge,
+  card,
+  count,
+  empty,
+  figures,
+  foreign,
+  muted,
+  number,
+  percent,
+  prose,
+  sum,
+  table,
+} from "./parts.js";
 
 const RUNS_NAMED = 6;
 
@@ -73,7 +86,7 @@ export class MachinesPage {
             foreign(name),
             badge(leading ? "leading" : processes.length ? "following" : "unreachable"),
             foreign(url),
-            foreign(store || "–"),
+            prose(store || "–"),
           ]),
         ),
       ),

@@ -6,7 +6,7 @@
 import { Refusal, endSession, get, keyToKeep, now, token } from "./api.js";
 import { h, update } from "./dom.js";
 import { MachinesPage } from "./machines.js";
-import { date, empty, foreign, notice, sentence } from "./parts.js";
+import { date, empty, foreign, notice, prose, sentence } from "./parts.js";
 import { QueuePage } from "./queue.js";
 import { RunPage } from "./run.js";
 
@@ -22,7 +22,15 @@ let visit = null; // The page on show, when it last loaded, and the timer of its
 function choosePage() {
   const [, name, detail = ""] = location.hash.split("/");
   if (name === "runs" && /^r\d{1,18}(-[a-z]{6})?$/.test(detail)) return new RunPage(detail, draw);
-  return name === "machines" ? new MachinesPage() : new QueuePage(draw);
+  if (name === "machines") return new MachinesPage();
+  if (!name || (name === "runs" && !detail)) return new QueuePage(draw);
+  const words = name === "runs" ? "is no run's id, which is such as r12 or r12-kqxwbd." : "is no page.";
+  const what = name === "runs" ? detail : location.hash;
+  return {
+    title: "Not found",
+    load: () => get("/me"),
+    draw: () => [empty(foreign(what), ` ${words} `, h("a", { href: "#/" }, "Go to the queue"), ".")],
+  };
 }
 
 function begin(refusal = "") {
@@ -49,7 +57,15 @@ function signOut(refusal) {
 function draw() {
   if (!visit?.loadedAt) return;
   document.title = `${visit.page.title} · bondchain`;
+  const focused = document.activeElement.closest("#page a")?.hash;
   update(element("page"), visit.page.draw().filter(Boolean));
+  if (focused && document.activeElement.hash !== focused) followLink(focused);
+}
+
+/** Elements are updated in place, so a link that has the focus may have become another run's. */
+function followLink(hash) {
+  const same = [...element("page").querySelectorAll("a")].find((link) => link.hash === hash);
+  (same ?? element("page")).focus({ preventScroll: true });
 }
 
 /** One refresh at a time, and none while the tab is hidden. */
@@ -99,7 +115,7 @@ function show(refusal, leader) {
   if (refusal?.status === 401) return signOut(`${sentence(refusal.message)}.`);
   if ([403, 404].includes(refusal?.status)) {
     visit.loadedAt = null;
-    update(element("page"), [empty(foreign(sentence(refusal.message)), ".")]);
+    update(element("page"), [empty(prose(sentence(refusal.message)), ".")]);
     return announce("live");
   }
   draw();
@@ -114,7 +130,7 @@ function show(refusal, leader) {
     );
     warn("This coordinator is a follower.", link, ".");
   } else if (refusal)
-    warn("The cluster cannot say how things stand.", foreign(sentence(refusal.message)), ".");
+    warn("The cluster cannot say how things stand.", prose(sentence(refusal.message)), ".");
   else if (visit.page.isStale)
     warn("No coordinator leads.", "One is being chosen, or most of them are down.");
   else announce("live");

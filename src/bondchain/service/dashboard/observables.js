@@ -2,7 +2,7 @@
 
 import { Refusal, get } from "./api.js";
 import { h } from "./dom.js";
-import { card, count, empty, foreign, muted, notice, number, sentence, table } from "./parts.js";
+import { card, count, empty, foreign, muted, notice, number, prose, sentence, table } from "./parts.js";
 
 const ROWS = 8;
 const RETRY_MS = 10_000; // Putting a result together may be much work, also if it fails.
@@ -35,7 +35,7 @@ export class Observables {
   }
 
   draw() {
-    if (!this.#found) return card("Final values", null, empty(foreign(this.#whyMissing), "."));
+    if (!this.#found) return card("Final values", null, empty(prose(this.#whyMissing), "."));
     const { values, warnings, notes, table: whole } = this.#found;
     const rows = whole.rows.slice(0, this.#rows).map((cells) => cells.map((cell) => foreign(cell.trim())));
     const columns = whole.heading.map((name) => [
@@ -47,11 +47,11 @@ export class Observables {
     return card(
       "Observables",
       muted(lacksErrors ? `${shown}, at one bond cap and so with no error bars` : shown),
-      warnings.map((warning) => notice("warning", "Warning:", foreign(warning))),
+      warnings.map((warning) => notice("warning", "Warning:", prose(warning))),
       table("Observables", columns, rows),
       whole.rows.length > rows.length &&
         h("button", { type: "button", "data-more": "observables" }, "Show more"),
-      h("p", { class: "muted notes" }, foreign(notes.join(" "))),
+      h("p", { class: "muted notes" }, prose(notes.join(" "))),
     );
   }
 }

@@ -30,6 +30,9 @@ export function duration(seconds) {
 
 /** What somebody else wrote: kept from reordering or overflowing the text around it. */
 export const foreign = (text) => h("bdi", {}, text);
+/** A message of the coordinator, which puts commands between backticks. */
+export const prose = (text = "") =>
+  foreign(text.split(/`([^`]+)`/).map((part, at) => (at % 2 ? h("code", {}, part) : part)));
 export const muted = (...children) => h("span", { class: "muted" }, children);
 export const badge = (state) => h("span", { class: "badge", "data-state": state }, state);
 export const meter = (share, label) => h("progress", { max: 1, value: share, "aria-label": label });

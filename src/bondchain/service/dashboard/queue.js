@@ -18,11 +18,11 @@ import {
   number,
   percent,
   progress,
+  prose,
   sum,
   table,
 } from "./parts.js";
 
-const MACHINES_EVERY_S = 10;
 const ROWS = 15;
 const ORDER = ["paused", "running", "queued"];
 
@@ -54,7 +54,6 @@ const LISTS = {
 export class QueuePage {
   title = "Queue";
   #rows = { unfinished: ROWS, ended: ROWS };
-  #machinesAt = 0;
   #shares;
   #runs;
   #machines;
@@ -65,13 +64,11 @@ export class QueuePage {
   }
 
   async load() {
-    const isDue = now() - this.#machinesAt >= MACHINES_EVERY_S;
     [this.#shares, this.#runs, this.#machines] = await Promise.all([
       get("/queue"),
       get(`/runs?limit=${this.#rows.ended + 1}`), // One over, to learn whether there are more.
-      isDue ? get("/machines") : this.#machines,
+      get("/machines"),
     ]);
-    if (isDue) this.#machinesAt = now();
   }
 
   click({ dataset: { more } }) {
@@ -88,18 +85,19 @@ export class QueuePage {
     const newestFirst = this.#runs.toReversed();
     const unfinished = newestFirst.filter((run) => !hasEnded(run));
     unfinished.sort((a, b) => ORDER.indexOf(a.state) - ORDER.indexOf(b.state));
+    const ended = newestFirst.filter(hasEnded).sort((a, b) => b.ended_at - a.ended_at);
     return [
       h("h1", {}, "Queue"),
       figures(
         ["Running", number(sum(shares, (share) => share.running)), `for ${count(served, "researcher")}`],
-        ["Waiting", number(sum(shares, (share) => share.waiting)), "queued or suspended"],
+        ["Waiting", number(sum(shares, (share) => share.waiting)), "queued or paused"],
         ["Threads given out", number(held), `${number(threads)} within reach`],
         ["Machines", number(reachable), `reachable, of ${number(total)}`],
       ),
       h(
         "div",
         { class: "columns" },
-        h("div", {}, this.#list("unfinished", unfinished), this.#list("ended", newestFirst.filter(hasEnded))),
+        h("div", {}, this.#list("unfinished", unfinished), this.#list("ended", ended)),
         card("Shares", muted("of all threads"), shareList(shares, Math.max(threads, held, 1))),
       ),
     ];
@@ -122,7 +120,7 @@ export class QueuePage {
 function runLink({ run, id, name, reason }) {
   return [
     h("a", { href: `#/runs/${id}`, class: "line" }, muted(run), " ", foreign(name)),
-    reason && h("small", { class: "line muted", title: reason }, foreign(reason)),
+    reason && h("small", { class: "line muted", title: reason }, prose(reason)),
   ];
 }
 

@@ -20,6 +20,7 @@ import {
   number,
   percent,
   progress,
+  prose,
   scientific,
   sentence,
   table,
@@ -201,10 +202,10 @@ export class RunPage {
           notice(
             { paused: "warning", failed: "bad" }[state] ?? "",
             `${sentence(state)}:`,
-            foreign(run.reason),
+            prose(run.reason),
             ".",
           ),
-        run.warnings.map((warning) => notice("warning", "Warning:", foreign(warning), ".")),
+        run.warnings.map((warning) => notice("warning", "Warning:", prose(warning), ".")),
       ),
       figures(
         progressFigure(run),
@@ -241,7 +242,7 @@ export class RunPage {
       .map((group) => [
         muted(date(group.at(-1).time)),
         describe(group, this.#status),
-        foreign(group.findLast((each) => each.reason)?.reason),
+        prose(group.findLast((each) => each.reason)?.reason),
       ]);
     return card(
       "History",
