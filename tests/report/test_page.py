@@ -187,7 +187,19 @@ def test_the_report_of_a_failed_run_says_why_and_calls_no_value_final(tmp_path):
     traps.put("hold", layer=20)
     traps.arm("harmful gate", "raise", once=False)
     subprocess.run(
-        [*traps.launcher, BONDCHAIN, "cluster", "up", "--nodes", "2", "--dir", tmp_path / "run"], check=True
+        [
+            *traps.launcher,
+            BONDCHAIN,
+            "cluster",
+            "up",
+            "--nodes",
+            "2",
+            "--machines",
+            "2",
+            "--dir",
+            tmp_path / "run",
+        ],
+        check=True,
     )
     try:
         say("submit", circuit, "--max-bond", 8, "--every-layers", 4)
