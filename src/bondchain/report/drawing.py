@@ -30,6 +30,7 @@ MOST_PANELS = 4
 MOST_CURVES = MOST_PANELS * len(COLOURS)
 MOST_NAMED = 4  # Of what a figure leaves out.
 MOST_MARKED_POINTS = 80  # A longer curve gets no dots.
+MOST_VECTOR_POINTS = 5000  # A panel with a longer one is drawn in pixels, which keeps its file small.
 MAP_FROM_ROWS = 3  # With fewer points in time, a heat map says no more than a curve does.
 ROUNDING = 1e-10  # Values that differ by less are drawn as equal.
 GAP_WIDTH = 0.3  # In cells of a heat map.
@@ -91,6 +92,8 @@ def curve(axes: Axes, across: ArrayLike, values: Array, errors: Array, colour: s
     is_alone = is_drawn[1:-1] & ~is_drawn[:-2] & ~is_drawn[2:]
     is_marked = is_alone | (is_drawn.sum() <= MOST_MARKED_POINTS)
     axes.plot(across, converged, color=colour, **{"marker": "o", "markevery": list(is_marked), **style})
+    if len(across) > MOST_VECTOR_POINTS:
+        axes.set_rasterization_zorder(2.1)  # Lines and bands lie below that, and the frame above.
     if np.any(errors > 0):
         low, high = values - errors, values + errors
         axes.fill_between(across, low, high, color=colour, alpha=0.2, linewidth=0)
