@@ -1,7 +1,7 @@
 """Reads a figure as a person does: by its legends, its ticks and what is painted between them."""
 
 import numpy as np
-from matplotlib.collections import LineCollection, PolyCollection, QuadMesh
+from matplotlib.collections import LineCollection, QuadMesh
 from numpy.testing import assert_allclose, assert_array_equal
 
 
@@ -71,7 +71,8 @@ def check_map(axes, qubits, rows, values, is_withheld=None, rows_are_qubits=Fals
     assert mesh.norm.vmin <= np.min(values) + 1e-12 and np.max(values) <= mesh.norm.vmax
     if is_withheld is not None:
         (veil,) = veils
-        assert isinstance(veil, PolyCollection) and mesh.norm(0) == 0.5
+        assert mesh.norm(0) == 0.5
+        assert veil.get_transform() == axes.transData
         is_veiled = [[any(path.contains_point((i, j)) for path in veil.get_paths()) for i in x] for j in y]
         assert_array_equal(is_veiled, is_withheld)
 

@@ -11,9 +11,10 @@ import matplotlib
 import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.axis import Axis
-from matplotlib.collections import PolyCollection
+from matplotlib.collections import PathCollection
 from matplotlib.colors import CenteredNorm
 from matplotlib.figure import Figure
+from matplotlib.path import Path as Outline
 from matplotlib.ticker import LogFormatter, MaxNLocator
 from numpy.typing import ArrayLike
 
@@ -172,7 +173,8 @@ def value_map(axes: Axes, across: Cells, up: Cells, values: Array, is_withheld: 
         joins_next = np.append(joins_previous[1:], False)
         for left, right in zip(x[row & ~joins_previous] - 0.5, x[row & ~joins_next] + 0.5, strict=True):
             rectangles.append([(left, y - 0.5), (right, y - 0.5), (right, y + 0.5), (left, y + 0.5)])
-    veil = PolyCollection(rectangles, facecolor=(1, 1, 1, 0.55), edgecolor=MUTED, linewidth=0, hatch="////")
+    outline = Outline.make_compound_path_from_polys(np.reshape(rectangles, (-1, 4, 2)))
+    veil = PathCollection([outline], facecolor=(1, 1, 1, 0.55), edgecolor=MUTED, linewidth=0, hatch="////")
     axes.add_collection(veil, autolim=False)
 
 
