@@ -15,11 +15,15 @@ from msgspec import Struct, field
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import (
+    FORMATTED,
     FRESH,
+    LASTING_MARKS,
     MARKS,
     PARTIAL,
     Listing,
     folder_of,
+    is_formatted,
+    is_sound,
     run_of,
     sharing_key,
     store_mark_folder,
@@ -28,7 +32,6 @@ from bondchain.protocol.messages import Identity, Inventory, ProgressNote, Seque
 from bondchain.protocol.names import job_number
 from bondchain.schemas.guest_names import name_and_groups
 
-MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
 MANY_PLACES = 4  # Such a file is a program on its way to all machines, and each that lacks it asks for it.
 
 
@@ -73,9 +76,11 @@ class KnownMachine(Struct):
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
-    noted_mark: str = ""  # Of the folder that the machine itself remembers, which may be another.
     noted_progress: ProgressNote | None = None  # See progress_notes.py.
     is_foreign: bool = False
+    is_formatted: bool = False
+    has_format_mark: bool = False  # A sound one. A formatted folder of an earlier release has none yet.
+    has_been_blank: bool = False  # It has listed an unformatted folder that no upgrade may format.
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
     stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
@@ -315,13 +320,15 @@ class Machines(dict[str, KnownMachine]):
         machine.fresh_marks = frozenset(name for name in whole if name.startswith(FRESH))
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
-        marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
-        machine.marks, machine.noted_mark = marks, "" if machine.guest else inventory.noted_mark
+        marks = frozenset(name for name in whole if name.startswith(LASTING_MARKS))
+        machine.marks = marks
         machine.noted_progress = inventory.noted_progress
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
+        machine.has_format_mark = FORMATTED in map(folder_of, filter(is_sound, whole))
+        machine.is_formatted = is_formatted(whole)
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial = inventory.serial
         machine.is_complete = inventory.is_complete and not machine.to_take_back
