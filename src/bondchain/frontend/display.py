@@ -100,7 +100,7 @@ class Display:
             news.add(f"{status.state}: {status.reason}")
         self.tell_of_climb(status.run, status.ladder, status.climb)
         if status.restart_count:
-            members, gate = f"{status.members_done:,} members", f"gate {status.saved_gate_index or 0:,}"
+            members, gate = status.saved_members, f"gate {status.saved_gate_index or 0:,}"
             line = f"resumed from {members if status.member_count else gate}"
             self._say_once((status.run, status.restart_count), line, "yellow")
         for line in sorted(news - self._news):
@@ -123,7 +123,10 @@ class Display:
     def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
         """Once, and while there is still time to be saved by starting again."""
         if is_doubtful(log_fidelity_pessimistic):
-            line = "warning: truncation may have taken most of the state; a larger bond cap may be needed"
+            line = (
+                "warning: truncation may have taken most of the state; a larger bond cap may be needed, "
+                "or a lower threshold"
+            )
             self._say_once(line, line)
 
     def _say_once(self, key: object, line: str, style: str = "") -> None:
@@ -189,7 +192,7 @@ def _describe_placement(status: Status) -> str:
     if status.ladder:
         parts.append(f"cap {status.max_bond}")
     if status.member_count:
-        parts.append(f"{status.members_done:,} of {status.member_count:,} members saved")
+        parts.append(f"{status.saved_members} saved")
     elif status.saved_gate_index is not None:
         parts.append(f"gate {status.saved_gate_index:,} saved on {where_saved(status)}")
     return ", ".join(parts)

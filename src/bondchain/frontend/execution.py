@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, partial
 from importlib.metadata import version
+from operator import attrgetter
 from pathlib import Path
 from typing import IO, cast
 
@@ -177,8 +178,8 @@ def _as_shards(state: State | None) -> tuple[bytes, ...]:
     return StateNote(state.survey).encoded(), shard.getvalue()
 
 
-def _origin_of_member(number: int, asked: JobDescription) -> Origin:
-    origin = Origin(shown_name(asked.name))
+def _origin_of_member(number: int, asked: JobDescription, own: Result) -> Origin:
+    origin = Origin(shown_name(asked.name), swept=own.origin.swept)
     return (
         origin
         if asked.values is None
@@ -512,7 +513,7 @@ class Execution:
         ) as rounds:
             for ended in rounds:
                 for number, encoded in ended.items():
-                    yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))
+                    yield number, _RESULTS.decode(encoded).with_origin(members[number].origin)
                     gates_done += members[number].gate_count
                 self._check_cancelled()
                 if time.monotonic() - self._shown_s > SHOW_EVERY_S:
@@ -554,7 +555,7 @@ class Execution:
                 program = Program(io.BytesIO(circuit.data))
                 own = dataclasses.replace(asked, request=circuit.request)  # That has the member's seed.
                 result = self._run_chain(own, program, on_gate, self._patience(patience_s))
-            yield result.with_origin(Origin(member.name))
+            yield result.with_origin(member.origin)
             self._gates_before = gates_after
             on_gate(0, ())
 
@@ -610,13 +611,12 @@ class Execution:
             )
         if not is_same:
             raise Conflict(f"{folder} is a checkpoint of another circuit.", "repeat the options of its run.")
-        if job.ladder or (job.truncation.max_bond, job.truncation.cutoff) != (
-            truncation.max_bond,
-            truncation.cutoff,
-        ):
+        limits = attrgetter("max_bond", "cutoff", "threshold")
+        if job.ladder or limits(job.truncation) != limits(truncation):
+            threshold = f"--threshold {truncation.threshold}" if truncation.threshold else "no threshold"
             raise BadInput(
                 f"{folder} is a checkpoint of a run with other settings.",
-                f"give --max-bond {truncation.max_bond} --cutoff {truncation.cutoff:g}.",
+                f"give --max-bond {truncation.max_bond} --cutoff {truncation.cutoff:g}, and {threshold}.",
             )
         if job.save_state and until is not None:
             raise BadInput("only the final state can be saved here.", "leave out --until or --save-state.")
@@ -732,6 +732,8 @@ class Execution:
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
         named = enumerate(zip(result.members, self._job.members, strict=False))
-        members = tuple(own.with_origin(_origin_of_member(number, asked)) for number, (own, asked) in named)
+        members = tuple(
+            own.with_origin(_origin_of_member(number, asked, own)) for number, (own, asked) in named
+        )
         result = replace(result, timing=timing, members=members).with_origin(origin, result.timeline)
         return result.with_state(self._state) if self._state else result

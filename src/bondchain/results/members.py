@@ -20,6 +20,7 @@ A point of a sweep first gets a program of its own: see protocol/leader/point_pr
 
 import io
 import math
+import sys
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
@@ -32,6 +33,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes
+from bondchain.mps.expected_bonds import expected_bond
 from bondchain.mps.gate import Truncation
 from bondchain.mps.memory import any_gate_bytes
 from bondchain.mps.program import Program, UnusedNoise, gates_by_bond
@@ -44,6 +46,7 @@ from bondchain.readout.request import (
     share_of_sample_limit,
     share_of_size_limit,
 )
+from bondchain.results.fields import MOST_SWEPT, Origin
 from bondchain.results.ladder import Ladder
 from bondchain.results.shot_trial import try_first_shot
 
@@ -70,6 +73,8 @@ COMMON_TIME_SHARE = (
 WALK_STEP_S = 2e-9  # For each entry of a site's tensor, in one sample or one character of the request.
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
+Name = Annotated[str, Meta(max_length=255)]
+Number = Annotated[float, Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 
 
 class LargeLadder(BadInput):
@@ -77,12 +82,13 @@ class LargeLadder(BadInput):
 
 
 class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    name: Annotated[str, Meta(max_length=255)]
+    name: Name
     size_bytes: Count  # Of its program.
     request: Count  # Its place among the list's requests.
     seed: int | None = None
     ladder: Ladder | None = None
     shape: Count | None = None  # Its place among the list's shapes, if it is a point of a sweep.
+    swept: Annotated[dict[Name, Number], Meta(max_length=MOST_SWEPT)] = {}  # As in `Origin`.
     # The rest is found from its program, whatever a client says.
     site_count: int = 0
     gate_count: int = 0
@@ -96,6 +102,10 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     first_shot: int = 0  # from this one on. The program lies in the file only once, for shot 0.
     common_count: float = 0.0  # See shot_trial.py, for this and the next.
     rare_share: float = 1.0
+
+    @property
+    def origin(self) -> Origin:
+        return Origin(self.name, swept=self.swept)
 
     @property
     def shots(self) -> range:
@@ -118,6 +128,7 @@ class ListedCircuit(NamedTuple):
     shape: bytes = b""
     typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are to be left out.
+    swept: tuple[tuple[str, float], ...] = ()  # The items of `Member.swept`.
 
 
 class PointProgram(Struct, frozen=True, array_like=True):
@@ -212,7 +223,8 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         file.seek(self._ends[number] - member.size_bytes)
         request = replace(self.requests[member.request], seed=member.seed)
         shape = b"" if member.shape is None else self.shapes[member.shape]
-        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes), shape=shape)
+        data, swept = file.read(member.size_bytes), tuple(member.swept.items())
+        return ListedCircuit(member.name, request, member.ladder, data, shape=shape, swept=swept)
 
 
 def decode_list(data: bytes) -> MemberList:
@@ -241,7 +253,7 @@ def write_list(
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
     mistaken_count = 0
-    for name, request, ladder, data, _, shape, typical_program, _ in circuits:
+    for name, request, ladder, data, _, shape, typical_program, _, swept in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
@@ -258,9 +270,10 @@ def write_list(
             if identity is not None:
                 request = request.seeded(f"{identity} {len(members)}", program.is_dynamic)
             member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
-        members.append(member)
+        members.append(replace(member, swept={shown_name(key): value for key, value in swept}))
     is_mistaken = mistaken_count == len(members) or UNSET
-    members = _with_shots_in_groups(_with_large_ones_marked(members))
+    are_costs_guessed = bool(truncation and truncation.threshold)
+    members = _with_shots_in_groups(_with_large_ones_marked(members, are_costs_guessed))
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes), is_noise_mistaken=is_mistaken)
 
 
@@ -312,7 +325,7 @@ def _modelled(
     header, gates = program.header, np.pad(gates_by_bond(program.step_counts), 1)
     places = np.arange(len(gates))
     doublings = np.minimum(np.minimum(places, places[::-1]), 31 if has_start else np.minimum(2 * gates, 31))
-    bonds = np.minimum(2.0**doublings, truncation.max_bond)
+    bonds = np.minimum(2.0**doublings, expected_bond(truncation))
 
     gates_s = gates[1:-1] @ (gate_cost_s(bonds[:-2], bonds[2:]) + DYNAMIC_GATE_S * program.is_dynamic)
     state_bytes, widest = site_bytes(bonds[:-1], bonds[1:]).sum(), int(bonds.max())
@@ -335,10 +348,11 @@ def _total_cost_s(members: Iterable[Member]) -> float:
     return sum(member.cost_s * (member.shot_count or 1) for member in members)
 
 
-def _with_large_ones_marked(members: list[Member]) -> list[Member]:
+def _with_large_ones_marked(members: list[Member], are_costs_guessed: bool) -> list[Member]:
+    """Under a threshold the bonds are not known beforehand, and no list is refused for a guess at them."""
     worth_a_run_s = max(WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE * _total_cost_s(members))
     for member in members:
-        if member.ladder and member.cost_s > LARGE_FROM_S:
+        if member.ladder and member.cost_s > LARGE_FROM_S and not are_costs_guessed:
             raise LargeLadder(
                 f"{member.name} may be too large to get error bars as one of a list.",
                 "run it by itself, or lower the bond cap.",
@@ -354,6 +368,8 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
         # So many shots keep all cores busy in batches too.
         marked = [replace(each, is_large=each.is_large and not each.shot_count) for each in marked]
     if sum(member.is_large for member in marked) > MOST_LARGE_MEMBERS:
+        if are_costs_guessed:
+            return members
         raise BadInput(
             f"more than {MOST_LARGE_MEMBERS:,} of the circuits may each take over {LARGE_FROM_S:g} s.",
             "split the list, or lower the bond cap if the bonds stay far below it.",
@@ -420,6 +436,8 @@ class ListOutline(Struct, frozen=True):
     shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows. One that has a run keeps its place.
     has_shapes: bool = False
     is_noise_mistaken: bool | UnsetType = UNSET  # As in `MemberList`.
+    # If members are groups of shots: how many shots all have, and how many the first member has.
+    shot_counts: tuple[int, int] | UnsetType = UNSET
 
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:
@@ -440,6 +458,7 @@ class ListOutline(Struct, frozen=True):
     @classmethod
     def of(cls, listed: MemberList) -> "ListOutline":
         members = listed.members
+        shot_count = sum(member.shot_count for member in members)
         return cls(
             len(members),
             max(member.site_count for member in members),
@@ -449,4 +468,5 @@ class ListOutline(Struct, frozen=True):
             listed.is_one_circuit,
             has_shapes=bool(listed.shapes),
             is_noise_mistaken=listed.is_noise_mistaken,
+            shot_counts=(shot_count, members[0].shot_count) if shot_count else UNSET,
         )

@@ -34,7 +34,9 @@ USUAL_OTHERS_SHARE, USUAL_OTHERS_BYTES = 0.06, 64 * 2**20
 UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
 # A task waits so long before it is refused, as sites that were just given up may still be on their way out.
 WAIT_FOR_ROOM_S = 1.0
-HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
+HOW_TO_NEED_LESS = (
+    "lower the bond cap (memory grows as its square), raise the cutoff or the threshold, or add machines."
+)
 # Address space that is taken and hardly used. It matters only under `ulimit -v`.
 HEAP_ADDRESS_BYTES = 64 * 2**20
 THREAD_ADDRESS_BYTES = 72 * 2**20  # A stack, and the scratch memory of BLAS and of our kernel.
@@ -48,18 +50,21 @@ class _CgroupFiles(NamedTuple):
     """Where one version of control groups keeps its figures."""
 
     mount: str
-    limit: str
+    limits: tuple[str, ...]  # The lowest counts. Beyond `memory.high` a group is not killed, but it crawls.
     use: str
     # In memory.stat: the cache of files, which counts as used but can be dropped.
     cache_keys: tuple[str, ...]
 
 
 _CGROUP_V2 = _CgroupFiles(
-    "sys/fs/cgroup", "memory.max", "memory.current", ("inactive_file", "active_file", "slab_reclaimable")
+    "sys/fs/cgroup",
+    ("memory.max", "memory.high"),
+    "memory.current",
+    ("inactive_file", "active_file", "slab_reclaimable"),
 )
 _CGROUP_V1 = _CgroupFiles(
     "sys/fs/cgroup/memory",
-    "memory.limit_in_bytes",
+    ("memory.limit_in_bytes",),
     "memory.usage_in_bytes",
     ("total_inactive_file", "total_active_file"),
 )
@@ -436,11 +441,12 @@ def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
     """The limit and the use of each control group that has a limit: the process's own, and any above it."""
     for version, group in _own_cgroups(root):
         for folder in (root / version.mount / part for part in (group, *group.parents)):
-            limit = _read(folder / version.limit).strip()
-            if limit.isdigit() and int(limit) < 2**60:  # Version 1 says "no limit" with a huge number.
+            texts = (_read(folder / name).strip() for name in version.limits)
+            limit = min((int(text) for text in texts if text.isdigit()), default=2**60)
+            if limit < 2**60:  # Version 1 says "no limit" with a huge number.
                 counts = dict(row.split() for row in _read(folder / "memory.stat").splitlines())
                 cache = sum(int(counts.get(key, 0)) for key in version.cache_keys)
-                yield int(limit), int(_read(folder / version.use) or 0) - cache
+                yield limit, int(_read(folder / version.use) or 0) - cache
 
 
 def _read(path: Path) -> str:
