@@ -7,6 +7,7 @@ import os
 import platform
 import runpy
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -53,7 +54,8 @@ class BuildSideBySide(build_ext):
         command = [*compiler, *includes, *(f"-D{name}={value}" for name, value in ext.define_macros), source]
         version = subprocess.check_output([*compiler, "--version"])
         code = subprocess.check_output([*command, "-E", "-P"])  # It has all headers, and none of their paths.
-        path = self.objects / f"{hashlib.sha256(repr([version, compiler, code]).encode()).hexdigest()}.o"
+        flags = repr(compiler).replace(sys.base_prefix, "")  # Conda's Python names its own folder in them.
+        path = self.objects / f"{hashlib.sha256(repr([version, flags, code]).encode()).hexdigest()}.o"
         with path.with_suffix(".lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)  # Another build may be making the same object.
             if not path.exists():
