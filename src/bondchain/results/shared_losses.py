@@ -14,6 +14,8 @@ from bondchain.results.light_cones import LightCones
 from bondchain.results.losses import Nearby, largest_between, site_total
 
 ALIKE_EXPONENT = 8  # Both caps have lost *alike* on a bond by this power of the ratio of their weights.
+CLIFF = 0.01  # Below this ratio, the step is due to quite other states than the larger cap has lost.
+FEW_CUTS = 3  # So many cuts of a bond may all be of one pair.
 _NO_WEIGHT = 1e-60  # Keeps a bond that has lost nothing from dividing by zero.
 
 
@@ -64,13 +66,14 @@ class SharedLosses:
     def _of_lone_cuts(self) -> Array:
         """By bond: the part of its amplitude that may be a dropped pair.
 
-        A pair is dropped in one cut or a few, whereas ordinary truncation takes a little at every gate. Of n
-        equal cuts, one counts if they are the cutoff's, and 1/n of one if they are the cap's, whose losses
-        the step shows too: see journal/bugs/error-bars/larger-caps-widened-a-routed-estimate.md.
+        A pair is dropped in a few cuts, whereas ordinary truncation takes a little at every gate. Of the
+        cutoff's cuts, one counts. The cap's count if they are few, and the less the better the step shows
+        them: see journal/bugs/error-bars/larger-caps-widened-a-routed-estimate.md.
         """
         amplitudes = self._cones.amplitudes
-        cut_count = np.maximum(amplitudes**2 / (self._cones.weights + _NO_WEIGHT), 1)
-        return np.asarray(amplitudes / cut_count ** np.where(self._is_below_cap, 1, 2))
+        cut_count = np.maximum(amplitudes**2 / (self._cones.weights + _NO_WEIGHT), 1)  # If they were equal.
+        of_cap = np.minimum(FEW_CUTS / cut_count, 1) ** 3 * CLIFF / np.maximum(self._ratios, CLIFF)
+        return np.asarray(amplitudes * np.where(self._is_below_cap, 1 / cut_count, of_cap))
 
     def of_one_full_bond(self) -> Array:
         return self._cones.of_one_bond(self._cones.amplitudes * ~self._is_below_cap)
