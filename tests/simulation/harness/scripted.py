@@ -15,6 +15,8 @@ from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import World
 from tests.simulation.promises.ending import finish
 
+SEED = 0  # Of every scene. conftest.py can choose others.
+
 
 class Scene(Cluster):
     """It has one run, r1. The observer watches it as it watches any seed."""
@@ -69,7 +71,7 @@ def scene(moves_per_s=None, has_full_ids=False, beside=None, **shape):
 
     `beside` is a context with further substitutes.
     """
-    world = World(0, print)
+    world = World(SEED, print)
     short_ids = patch("bondchain.protocol.leader.commands.job_id", lambda number, _: f"r{number}")
     ids = nullcontext() if has_full_ids else short_ids
     with (
