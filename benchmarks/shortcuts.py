@@ -35,7 +35,7 @@ from bondchain.reference.loop import run_job
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import policy_for
 
-SHORTCUTS = ("single", "blocks", "stretches", "warm")
+SHORTCUTS = ("single", "blocks", "local", "warm")
 MOST_ERROR_RATIO = 1.5
 MOST_EXTRA_MISSES = 0.05  # A share of the values.
 ROUNDING = 1e-11  # Errors are not compared below this.
@@ -179,7 +179,7 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
     precision = "auto" if "single" in shortcuts else "double"
     update = "auto" if "warm" in shortcuts else "full"
     truncation = Truncation(case.cap, case.cutoff, precision, update)
-    request = Request(tuple(names), exact_readout="stretches" not in shortcuts)
+    request = Request(tuple(names), exact_readout="local" not in shortcuts)
     result, _ = run_job(program, policy_for(Ladder((case.cap // 2, case.cap)), truncation), request)
     counts = result.counts.single_precision_gates, result.counts.block_gates, result.counts.warm_gates
     shares = (f"{count / result.gate_count:.0%}" for count in counts)
@@ -192,7 +192,7 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
 
 def choices(case: Case) -> list[tuple[str, ...]]:
     """No shortcut, each one that can apply alone, and all."""
-    can_apply = {"blocks": case.has_symmetry, "stretches": case.qubits >= 80}
+    can_apply = {"blocks": case.has_symmetry}
     return [(), *((each,) for each in SHORTCUTS if can_apply.get(each, True)), SHORTCUTS]
 
 

@@ -33,7 +33,7 @@ RESEARCHERS = {
     "bo": Habits((Job("heisenberg", 40, 2000, 32, every_layers=100), Job("idle", 64, 4000, 32)), 0.1, 2.0),
     "cy": Habits((Job("staircase", 32, 1000, 32), Job("ising", 32, 2400, 24, every_layers=40)), 0.2, 4.0),
     "dee": Habits((Job("distinct", 32, 300, 32), Job("distinct", 8, 10, 4)), 0.8, 1.0),
-    # Short runs on chains that are long and wide enough for their stretches to guess. No guess stands.
+    # Short runs on long chains, with and without blocks.
     "eve": Habits(
         (Job("parity", 96, 120, 48), Job("fsim", 96, 120, 64, every_layers=30), Job("lab", 96, 60, 48)),
         0.0,
@@ -50,7 +50,7 @@ RESEARCHERS = {
     "gus": Habits((Job("trajectory", qubits=32, layers=150, max_bond=16),), 0.1, 4.0),
     # Shots of such a circuit, which go out in batches.
     "hal": Habits((Job("trajectory", qubits=12, layers=20, max_bond=8, shots=150),), 0.1, 4.0),
-    # A chain so long, and a circuit so shallow, that some stretch's guess stands.
+    # A long chain and a shallow circuit, so that many faults meet a reading.
     "ivy": Habits((Job("lab", qubits=192, layers=24, max_bond=48),), 0.0, 8.0),
 }
 EVERYBODY = RESEARCHERS | {

@@ -217,9 +217,9 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         saving.nothing_saved_is_lost,
         lambda f: retire_out_of_reach(f, ["m0", "m1"]),
     ),
-    "another mismatch at the boundaries": (
+    "another way of reading": (
         runs.answers_are_the_references,
-        lambda f: f.result.update(readout_mismatch=1e-300),
+        lambda f: f.result.update(reading="another"),
     ),
     "a gate in another precision": (
         runs.answers_are_the_references,

@@ -5,11 +5,10 @@ import pytest
 from scipy.linalg import expm
 
 from bondchain.mps.gate import Truncation, advance, apply_gate
-from bondchain.readout import reading, stretches
+from bondchain.readout import reading
 from bondchain.readout.bra import as_bra
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
-from bondchain.readout.steps import Purpose
 from bondchain.reference.loop import run_reference
 from tests.mps.loans.lent import as_program, lent
 from tests.mps.oracles import brickwork, dense, mean, program_of
@@ -19,7 +18,7 @@ from tests.mps.symmetries import graded_gate
 QUBITS, STRONG_LAYERS = 12, 9
 SHORTCUTS = {
     "cutoff": Truncation(64, precision="double"),
-    "stretches": Truncation(8, precision="double"),
+    "cap": Truncation(8, precision="double"),
     "single": Truncation(32),
     "warm": Truncation(32, update="auto"),
 }
@@ -42,13 +41,11 @@ def state_vector(gates):
 
 @pytest.mark.parametrize("power", range(13))
 @pytest.mark.parametrize("shortcut", SHORTCUTS)
-def test_a_state_is_within_what_was_counted_and_is_read_as_it_is(shortcut, power, monkeypatch):
-    monkeypatch.setattr(stretches, "STRETCH_SITES", 2)
-    monkeypatch.setitem(reading.LEAST_GUESSED_BOND, Purpose.FINAL, 1)
+def test_a_state_is_within_what_was_counted_and_is_read_as_it_is(shortcut, power):
     gates = drawn_gates(10.0**-power, seed=power)
     program, exact = program_of(QUBITS, gates), state_vector(gates)
     names = tuple(f"{p}{q}{more}" for q in range(QUBITS - 1) for p in "XYZ" for more in ("", f" Z{q + 1}"))
-    result, sites = run_reference(program, SHORTCUTS[shortcut], Request(names))
+    result, sites = run_reference(program, SHORTCUTS[shortcut], Request(names, exact_readout=True))
     assert shortcut != "single" or result.counts.single_precision_gates
     assert shortcut != "warm" or power < 4 or result.counts.warm_gates
 

@@ -13,7 +13,7 @@ from bondchain.mps.basis import USERS_AXIS
 from bondchain.mps.contraction import Contractions
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.readout import environment, memory, pauli_strings, stretches
+from bondchain.readout import environment, memory, pauli_strings, traversal
 from bondchain.readout.reading import SMALL_STEP_BYTES, Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import StepQueue, read
@@ -154,7 +154,7 @@ def short_strings(count):
 
 
 @pytest.mark.parametrize("shots", [0, 300])
-@pytest.mark.parametrize(("qubit_count", "max_bond"), [(18, 80), (90, 50)], ids=["exact", "in stretches"])
+@pytest.mark.parametrize(("qubit_count", "max_bond"), [(18, 80), (90, 50)], ids=["short", "long"])
 def test_halves_that_are_made_again_give_the_same_point_in_less_memory(
     monkeypatch, qubit_count, max_bond, shots
 ):
@@ -174,11 +174,11 @@ def test_large_sites_keep_about_one_half_each_and_make_none_again_unless_memory_
     monkeypatch, is_memory_short, most_states, halves
 ):
     program, sites = evolved(70, 12, 16)
-    request = Request(short_strings(70))
+    request = Request(short_strings(70), exact_readout=True)
     expected, _ = point_and_most_kept(Reader(program, request), sites)
     monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 0)
-    made, make = [], stretches.Traversal._half
-    monkeypatch.setattr(stretches.Traversal, "_half", lambda *given: made.append(1) or make(*given))
+    made, make = [], traversal.Traversal._half
+    monkeypatch.setattr(traversal.Traversal, "_half", lambda *given: made.append(1) or make(*given))
     reader = Reader(program, request, WalkRoom(2**30, 8192))
     point, kept_bytes = point_and_most_kept(reader, sites, is_memory_short)
     assert point == expected and len(made) == halves * len(sites)
@@ -194,17 +194,6 @@ def test_large_and_small_sites_side_by_side_give_the_same_point(monkeypatch, see
     monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 2 * 12 * 12)
     assert len({memory.is_large(site.tensor) for site in sites}) == 2
     assert read_in_any_order(Reader(program, request, WalkRoom(2**16, 12)), 9, sites, seed) == expected
-
-
-@pytest.mark.parametrize(
-    ("limits", "should_guess"),
-    [({}, False), ({"LONG_CHAIN_ABOVE": 89}, True), ({"HUGE_SITE_ENTRIES": 4000}, True)],
-)
-def test_wide_bonds_are_crossed_once_unless_the_state_needs_many_machines(monkeypatch, limits, should_guess):
-    program, sites = evolved(90, 12, 50)
-    for name, value in (limits | {"WIDE_BOND_ABOVE": 40}).items():
-        monkeypatch.setattr(stretches, name, value)
-    assert bool(read(Reader(program, Request()), 12, sites).readout_mismatch) == should_guess
 
 
 def test_short_walks_do_not_take_turns_as_if_they_were_dense_at_a_wide_cap():

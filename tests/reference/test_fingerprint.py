@@ -110,7 +110,7 @@ def digests():
 @pytest.mark.parametrize(
     ("module", "constant", "scope"),
     [
-        ("readout.stretches", "STRETCH_SITES", Scope.GATES),
+        ("readout.plan", "LOCAL_SPAN", Scope.GATES),
         ("mps.pages", "HISTORY_FACTOR", Scope.GATES),
         ("mps.basis", "USERS_AXIS", Scope.GATES),
         ("results.error_bars", "LOST_SHARE", Scope.RESULTS),
@@ -139,7 +139,7 @@ def test_a_constant_counts_only_for_the_jobs_whose_bits_it_decides(module, const
     [
         ("results.evidence", "of_shortcuts"),
         ("results.tolerance", "HOPELESS"),
-        ("readout.local", "_normalised"),
+        ("readout.short_strings", "normalised"),
     ],
 )
 def test_renaming_counts_for_nothing(module, name):

@@ -89,9 +89,12 @@ def _check_reads_alike(state: State, result: Result) -> None:
     _check_is_final_state(state.label.parent == result.start_digest)
     asked = result.settings.request
     by_number = dict(enumerate(text.rpartition("=")[2] for text in asked.observables))
-    again = state.read(by_number or None, exact_readout=asked.exact_readout)
+    again = state.read(by_number or None, exact_readout=result.reading != "local")
     found, wanted = ([*each.values, each.truncation_error] for each in (again, result))
-    slack = READING_ROUNDING + result.readout_mismatch
+    # An import brings a state to canonical form, and cuts of weight w can move its local values by 4 w then.
+    slack = (
+        READING_ROUNDING + result.readout_mismatch + 4 * result.truncation_error * (result.reading == "local")
+    )
     _check_is_final_state(np.allclose(found, wanted, rtol=READING_ROUNDING, atol=slack))
 
 

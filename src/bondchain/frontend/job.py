@@ -39,7 +39,7 @@ from bondchain.results.members import (
     list_shots,
     write_list,
 )
-from bondchain.results.past import Past
+from bondchain.results.past import Past, going_on_with_series
 from bondchain.results.result import Result, Series
 from bondchain.schemas.submission import Submission, Tuning
 
@@ -239,6 +239,7 @@ def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled
         header, depends_on_host = _compile_circuit(job, path)
         digests = (each.digest if each else "" for each in (job.start_survey, job.bra_survey))
         request = settled(request, identity, header, *digests)
+        request = going_on_with_series(request, job.past) if job.earlier_series else request
         if not is_averaged(request, header):
             return Compiled(path, header.gate_count, time.monotonic() - began_s, request, depends_on_host)
         listed = list_shots(path, request, job.truncation, has_start=bool(job.start_state))

@@ -83,10 +83,13 @@ ACCURACY = [
     # margin above the worst case, which rests on an estimated light cone. Turn it on for quenches, kicks and
     # other everyday circuits. Journal: journal/readout/shared-losses.md.
     JobOption("trust", str, None, "estimate: stop with no margin below the tolerance. Default: bars."),
-    # This removes the mismatches of reading in stretches, which are at most 1e-11 each. It is off because the
+    # This gives the values of one state, the truncated one, so that an energy is variational and sums that a
+    # symmetry cancels do cancel. It is off because local values are nearer to the truth on average, and a
     # traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024, it took 190 s of a run of 295 s.
-    # Turn it on to check a result, or to save arithmetic on few cores. Journal: journal/readout/stretches.md.
-    JobOption("exact_readout", bool, False, "Read the whole chain in turn, and not its stretches at once."),
+    # Turn it on to compare with a saved state or with samples. Journal: journal/readout/local-reading.md.
+    JobOption(
+        "exact_readout", bool, False, "Traverse the chain, and read no value from its own sites alone."
+    ),
     # This gains time and accuracy: one <Z> after 5 steps on 127 qubits, at cap 256, took 0.02 s for 68 s, and
     # was off by 9e-14 for 2e-2. After 20 steps, at cap 64, it took 4.0 s for 7.3 s. It is off because the run
     # then has only observables and tables to give, and no state, and because three million gates compile in

@@ -222,7 +222,8 @@ def as_ladder(rungs: Sequence[Result]) -> Result:
 def _computation_of(result: Result) -> Hashable:
     """A result that has no digest of its start state may still have the name of that folder."""
     start_state = result.start_digest or result.origin.start_state
-    return result.program_digest, replace(result.settings.request, probes=False), start_state
+    request = replace(result.settings.request, probes=False, exact_readout=result.reading != "local")
+    return result.program_digest, request, start_state
 
 
 def choose_runner(

@@ -14,7 +14,7 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.mps.site import Site
@@ -36,6 +36,7 @@ class StartOutline(Struct, frozen=True):
     lacks_phase: bool = False  # It comes from a trajectory, whose global phase means nothing.
     compiler_error: Distance = 0.0  # Of the programs that made it: see allowances.py.
     may_be_laid_out: bool = False  # A transpiler may have renumbered its qubits.
+    had_warm_gates: bool | UnsetType = UNSET  # Then it cannot be read locally. Stored outlines leave it out.
 
 
 class SiteBases(Struct, frozen=True):

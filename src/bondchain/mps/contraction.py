@@ -44,6 +44,14 @@ def turning_weights(basis: Array) -> bytes:
     return weights_of([basis[0], [0, 0]], [basis[1], [0, 0]])
 
 
+def raise_if_failed(failure: int) -> None:
+    if failure == _OUT_OF_MEMORY:
+        raise_if_refused()
+        raise MemoryError("no room for a product of a reading")
+    if failure:
+        raise ValueError("the tensors of a reading do not fit together")
+
+
 class Contracted(NamedTuple):
     """The results of a list of contractions, by their numbers."""
 
@@ -159,11 +167,7 @@ class Contractions:
         arguments = self._given, packed, numbers, threads, granted_bytes()
         made, failure, kept = kernel.on_a_core(threads, kernel.contract, *arguments) if packed else ([], 0, 0)
         spend(kept)
-        if failure == _OUT_OF_MEMORY:
-            raise_if_refused()
-            raise MemoryError("no room for a product of a reading")
-        if failure:
-            raise ValueError("the tensors of a reading do not fit together")
+        raise_if_failed(failure)
         return Contracted(made, numbers[:size].view(complex).reshape(-1, 2, 2), numbers[size:])
 
     def _is_single(self, operand: Operand) -> bool:

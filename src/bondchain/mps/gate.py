@@ -173,9 +173,17 @@ def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *switches, *costs)
 
 
+def record_of(site: Site) -> bytes:
+    return _RECORD.pack(*astuple(site)[3:-2])
+
+
+def site_with_record(index: int, tensor: BlockTensor, schmidt: Array, record: bytes) -> Site:
+    return Site(index, tensor, schmidt, *_RECORD.unpack(record))
+
+
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     """As `read_site` in kernel/module.c takes them. It points into them, so keep them while it runs."""
-    step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:-2])
+    step, record = site.clock - page.first_clock, record_of(site)
     return (
         site.index, step, record, tensor_for_kernel(site.tensor), for_kernel(site.schmidt, float),
         page.layers, page.bonds, page.slots, page.matrices,

@@ -4,6 +4,8 @@ A small gate takes less time than a visit to Python, and all threads of a node s
 Python puts a site into the loop with the layers at which it wants to see it again. Any number of threads then
 run whichever gates are ready among the sites inside, and a site comes out when it can have no more.
 
+A local reading needs no such stop. The loop keeps each old value that one needs, and gives a view of it.
+
 The loop decides only the order of gates, on which no bit depends. It knows nothing of nodes, checkpoints or
 memory. With one thread and no waiting it is deterministic, so the fault simulator runs it as it is.
 """
@@ -12,16 +14,19 @@ import ctypes
 import sys
 import weakref
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from bondchain.mps import gate
+from bondchain.mps.basis import USERS_AXIS
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
+from bondchain.mps.views import SiteView
 
 LAST_RANK = 255
 
@@ -60,24 +65,38 @@ class TileCounts(ctypes.Structure):
 class TileLoop:
     """Any thread may call any method."""
 
-    def __init__(self, program: Program, truncation: Truncation, threads: int) -> None:
-        """`threads` is the size of the process's pool of cores."""
+    def __init__(
+        self, program: Program, truncation: Truncation, threads: int, reading_layers: Sequence[int] = ()
+    ) -> None:
+        """`threads` is the size of the process's pool of cores. The layers of the readings ascend."""
         self._program, self._threads = program, threads
         row_length = program.site_count + 2  # There is an absent site beyond each end.
         self._memory = np.zeros(kernel.loop_bytes(row_length), np.uint8)
         self._address = self._memory.ctypes.data
         kernel.start_loop(self._address, gate.settings_for_kernel(truncation, threads), row_length)
+        self._reading_layers = np.array([*reading_layers, 2**32 - 1], np.uint32)
+        self._readings_address = self._reading_layers.ctypes.data
+        self._reading_numbers = {layer: number for number, layer in enumerate(reading_layers)}
         self._borrowed: dict[int, tuple[Site, object]] = {}  # The kernel points into their arrays.
         self.counts = TileCounts.from_buffer(self._memory.data)
         weakref.finalize(self, _empty, self._memory, program.site_count, self._borrowed).atexit = False
 
-    def put(self, site: Site, left_stop: int, right_stop: int, widest: int, rank: int) -> None:
+    def put(
+        self,
+        site: Site,
+        left_stop: int,
+        right_stop: int,
+        widest: int,
+        rank: int,
+        next_reading: int | None = None,
+    ) -> None:
         """The site may have the gates below one layer on its left bond, and below another on its right.
 
         It also comes out at the end of its page of the program. If it has a bond above `widest`, its next
         gate is not run: both of that gate's sites come out once they are ready for it. So do those of a gate
         whose recipe needs them.
         Among gates whose sites have equal clocks, the lowest `rank` goes first. It is at most LAST_RANK.
+        Given the number of the first reading beyond its next gate, the loop keeps its values from there on.
         """
         index = site.index
         assert index not in self._borrowed, f"site {index} is in the loop twice"
@@ -89,7 +108,19 @@ class TileLoop:
                 right_stop = min(right_stop, page.stops[bisect_left(page.stops, site.layer)])
         fields = gate.site_for_kernel(site, page)
         self._borrowed[index] = site, fields
-        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank)
+        reading = 0 if next_reading is None else self._readings_address + 4 * next_reading
+        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, reading)
+
+    def take_views(self) -> dict[int, list[SiteView]]:
+        """By the number of the reading, the old values that have been kept for it."""
+        views: dict[int, list[SiteView]] = defaultdict(list)
+        has_bases, numbers = self._program.header.final_axes, self._reading_numbers
+        for layer, count, clock, index, table, data, schmidt, record in kernel.take_old_values(self._address):
+            axis = self._program.axis(index, clock) if has_bases else USERS_AXIS
+            view, first = (index, table, data, schmidt, record, axis), numbers[layer]
+            for number in range(first, first + count):
+                views[number].append(view)
+        return views
 
     def advance(self, pace: TilePace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
@@ -158,3 +189,4 @@ def _empty(memory: Array, site_count: int, borrowed: object) -> None:
     kernel.call_back(address := memory.ctypes.data, 0, site_count, 0)
     while kernel.take_site(address):
         pass
+    kernel.take_old_values(address)

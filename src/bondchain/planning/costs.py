@@ -23,7 +23,6 @@ from bondchain.readout.memory import LARGE_SITE_ENTRIES
 from bondchain.readout.steps import Extent
 from bondchain.results.members import DYNAMIC_GATE_S
 
-SITES_PER_TRAVERSAL = 8  # A reading crosses each stretch of 16 sites from both ends at once.
 OVERLAPPING_SHARE = 1 / 4  # Of the readings of a series, no more are under way at once.
 WALK_BYTES_PER_CORE = 2**26  # Many walks may begin, but few are far along at one time.
 # A walk that crosses some sites holds what it arrived with, and what it has on either side of one site.
@@ -83,7 +82,7 @@ def _reading_times(
         np.interp(layers, study.bands.layers[: len(at_edges_s)], at_edges_s),
         len(study.start),
     )
-    at_once = 2 if study.reader.is_exact else max(2, site_count / SITES_PER_TRAVERSAL)
+    at_once = site_count if study.reader.is_local else 2
     # Whatever takes more than the two traversals is in walks, which run side by side.
     traversals_s = np.minimum(work_s, 2 * pace * outlook.double_costs_s[-1].sum())
     path_s = traversals_s / at_once / speedup(traversals_s / site_count, hardware.threads)

@@ -36,7 +36,7 @@ PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's B
 _SURELY_UNITARY = (Barrier, Delay, PauliEvolutionGate, UnitaryGate)
 # Optimisers find a slope by a step of about 1e-8. The usual cutoff would discard all that the step changes,
 # and the rounding of single precision would bury it.
-_FOR_SLOPES: dict[str, Any] = {"cutoff": 1e-24, "precision": "double"}
+_FOR_SLOPES: dict[str, Any] = {"cutoff": 1e-24, "precision": "double", "exact_readout": True}
 
 
 @dataclass(slots=True)
@@ -80,7 +80,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     ) -> None:
         """`options` sets fields of `self.options`. The settings are those of `bondchain.run` for accuracy,
         such as `cutoff`, and for where to run, such as `server`. So that optimisers can take small steps,
-        `cutoff` is 1e-24 and `precision` is "double", unless they are given.
+        `cutoff` is 1e-24 and `precision` is "double", unless they are given. So that an energy is that of one
+        state, `exact_readout` is on.
         """
         if isinstance(settings.get("precision"), Real):
             raise BadInput(

@@ -19,13 +19,12 @@ The products themselves are in mps/contraction.py.
 import math
 from collections.abc import Sequence
 from itertools import product
-from typing import Any
 
 import numpy as np
 
 from bondchain.mps.contraction import Contractions
 from bondchain.mps.native import single_threaded
-from bondchain.mps.tensor import Array, BlockTensor, Pattern, Place, sector_slices
+from bondchain.mps.tensor import Array, BlockTensor, Place, sector_slices
 from bondchain.system.claims import claim, spend
 
 Environment = BlockTensor
@@ -38,52 +37,9 @@ LEAST_WEIGHED_BOND = 1025  # From here on, the kernel finds the weights for an e
 OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an end of the chain.
 
 
-def diagonal(weights: Array, sizes: Sequence[int]) -> Environment:
-    """The environment with this diagonal, rescaled to trace 1."""
-    weights = weights * inverse(math.fsum(weights.tolist()))
-    pattern = Pattern(tuple(sizes), tuple(sizes), tuple((at, 0, at) for at in range(len(sizes))))
-    claim(16 * pattern.entry_count)
-    made = BlockTensor.from_table(pattern.table(), np.zeros(pattern.entry_count, complex))
-    for block, part in zip(made.blocks(), sector_slices(sizes), strict=True):
-        np.fill_diagonal(block.matrix, weights[part])
-    spend(made.nbytes)
-    return made
-
-
 def inverse(weight: float) -> float:
     """1 / weight. Hard truncation on two bonds at once can leave no state at all; then everything reads 0."""
     return 1 / float(weight) if weight > LEAST_WEIGHT else 0.0
-
-
-def distance(first: Environment, second: Environment, schmidt: Array | None = None) -> float:
-    """The Frobenius norm of their difference, over that of the larger of them.
-
-    With `schmidt`, each of the bond's states is first weighted by its Schmidt value, and both get trace 1.
-    """
-    # A copy of each, and one more while it is weighted or else a block for their difference.
-    entries, side = (first.data.size, second.data.size), max(first.pattern.left_sizes)
-    claim(16 * (sum(entries) + (side**2 if schmidt is None else max(entries) + side**2 // 2)))
-    one, other = _blocks(first, schmidt), _blocks(second, schmidt)
-    keys = sorted(one.keys() | other.keys())
-    difference = math.fsum(_squared_norm(one.get(key, 0) - other.get(key, 0)) for key in keys)
-    size = max(math.fsum(map(_squared_norm, each.values())) for each in (one, other))
-    return math.sqrt(difference / size) if size else 0.0
-
-
-def _blocks(environment: Environment, schmidt: Array | None = None) -> dict[tuple[int, int], Any]:
-    """Copies, in double precision. NumPy rounds differently in a strided or unaligned array."""
-    blocks = {(a, b): np.array(matrix, complex, order="C") for a, _, b, matrix in environment.blocks()}
-    if schmidt is None:
-        return blocks
-    values = [schmidt[part] for part in sector_slices(environment.pattern.left_sizes)]
-    blocks = {(a, b): block * np.outer(values[a], values[b]) for (a, b), block in blocks.items()}
-    trace = math.fsum(x for (a, b), block in blocks.items() if a == b for x in block.diagonal().real.tolist())
-    return {key: block * (1 / trace) for key, block in blocks.items()} if trace > 0 else blocks
-
-
-def _squared_norm(block: Array) -> float:
-    parts = block.ravel().view(float)
-    return float(np.einsum("k,k->", parts, parts))
 
 
 def schmidt_values(left: Environment, right: Environment) -> Array:

@@ -1,321 +1,148 @@
-"""The local reading: all that one site, or two neighbours, can tell once both traversals have settled there.
+"""The *local* reading: each value from its own sites and the Schmidt values on their left, with no traversal.
 
-Every Pauli string on one qubit follows from that qubit's density matrix, which its two halves give at once.
-For a pair, each site is closed with the *parts* |0><0|, |1><1| and |0><1| on its qubit:
+    +--[ B ]--+            +--[ B ]--[ B ]--+
+    Λ²   :    |            Λ²   :      :    |        Each is divided by its own trace. A qubit costs χ², and a
+    +--[ B*]--+            +--[ B*]--[ B*]--+        pair one product of its two sites.
 
-    +--[ B ]--   --[ B ]--+
-    L  |s><t|     |u><v|  R          The trace of each left part with each right part is an entry of the
-    +--[ B*]--   --[ B*]--+          pair's density matrix. The part |1><0| is the adjoint of |0><1|.
+That is exact if nothing was truncated. Otherwise these values belong to no one state, but they are usually
+nearer to the truth than those of the truncated state. A difference of a local value and a traversed one is
+far worse than either, so a run reads everything in one way: see `reads_locally` in plan.py.
 
-So all 15 strings on a pair cost little more than one. The steps only collect these small matrices. They are
-turned into Pauli strings once, for the whole chain, where the point is made.
+A cut changes the weights of a bond's sectors, and the bonds beside it do not learn of that. So single qubits
+would not add up to a conserved charge, and a charge that has moved would be far off. But each site says how
+likely each of its blocks is, given the sector on one side. These chances are chained from either end, and a
+qubit's density matrix weighs its blocks by the mean of the two chains:
 
-The same steps collect each site's running totals, digest and classical bits, and find the Schmidt values of
-its right bond.
+    p[right sector] = Σ p[left sector] · weight[block] / weight[left sector]
+
+Along any path through the blocks the charges add up, so the means do too. No charge need be named, and a
+state without blocks is read as in the picture. How far this *shifts* each qubit is a probe, which error bars
+count. The chain is followed where the point is made, and takes a few numbers from each block.
+See journal/readout/local-reading.md.
 """
 
-import math
-import struct
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from functools import lru_cache
-from itertools import accumulate, repeat
-from operator import attrgetter, mul
+from collections.abc import Mapping
 
 import numpy as np
-import xxhash
 from msgspec import msgpack
 
-from bondchain.mps.basis import basis_rotations
-from bondchain.mps.contraction import EACH_VALUE, FLIPS, Contractions, Operand, turning_weights
+from bondchain.mps.contraction import raise_if_failed
+from bondchain.mps.native import kernel
 from bondchain.mps.program import Header
-from bondchain.mps.site import RUNNING_TOTALS, Site, stored_arrays
-from bondchain.mps.tensor import Array, BlockTensor, Place
-from bondchain.mps.wiring import sources_at
-from bondchain.readout import environment
-from bondchain.readout.memory import is_large
-from bondchain.readout.point import probed_bonds
-from bondchain.readout.request import PauliString, Quantities, Request
-from bondchain.readout.steps import LEFT, RIGHT, OpenPair, PartialResult, Resting, Step, StepDone, Topic
+from bondchain.mps.site import RUNNING_TOTALS, Site
+from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.mps.views import INDEX, SCHMIDT, site_of
+from bondchain.readout.request import Quantities, Request
+from bondchain.readout.short_strings import (
+    SUMMARY_COLUMNS,
+    OfSites,
+    ShortStrings,
+    normalised,
+    one_qubit_paulis,
+    paulis_of_parts,
+    site_digest,
+)
+from bondchain.readout.steps import Crossed, PartialResult, StepDone, Topic, Views
+from bondchain.system.claims import claim, granted_bytes, spend
 
-LETTERS = "IXYZ"
-_SUMMARY_COLUMNS = ("left_bond", *RUNNING_TOTALS)  # What every point knows of each site.
-_QUBIT_ROW = np.dtype([("density", complex, (2, 2)), ("axis", float, 3), ("reweighting", float)])
-_UNTURNED = turning_weights(np.eye(2))
-_running_totals_of = attrgetter(*RUNNING_TOTALS)
+# As in kernel/module.c and kernel/local.c.
+_SITE_ROW = np.dtype(
+    [("index", float), ("entropy", float), ("axis", float, 3), ("summary", float, 1 + len(RUNNING_TOTALS))]
+)
+_BLOCK_ROW = np.dtype([("index", np.int32), ("rest", "V36")])
+_PAIR_ROW = np.dtype([("index", float), ("density", complex, (2, 2, 2, 2))])
+_KETS, _BRAS = [0, 1, 1, 0], [0, 1, 0, 1]  # The entries of a density matrix that are the means of the parts.
 
 
-def is_local(string: PauliString) -> bool:
-    (first_qubit, _), (last_qubit, _) = string[0], string[-1]
-    return last_qubit - first_qubit < 2
-
-
-class LocalReader:
-    """The steps of the local reading, at any layer. A pair is named by its left qubit, as its bond is."""
+class LocalReader(ShortStrings):
+    """The steps of a local reading, at any layer. They take views of the sites, in any order."""
 
     def __init__(self, header: Header, request: Request, quantities: Quantities, takes_digests: bool) -> None:
-        strings = set(filter(is_local, quantities.pauli_strings()))
-        self._probed_bonds = probed_bonds(quantities, header.held_count) if request.probes else []
-        pairs = {string[0][0] for string in strings if len(string) == 2}.union(self._probed_bonds)
-        qubits = {string[0][0] for string in strings}.union(pairs, (left + 1 for left in pairs))
-        self._pairs = {left: row for row, left in enumerate(sorted(pairs))}
-        self.qubits = {qubit: row for row, qubit in enumerate(sorted(qubits))}
-        self.mean_count = 4 * len(qubits) + 16 * len(pairs)
-
-        self._entropy_bonds = range(header.qubit_count - 1 if request.entropies else 0)
-        self._spectrum_bonds = set(request.spectra)
-        self.schmidt_bonds = self._spectrum_bonds.union(self._entropy_bonds)
-        self._has_bases, self._takes_digests = bool(header.final_axes), takes_digests
-        self._takes_bits = header.is_dynamic
-        self._header = header
-        # Z on both qubits needs only the diagonal of a pair's density matrix. X and Y flip their qubit.
-        pair_letters = {letter for string in strings if len(string) == 2 for _, letter in string}
-        self._flips_pairs = self._has_bases or bool(pair_letters - {"Z"} or self._probed_bonds)
-        # How many items its partial results have between them.
-        of_each_site = header.site_count * (1 + takes_digests + self._takes_bits)
-        self.item_count = of_each_site + len(qubits) + len(pairs) + len(self.schmidt_bonds)
+        super().__init__(header, request, quantities, takes_digests)
+        self.item_count = header.site_count + len(self.pairs)
+        self._qubit_sites, self._pair_sites = np.array([*self.qubits], int), np.array([*self.pairs], int)
+        self._probed_sites = np.array(self._probed_bonds, int)
 
     def visits(self, index: int) -> int:
-        """A site is read once, and once more if it closes a pair."""
-        return 1 + (index - 1 in self._pairs)
+        return 0
 
-    def workspace_bytes(self, step: Step) -> int:
-        """Three parts on each side of a site; and the kernel's scratch, or LAPACK's."""
-        parts = 6 * step.bond_squares if self._pairs else 0
-        return 16 * (parts + (10 if self.schmidt_bonds else 6) * step.widest_bond**2)
+    def read_views(self, views: Views, threads: int) -> StepDone:
+        alone, pairs = views.alone, zip(views.lefts, views.rights, strict=True)
+        given = alone + [view for pair in pairs for view in pair]
+        wanted = bool(self.qubits), bool(self._entropy_bonds)
+        *rows, failure = kernel.on_a_core(
+            threads, kernel.read_views, given, len(alone), *wanted, threads, granted_bytes()
+        )
+        raise_if_failed(failure)
+        topics, counts = (Topic.SUMMARIES, Topic.QUBITS, Topic.PAIRS), (len(alone), 0, len(views.lefts))
+        found = [
+            PartialResult(topic, 0, count, data)
+            for topic, count, data in zip(topics, counts, rows, strict=True)
+            if data
+        ]
+        for view in alone if self._takes_digests else ():
+            found.append(PartialResult(Topic.DIGESTS, view[INDEX], 0, site_digest(site_of(view))))
+        for view in alone if self._spectrum_bonds else ():
+            if view[INDEX] - 1 in self._spectrum_bonds:
+                descending = sorted(np.frombuffer(view[SCHMIDT]).tolist(), reverse=True)
+                found.append(PartialResult(Topic.SCHMIDT_VALUES, view[INDEX], 0, msgpack.encode(descending)))
+        return StepDone(found=found)
 
-    def read(self, sites: Sequence[Resting], threads: int) -> StepDone:
-        """Read some consecutive sites. If the last begins a pair, it goes on to the next site."""
-        start, stop, work = sites[0].site.index, sites[-1].site.index + 1, Contractions()
-        qubits = [resting for resting in sites if resting.site.index in self.qubits]
-        is_probed = bool(self._probed_bonds)
-        densities = [work.join(*q.halves, diagonal_size=is_probed * len(q.site.schmidt)) for q in qubits]
-        images = [_probe_density(work, each) for each in qubits if is_probed]
-        pair_joins, left_parts = [], list[int]()
-        for resting in qubits:
-            site, (left_half, right_half) = resting.site, resting.halves
-            if left_parts:
-                right_parts = _parts(work, site.tensor, right_half, RIGHT, self._flips_pairs)
-                pair_joins.append(_join_parts(work, left_parts, right_parts))
-            begins_pair = site.index in self._pairs and site.index + 1 < stop
-            left_parts = _parts(work, site.tensor, left_half, LEFT, self._flips_pairs) if begins_pair else []
-        results = work.run(threads)
+    def gather(self, found: Mapping[Topic, list[bytes]]) -> OfSites:
+        sites = _in_order(found[Topic.SUMMARIES], _SITE_ROW)
+        spectra = map(msgpack.decode, found[Topic.SCHMIDT_VALUES])
+        means, probed = self._means(found, sites["axis"]) if self.qubits else (np.empty(0), np.empty(0))
+        return OfSites(
+            dict(zip(SUMMARY_COLUMNS, sites["summary"].T, strict=True)),
+            means,
+            probed,
+            sites["entropy"][1 : 1 + len(self._entropy_bonds)].tolist(),
+            dict(zip(sorted(self._spectrum_bonds), spectra, strict=True)),
+        )
 
-        done = StepDone()
-        if self._takes_digests:
-            digests = b"".join(site_digest(resting.site) for resting in sites)
-            done.found.append(PartialResult(Topic.DIGESTS, start, len(sites), digests))
-        done.visits = [1, *map(self.visits, range(start + 1, stop))]  # The first's pair is closed separately.
-        if qubits:
-            rows = np.zeros(len(qubits), _QUBIT_ROW)
-            rows["density"], rows["axis"] = results.numbers[densities], [each.axis for each in qubits]
-            if is_probed:
-                norms = rows["density"].trace(axis1=1, axis2=2).real.tolist()
-                off_diagonal = list(map(_moved_off_diagonal, qubits, map(results.tensor, images), norms))
-                rows["reweighting"] = np.maximum(_reweightings(qubits, results.more), off_diagonal)
-            done.found.append(PartialResult(Topic.QUBITS, start, len(qubits), rows.tobytes()))
-        if pair_joins:
-            joined = results.numbers[np.array(pair_joins)]
-            done.found.append(PartialResult(Topic.PAIRS, start, len(joined), joined.tobytes()))
-        if stop - 1 in self._pairs:
-            done.onward.append((stop, OpenPair(sites[-1].site.tensor, sites[-1].halves[LEFT])))
-        bonds = (each for each in sites if each.site.index in self.schmidt_bonds)
-        done.found += [self._schmidt_values(each, threads) for each in bonds]
-        return done
-
-    def close_pair(self, pair: OpenPair, resting: Resting, threads: int) -> StepDone:
-        """Finish a pair whose left site was read in another step."""
-        work, tensor, half = Contractions(), resting.site.tensor, resting.halves[RIGHT]
-        flips = self._flips_pairs and not (is_large(tensor) and _flips_vanish(pair, tensor, half))
-        left_parts = _parts(work, pair.tensor, pair.half, LEFT, flips)
-        joins = _join_parts(work, left_parts, _parts(work, tensor, half, RIGHT, flips))
-        joined = np.zeros((5 if self._flips_pairs else 1, 2, 2), complex)
-        joined[: len(joins)] = work.run(threads).numbers[joins]
-        found = PartialResult(Topic.PAIRS, resting.site.index - 1, 1, joined.tobytes())
-        return StepDone(found=[found], visits=[1])
-
-    def describe(self, sites: Sequence[Site]) -> list[PartialResult]:
-        """What takes no look at the tensors of these consecutive sites."""
-        start = sites[0].index
-        rows = [(len(s.schmidt), *_running_totals_of(s)) for s in sites]
-        found = [PartialResult(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
-        if self._takes_bits:
-            ones = [bit for site in sites for bit in site.bits]
-            found.append(PartialResult(Topic.BITS, start, len(sites), msgpack.encode(ones)))
-        return found
-
-    def _schmidt_values(self, resting: Resting, threads: int) -> PartialResult:
-        """The entropy of the site's right bond, and its Schmidt values if they are wanted."""
-        bond, (left, right) = resting.site.index, (crossed.on_right_bond for crossed in resting.crossed)
-        assert left and right
-        if bond in self._spectrum_bonds:
-            values = environment.schmidt_values(left, right)
-        else:
-            values = environment.values_for_entropy(left, right, threads)
-        found = environment.entropy_bits(values), values.tolist() if bond in self._spectrum_bonds else []
-        return PartialResult(Topic.SCHMIDT_VALUES, bond, 1, msgpack.encode(found))
-
-    # The rest runs where the point is made. It gets the data of all partial results on a topic, in order.
-
-    def bits(self, found: list[bytes], layer: int) -> str:
-        ones = {bit for data in found for bit in msgpack.decode(data)}
-        holders, _ = sources_at(layer, self._header.wiring, self._header.earlier_values)
-        return "".join("01"[bit in ones] for bit in holders) if self._takes_bits else ""
-
-    def entropies_and_spectra(self, found: list[bytes]) -> tuple[list[float], dict[int, list[float]]]:
-        by_bond = dict(zip(sorted(self.schmidt_bonds), map(msgpack.decode, found), strict=True))
-        spectra = {bond: by_bond[bond][1] for bond in sorted(self._spectrum_bonds)}
-        return [by_bond[bond][0] for bond in self._entropy_bonds], spectra
-
-    def means(self, of_qubits: list[bytes], of_pairs: list[bytes]) -> tuple[Array, Array]:
-        """The means of all four letters on each qubit and then of all 16 on each pair; and the probes."""
-        rows = np.frombuffer(b"".join(of_qubits), _QUBIT_ROW)
-        joins = np.frombuffer(b"".join(of_pairs), complex).reshape(-1, 5 if self._flips_pairs else 1, 2, 2)
-        singles, pairs = one_qubit_paulis(rows["density"]), _pair_paulis(joins)
-        if self._has_bases:
-            axes, lefts = rows["axis"], self._rows_of(self._pairs)
-            singles, pairs = in_users_bases(singles, axes), in_users_bases(pairs, axes[lefts])
-            pairs = in_users_bases(pairs.swapaxes(1, 2), axes[lefts + 1]).swapaxes(1, 2)
-        singles, pairs = _normalised(singles), _normalised(pairs.reshape(-1, 16))
-        probed_pairs = pairs[[self._pairs[bond] for bond in self._probed_bonds], 1:]
-        probed = np.column_stack([probed_pairs, rows["reweighting"][self._rows_of(self._probed_bonds) + 1]])
-        return np.concatenate([singles.ravel(), pairs.ravel()]), np.nan_to_num(probed).ravel()
-
-    def position_of(self, string: PauliString) -> int:
-        """Where a local string's value is among those `means`."""
-        first, letters = string[0][0], [LETTERS.index(letter) for _, letter in string]
-        if len(letters) == 1:
-            return 4 * self.qubits[first] + letters[0]
-        return 4 * len(self.qubits) + 16 * self._pairs[first] + 4 * letters[0] + letters[1]
-
-    def _rows_of(self, qubits: Iterable[int]) -> Array:
-        return np.array([self.qubits[qubit] for qubit in qubits], int)
+    def _means(self, found: Mapping[Topic, list[bytes]], axes: Array) -> tuple[Array, Array]:
+        blocks = _in_order(found[Topic.QUBITS], _BLOCK_ROW)
+        densities = np.zeros((2, len(axes), 2, 2), complex)
+        outputs = (each.ctypes.data for each in densities)
+        raise_if_failed(kernel.follow_sectors(blocks.ctypes.data, len(blocks), len(axes), *outputs))
+        plain, followed = normalised(one_qubit_paulis(densities.reshape(-1, 2, 2))).reshape(2, -1, 4)
+        followed[np.isnan(plain)] = np.nan
+        pairs, shifts = np.empty((0, 4, 4)), np.empty(0)
+        if self.pairs:
+            pairs = _pair_paulis(_in_order(found[Topic.PAIRS], _PAIR_ROW)["density"])
+        if self._probed_bonds:
+            _, x, y, z = (followed - plain).T
+            by_site = np.sqrt(x * x + y * y + z * z) / 2  # As a weight, which moves a Pauli by twice itself.
+            shifts = np.maximum(by_site[self._probed_sites], by_site[self._probed_sites + 1])
+        return self._in_one_row(followed[self._qubit_sites], pairs, axes[self._qubit_sites], shifts)
 
 
-def summary_columns(found: list[bytes]) -> dict[str, list[float]]:
-    """By name, a number for each site: its left bond, its least Schmidt value, and its running totals."""
-    rows = np.frombuffer(b"".join(found)).reshape(-1, len(_SUMMARY_COLUMNS))
-    return dict(zip(_SUMMARY_COLUMNS, rows.T.tolist(), strict=True))
+def own_halves(site: Site) -> list[Crossed]:
+    """What stands in for both traversals where a walk begins or ends: the environments Λ² and 1."""
+    tensor, (left_sizes, right_sizes, places) = site.tensor, site.tensor.pattern
+    widths = [0] * len(left_sizes)
+    for left, _, right in places:
+        widths[left] += 2 * right_sizes[right]
+    claim(16 * tensor.data.size)
+    # By parts, because NumPy rounds a complex product differently on different processors.
+    parts = np.repeat(site.schmidt * site.schmidt, np.repeat(widths, left_sizes))
+    parts *= np.ascontiguousarray(tensor.data).view(tensor.data.real.dtype)
+    spend(parts.nbytes)
+    return [
+        Crossed(True, BlockTensor(tensor.shape, tensor.table, parts.view(complex))),
+        Crossed(True, tensor),
+    ]
 
 
-def site_digest(site: Site) -> bytes:
-    """A hash of the site's arrays, its history and its truncation error, as docs/formats.md lays down."""
-    counts = site.index, site.clock, site.layer, site.history, *site.tensor.shape
-    digest = xxhash.xxh3_128(struct.pack("<7Q2d", *counts, site.discarded, site.log_fidelity))
-    for array in stored_arrays(site.tensor).values():
-        digest.update(np.ascontiguousarray(array).data)
-    digest.update(np.ascontiguousarray(site.schmidt, "<f8").data)
-    digest.update(struct.pack(f"<{len(site.bits)}I", *site.bits))
-    return digest.digest()
+def _in_order(found: list[bytes], row: np.dtype[np.void]) -> Array:
+    """The rows that all steps have found, by site. Those of one site keep their order."""
+    rows = np.frombuffer(b"".join(found), row)
+    return rows.take(rows["index"].argsort(kind="stable"))
 
 
-def one_qubit_paulis(densities: Array) -> Array:
-    """The traces with I, X, Y and Z of density matrices. Only their upper triangles are read."""
-    up, down, flip = densities[:, 0, 0].real, densities[:, 1, 1].real, densities[:, 0, 1]
-    paulis = np.stack([up + down, 2 * flip.real, -2 * flip.imag, up - down], axis=1)
-    return np.asarray(paulis + 0.0)  # A change of basis would drop the sign of a zero, so none may have one.
-
-
-def in_users_bases(paulis: Array, axes: Array) -> Array:
-    """From [qubit, stored letter, ...] to [qubit, the user's letter, ...]. BLAS would round as it likes."""
-    rotations = basis_rotations(axes).reshape(-1, 4, 4, *[1] * (paulis.ndim - 2))
-    turned = np.zeros_like(paulis)
-    for stored in range(4):
-        turned += rotations[:, :, stored] * paulis[:, None, stored]
-    return turned
-
-
-def _parts(work: Contractions, tensor: BlockTensor, half: BlockTensor, side: int, flips: bool) -> list[int]:
-    close = work.close_left if side == LEFT else work.close_right
-    diagonal = close(half, tensor, EACH_VALUE)
-    return [diagonal, close(half, tensor, FLIPS[side], is_hermitian=False)] if flips else [diagonal]
-
-
-def _flips_vanish(pair: OpenPair, tensor: BlockTensor, half: BlockTensor) -> bool:
-    """Does no block of a part that flips its qubit meet any block from the other side?
-
-    Then the pair's density matrix is diagonal, as where its two qubits carry different charges.
-    """
-    left_places = pair.tensor.pattern.places, pair.half.pattern.places
-    right_places = ([place[::-1] for place in each.pattern.places] for each in (tensor, half))
-    left_kept, left_flipped = _blocks_of_parts(*left_places)
-    right_kept, right_flipped = _blocks_of_parts(*right_places)
-    return left_flipped.isdisjoint(right_kept | right_flipped) and right_flipped.isdisjoint(left_kept)
-
-
-def _blocks_of_parts(of_site: Iterable[Place], of_half: Iterable[Place]) -> list[set[frozenset[int]]]:
-    """The pairs of right sectors that a common left one joins: with equal qubits, and with unequal ones."""
-    rows, joined = defaultdict(list), [set[frozenset[int]](), set()]
-    for left, qubit, right in of_half:
-        rows[left].append((qubit, right))
-    for left, qubit, right in of_site:
-        for other_qubit, other_right in rows[left]:
-            joined[qubit != other_qubit].add(frozenset((right, other_right)))
-    return joined
-
-
-def _join_parts(work: Contractions, left: Sequence[Operand], right: Sequence[Operand]) -> list[int]:
-    """Each side has |0><0| and |1><1| in one tensor, and perhaps |0><1| in a second: one join, or five."""
-    joins = [work.join(first, second) for first in left for second in right]
-    return [*joins, work.join(left[1], right[1], is_adjoint=False)] if len(left) > 1 else joins
-
-
-def _pair_paulis(joins: Array) -> Array:
-    """From the joins of `_join_parts` to [pair, left letter, right letter]."""
-    means = np.zeros((len(joins), 4, 4), complex)  # Of the parts 00, 11, 01 and 10, on each of the two.
-    means[:, :2, :2] = joins[:, 0]
-    if joins.shape[1] > 1:
-        means[:, :2, 3], means[:, 2, :2] = joins[:, 1, :, 0], joins[:, 2, 0]
-        means[:, 2, 3], means[:, 2, 2] = joins[:, 3, 0, 0], joins[:, 4, 0, 0]
-        means[:, :2, 2] = means[:, :2, 3].conj()  # The density matrix is Hermitian, which gives the rest.
-        means[:, 3] = means[:, 2, [0, 1, 3, 2]].conj()
-    for axis in (1, 2):  # From parts to I, X, Y and Z, on one qubit and then on the other.
-        up, down, upper, lower = np.moveaxis(means, axis, 0)
-        means = np.stack([up + down, upper + lower, 1j * (lower - upper), up - down], axis=axis)
-    return np.asarray(means.real + 0.0)
-
-
-def _normalised(rows: Array) -> Array:
-    """Each row divided by its first entry, which is <psi|psi>. NaN where the state has vanished."""
-    norms = np.where(rows[:, :1] > environment.LEAST_WEIGHT, rows[:, :1], np.nan)
-    return np.asarray(np.clip(rows / norms, -1, 1))
-
-
-def _reweightings(sites: Sequence[Resting], weights: Array) -> Array:
-    """For each site, the share of the weight that truncations elsewhere have moved within its left bond.
-
-    The Schmidt values give the weights of its states as of the bond's last gate. `weights` are the true ones.
-    """
-    schmidts = [resting.site.schmidt for resting in sites]
-    bonds = np.array([len(schmidt) for schmidt in schmidts])
-    starts = bonds.cumsum() - bonds
-    factors = np.array([environment.inverse(norm) for norm in np.add.reduceat(weights, starts).tolist()])
-    moved = abs(weights * factors.repeat(bonds) - np.concatenate(schmidts) ** 2)
-    return np.asarray(np.add.reduceat(moved, starts) / 2)
-
-
-def _probe_density(work: Contractions, resting: Resting) -> int:
-    """Apply the density matrix of the site's left bond to a vector of scrambled phases."""
-    left, right = resting.halves
-    row = BlockTensor.of_matrix(_scrambled_phases(left.shape[0]).conj()[None], left.pattern.left_sizes)
-    return work.overlaps(left, work.rows_through(row, right, _UNTURNED))
-
-
-def _moved_off_diagonal(resting: Resting, probed: BlockTensor, norm: float) -> float:
-    """As `_reweightings`, but from the bond's whole density matrix. `probed` is from `_probe_density`.
-
-    Two branches of equal weight may each be a mixture of a bond's states. Losing one then moves no weight
-    from one state to another, and may show on no single qubit. The kernel's gates measure in the same way.
-    """
-    image, factor = probed.dense()[:, 0, 0].copy(), environment.inverse(norm)
-    phases = _scrambled_phases(len(image))
-    true, stored = (each.view(float).reshape(-1, 2) for each in (image, phases))
-    moved = true * factor - stored * resting.site.schmidt[:, None] ** 2
-    return math.fsum(np.sqrt(moved[:, 0] ** 2 + moved[:, 1] ** 2).tolist()) / 2
-
-
-@lru_cache(maxsize=64)
-def _scrambled_phases(count: int) -> Array:
-    """They grow with the square of the index."""
-    turns = accumulate(repeat(0.28 + 0.96j), mul, initial=0.6 + 0.8j)
-    return np.fromiter(accumulate(turns, mul, initial=1 + 0j), complex, count)
+def _pair_paulis(densities: Array) -> Array:
+    """From [pair, left ket, left bra, right ket, right bra], of which the kernel has filled in only half."""
+    for right in (0, 1):
+        densities[:, 1, 0, right, right] = densities[:, 0, 1, right, right].conj()
+    densities[..., 1, 0] = densities[..., 0, 1].swapaxes(1, 2).conj()
+    return paulis_of_parts(densities[:, _KETS, _BRAS][:, :, _KETS, _BRAS])

@@ -6,7 +6,7 @@ state, but to make a half again from its environment takes two thirds of the tim
 
     the first traversal comes     the site keeps that half; or only the environment, if memory is short
     the second one comes          the site keeps this half too, and is settled
-    its own local reading         makes any half that is missing, and so *opens* the site
+    its own reading               makes any half that is missing, and so *opens* the site
     its other *early readers*     a pair and a few short walks, which go before all other steps
     the last of those ends        the halves go
 
@@ -50,7 +50,7 @@ class Keeping:
         is_cheap = (
             not (is_memory_short or keeps_environments) and made.half.nbytes <= resting.site.tensor.nbytes
         )
-        if made.is_settled and (is_cheap or resting.crossed[1 - side].is_settled):
+        if is_cheap or resting.crossed[1 - side].is_settled:
             return made if resting.has_late_readers else replace(made, arrived=None)
         return replace(made, half=None)
 

@@ -34,9 +34,9 @@ from bondchain.mps.contraction import IDENTITY, Contractions, Operand, weights_o
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout import environment, ladders
 from bondchain.readout.environment import Environment
-from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_local, one_qubit_paulis
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import PauliString, Quantities, Table
+from bondchain.readout.short_strings import LETTERS, ShortStrings, in_users_bases, is_short, one_qubit_paulis
 from bondchain.readout.steps import LEFT, RIGHT, Extent, Resting, Step, WalkState
 from bondchain.readout.walks import Walk
 
@@ -69,11 +69,11 @@ class OpenString(Struct, frozen=True, eq=False):
 
 
 class PauliMeans:
-    """Says where each string's mean is in one row of them all: the local ones first, then each walk's."""
+    """Says where each string's mean is in one row of them all: the short ones first, then each walk's."""
 
-    def __init__(self, quantities: Quantities, local: LocalReader) -> None:
+    def __init__(self, quantities: Quantities, short: ShortStrings, is_local: bool) -> None:
         self._quantities, strings = quantities, quantities.pauli_strings()
-        positions = {string: local.position_of(string) for string in strings if is_local(string)}
+        positions = {string: short.position_of(string) for string in strings if is_short(string)}
         whole = sorted(filter(ladders.is_whole, strings))
         served = _in_either_direction(strings.difference(positions, whole))
         served |= {
@@ -81,10 +81,10 @@ class PauliMeans:
         }
         self._table_rows = {key: _open_strings_for_table(t) for key, t in quantities.correlations.items()}
         self.walks = _share_walks(
-            [*served, *(row.string for rows in self._table_rows.values() for row in rows)]
+            [*served, *(row.string for rows in self._table_rows.values() for row in rows)], is_local
         )
 
-        self._spans, stop = dict[OpenString, slice](), local.mean_count
+        self._spans, stop = dict[OpenString, slice](), short.mean_count
         for each in (each for walk in self.walks for each in walk.open_strings):
             start, stop = stop, stop + len(each.closing_sites)
             self._spans[each] = slice(start, stop)
@@ -212,7 +212,7 @@ def _open_strings_for_table(table: Table) -> list[_TableLine]:
     return lines
 
 
-def _share_walks(open_strings: Iterable[OpenString]) -> list["PauliWalk"]:
+def _share_walks(open_strings: Iterable[OpenString], is_local: bool) -> list["PauliWalk"]:
     """A few open strings that begin close together, and go the same way, share each walk."""
     groups: list[list[OpenString]] = []
     for each in sorted(open_strings, key=lambda each: (-each.direction, each.first)):
@@ -221,7 +221,7 @@ def _share_walks(open_strings: Iterable[OpenString]) -> list["PauliWalk"]:
             group.append(each)
         else:
             groups.append([each])
-    return [PauliWalk(group) for group in groups]
+    return [(LocalPauliWalk if is_local else PauliWalk)(group) for group in groups]
 
 
 class PauliWalk(Walk):
@@ -231,6 +231,7 @@ class PauliWalk(Walk):
 
     def __init__(self, open_strings: Sequence[OpenString]) -> None:
         self.open_strings, self._direction = open_strings, open_strings[0].direction
+        self._carried = open_strings
         start, stop = open_strings[0].first, max(each.last for each in open_strings) + 1
         self.sites = range(self._direction * start, self._direction * stop, self._direction)
 
@@ -246,12 +247,12 @@ class PauliWalk(Walk):
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
         sites, here = step.sites, self._places(step.sites)
-        found = list(state.arrays or [np.empty(0)] * len(self.open_strings))
-        environments = list(state.environments or [None] * len(self.open_strings))
-        are_hermitian = list(state.are_hermitian or [True] * len(self.open_strings))
+        found = list(state.arrays or [np.empty(0)] * len(self._carried))
+        environments = list(state.environments or [None] * len(self._carried))
+        are_hermitian = list(state.are_hermitian or [True] * len(self._carried))
         start, stop = here.start, here.stop
         norms = self._norms(sites, threads)
-        for at, each in enumerate(self.open_strings):
+        for at, each in enumerate(self._carried):
             # Each open string has a call of its own, so that the halves of only one are in memory.
             if covered := range(max(start, each.first), min(stop, each.last + 1)):
                 own = sites[covered.start - start : covered.stop - start]
@@ -279,22 +280,52 @@ class PauliWalk(Walk):
         return bytes(np.clip(np.concatenate(state.arrays), -1, 1))
 
     def cost_s(self, tensor: BlockTensor) -> float:
-        return 2 * len(self.open_strings) * environment.product_cost_s(tensor.shape[0], tensor)
+        return 2 * len(self._carried) * environment.product_cost_s(tensor.shape[0], tensor)
 
     def state_bytes(self, widest: Extent) -> int:
         """By blocks an environment has half as many entries as a site, and with an X inside about as many."""
-        return 16 * min(widest.bond**2, widest.entries) * len(self.open_strings)
+        return 16 * min(widest.bond**2, widest.entries) * len(self._carried)
 
     def workspace_bytes(self, step: Step) -> int:
         """One open string's half and environment at each site, the kernel's scratch, and what goes on."""
-        return 16 * (3 * step.bond_squares + (6 + len(self.open_strings)) * step.widest_bond**2)
+        return 16 * (3 * step.bond_squares + (6 + len(self._carried)) * step.widest_bond**2)
+
+
+class LocalPauliWalk(PauliWalk):
+    """A local reading divides a string by the norm of its own sites, which a string of identities finds."""
+
+    def __init__(self, open_strings: Sequence[OpenString]) -> None:
+        super().__init__(open_strings)
+        closings: dict[int, set[int]] = defaultdict(set)
+        for each in open_strings:
+            closings[each.first].update(each.closing_sites)
+        identities = [
+            OpenString({first: "I"}, sorted(own), "I" * len(own), direction=self._direction)
+            for first, own in closings.items()
+        ]
+        self._carried = [*open_strings, *identities]
+        own_ends, all_ends = (
+            [(each.first, last) for each in strings for last in each.closing_sites]
+            for strings in (open_strings, identities)
+        )
+        position_of = {ends: at for at, ends in enumerate(all_ends)}
+        self._norm_at = [position_of[ends] for ends in own_ends]
+
+    def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
+        return np.ones(len(sites))
+
+    def finish(self, state: WalkState) -> bytes:
+        values, norms = np.split(np.concatenate(state.arrays), [len(self._norm_at)])
+        norms = np.where(norms > environment.LEAST_WEIGHT, norms, math.nan)
+        return bytes(np.clip(values / norms[self._norm_at], -1, 1))
 
 
 def _moves_charge_one_way(string: OpenString, first: Resting) -> bool:
     """Does its first letter flip the qubit, and would flips up and flips down give different blocks?"""
     tensor, direction = first.site.tensor, string.direction
     is_narrow = tensor.shape[::direction][2] < LEAST_ONE_WAY_BOND
-    if is_narrow or stored_pauli(string.letters[string.first], first.axis)[0, 0]:
+    letter = string.letters[string.first]
+    if is_narrow or letter == "I" or stored_pauli(letter, first.axis)[0, 0]:
         return False
     beyond = defaultdict(list)
     for near, qubit, far in (place[::direction] for place in tensor.pattern.places):

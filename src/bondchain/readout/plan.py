@@ -3,29 +3,27 @@
 It follows from the request and the program alone, so every node makes the same plan for itself.
 """
 
-import math
-from collections.abc import Iterable, Sequence
-from functools import reduce
+from collections.abc import Sequence
 from itertools import starmap
-from operator import add
 
 import numpy as np
 import xxhash
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.fidelity import LOG_OF_NOTHING, magnification_of, pessimistic_log
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
+from bondchain.mps.tensor import Array
 from bondchain.readout.bra import MatrixElements
 from bondchain.readout.densities import ChargeWalk, DensityWalk
 from bondchain.readout.idle_sites import with_idle_sites, without_idle_sites
-from bondchain.readout.local import LocalReader, summary_columns
+from bondchain.readout.local import LocalReader
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
 from bondchain.readout.point import SITE_TOTALS, Point, pack
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.samples import sample_walks
+from bondchain.readout.short_strings import ShortStrings
 from bondchain.readout.steps import PartialResult, Topic
 from bondchain.readout.walks import RecordingWalk, Walk, amplitude_walks
 
@@ -33,22 +31,40 @@ MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500
 LOCAL_SPAN = 8  # A quantity is local if its ends are no further apart, both as qubits and as sites.
 
 
+def reads_locally(request: Request, quantities: Quantities, header: Header) -> bool:
+    """Whether a run reads all its values from their own sites, at all its points. If not, it traverses.
+
+    Local environments would bury a small correlation between distant qubits, and give samples a branch that
+    truncation has cut off further on. They also need true Schmidt values. An outcome of a dynamic circuit
+    leaves those of distant bonds out of date, and the warm gates of releases up to 0.3 left them rough.
+    """
+    is_of_whole_state = request.shots or request.amplitudes or request.bra_digest or quantities.charges
+    if request.exact_readout or is_of_whole_state or header.is_dynamic or header.start_had_warm_gates:
+        return False
+    orders = {(), header.qubit_order, *map(header.order_read_at, header.other_order_layers[:1])}
+    placed = (quantities_on_sites(quantities, order, header.cones, header.qubit_count) for order in orders)
+    return max(map(_widest_span, placed)) <= LOCAL_SPAN
+
+
 class ReadoutPlan:
     def __init__(
-        self, program: Program, request: Request, quantities: Quantities, order: Sequence[int], is_final: bool
+        self,
+        program: Program,
+        request: Request,
+        quantities: Quantities,
+        order: Sequence[int],
+        is_final: bool,
+        is_local: bool,
     ) -> None:
         self._program, self._order, self._is_final = program, order, is_final
         self._probed_totals = SITE_TOTALS if request.probes else ()
-        request, span_in_qubits = request_on_sites(request, order), _widest_span(request, quantities)
+        request = request_on_sites(request, order)
         quantities = quantities_on_sites(quantities, order, program.header.cones, program.header.qubit_count)
         quantities = without_idle_sites(quantities, program.header.places)
-        self.site_count = program.site_count
-        # A guessed environment is good only for local values. It would bury a small correlation, spoil the
-        # norm, and give samples a branch that truncation has cut off further on.
-        widest_span = max(span_in_qubits, _widest_span(request, quantities))
-        self.is_exact = request.exact_readout or widest_span > LOCAL_SPAN
-        self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
-        self._paulis = PauliMeans(quantities, self.local)
+        self.site_count, self.is_local = program.site_count, is_local
+        kind = LocalReader if is_local else ShortStrings
+        self.short: ShortStrings = kind(program.header, request, quantities, takes_digests=is_final)
+        self._paulis = PauliMeans(quantities, self.short, is_local)
         self._recording_walks: list[RecordingWalk] = [
             *starmap(DensityWalk, quantities.density_matrices.items()),
             *starmap(ChargeWalk, quantities.charges.items()),
@@ -65,53 +81,54 @@ class ReadoutPlan:
                 + " The qubits were reordered, so --keep-order may shorten them." * bool(order),
             )
         self.draws_samples = request.shots > 0
-        self.read_sites = set(self.local.qubits).union(*(walk.sites for walk in self.walks))
+        self.read_sites = set(self.short.qubits).union(*(walk.sites for walk in self.walks))
 
     def point(self, layer: int, partial_results: list[PartialResult]) -> Point:
         found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}
         for each in sorted(partial_results, key=lambda each: each.first):
             found[each.topic].append(each.data)
-        of_sites, pauli_count = summary_columns(found[Topic.SUMMARIES]), len(self._paulis.walks)
-        held_count = self._program.header.held_count
-        of_bonds = {name: column[1:held_count] for name, column in of_sites.items()}
-        local_means, probed = self.local.means(found[Topic.QUBITS], found[Topic.PAIRS])
-        means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.WALK][:pauli_count])])
-        entropies, spectra = self.local.entropies_and_spectra(found[Topic.SCHMIDT_VALUES])
+        gathered, pauli_count = self.short.gather(found), len(self._paulis.walks)
+        of_sites, held_count = gathered.summaries, self._program.header.held_count
+        means = np.concatenate([gathered.means, *map(np.frombuffer, found[Topic.WALK][:pauli_count])])
+
+        def of_bonds(name: str) -> Array:
+            return of_sites[name][1:held_count]
 
         # Truncation may leave nothing of the state. A later gate counts that, or else a mean is NaN here.
-        wiped_out = any(of_sites["wipeouts"]) or bool(np.isnan(means).any())
+        has_vanished = np.isnan(means)
+        wiped_out = bool(of_sites["wipeouts"].any() or has_vanished.any())
         highest_log = LOG_OF_NOTHING if wiped_out else 0.0
-        means, is_final = np.nan_to_num(means), self._is_final
-        losses = (of_sites[name] for name in ("discarded_amplitude", "interference", "log_fidelity"))
-        pessimistic_logs = map(pessimistic_log, *losses)
+        means[has_vanished], is_final = 0.0, self._is_final
+        losses = (of_sites[name].tolist() for name in ("discarded_amplitude", "interference", "log_fidelity"))
+        pessimistic_logs = np.array(list(map(pessimistic_log, *losses)))
         magnification = magnification_of(_total(of_sites["surprise"]))
         point = Point(
             layer,
             is_final,
-            gate_index=int(self._program.layer_starts[layer]),
+            gate_index=self._program.layer_starts.item(layer),
             truncation_error=_total(of_sites["discarded"]),
             log_fidelity_estimate=min(highest_log, _total(of_sites["log_fidelity"])),
             log_fidelity_pessimistic=min(highest_log, magnification * _total(pessimistic_logs)),
             magnification=magnification,
             wiped_out=wiped_out,
-            bond_dimensions=list(map(int, of_bonds["left_bond"])),
-            discarded_weights=of_bonds["discarded"],
-            discarded_amplitudes=of_bonds["discarded_amplitude"],
-            block_gates=list(map(int, of_bonds["block_gates"])),
-            last_block_layers=[int(after) - 1 for after in of_bonds["last_block_layer"]],
+            bond_dimensions=of_bonds("left_bond").astype(int).tolist(),
+            discarded_weights=of_bonds("discarded").tolist(),
+            discarded_amplitudes=of_bonds("discarded_amplitude").tolist(),
+            block_gates=of_bonds("block_gates").astype(int).tolist(),
+            last_block_layers=(of_bonds("last_block_layer").astype(int) - 1).tolist(),
             single_precision_gates=int(_total(of_sites["single_precision_gates"])),
             warm_gates=int(_total(of_sites["warm_gates"])),
-            readout_mismatch=_total(map(msgpack.decode, found[Topic.MISMATCH])),
+            reading="local" if self.is_local else "traversed",
             observables=self._paulis.observables(means),
             correlations=self._paulis.correlations(means),
-            entropies=entropies,
-            spectra=spectra,
-            bits=self.local.bits(found[Topic.BITS], layer),
-            probed=pack(probed),
-            site_totals=pack([of_sites[name][:held_count] for name in self._probed_totals]),
+            entropies=gathered.entropies,
+            spectra=gathered.spectra,
+            bits=self.short.bits(found[Topic.BITS], layer),
+            probed=pack(gathered.probed),
+            site_totals=pack(np.array([of_sites[name][:held_count] for name in self._probed_totals])),
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
-            critical_path_s=max(of_sites["path_s"]) if is_final else 0.0,
+            critical_path_s=float(of_sites["path_s"].max()) if is_final else 0.0,
         )
         of_walks = iter(found[Topic.WALK][pauli_count:])
         for walk in self._recording_walks:
@@ -123,10 +140,8 @@ class ReadoutPlan:
         return point_on_qubits(point, self._order, self._program.header.qubit_count)
 
 
-def _widest_span(request: Request, quantities: Quantities) -> float:
-    """The furthest that the ends of any quantity are apart. A probability or an amplitude has no ends."""
-    if request.shots or request.amplitudes or request.bra_digest or quantities.charges:
-        return math.inf
+def _widest_span(quantities: Quantities) -> int:
+    """The furthest that the ends of any string, table or density matrix are apart."""
     groups = [
         *((string[0][0], string[-1][0]) for string in quantities.pauli_strings()),
         *(table.all_qubits for table in quantities.correlations.values()),
@@ -135,6 +150,6 @@ def _widest_span(request: Request, quantities: Quantities) -> float:
     return max((max(group) - min(group) for group in groups), default=0)
 
 
-def _total(numbers: Iterable[float]) -> float:
-    """Add in order. The built-in `sum` rounds differently from one version of Python to the next."""
-    return reduce(add, numbers, 0.0)
+def _total(numbers: Array) -> float:
+    """Add in order. A plain sum rounds differently from one version of Python or NumPy to the next."""
+    return float(np.add.accumulate(numbers)[-1] + 0.0)

@@ -9,11 +9,12 @@ whatever is correlated with the states that it discards, however far away. A bon
 not learn of that, but the traversal of a reading does, and the reweighting is how far the two disagree.
 It is small unless the whole chain's losses add up, as they do in one branch of a cat state. Gates pass the
 news on from bond to bond, and the two then agree again. So each gate first adds what it finds to a running
-total (mps/kernel/reweighting.c).
+total (mps/kernel/reweighting.c). A local reading has no traversal, and gives its *shift* in that place.
 """
 
 import math
 from collections.abc import Sequence
+from typing import Literal
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
@@ -22,6 +23,8 @@ from msgspec.structs import force_setattr, replace
 from bondchain.mps.site import UNTRACED
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Quantities
+
+Way = Literal["local", "traversed"]  # In which values are read: see local.py and traversal.py.
 
 PROBE_REACH = 2  # Bonds that are probed on either side of a qubit, beyond its own two.
 PAIR_LETTERS = [left + right for left in "IXYZ" for right in "IXYZ"][1:]
@@ -92,7 +95,8 @@ class Point(Struct, frozen=True):
     last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
     single_precision_gates: int = 0
     warm_gates: int = 0
-    readout_mismatch: float = 0.0  # The sum of what the boundaries between stretches kept: see stretches.py.
+    reading: Way = "traversed"
+    readout_mismatch: float = 0.0  # Up to release 0.3, a traversal was approximate, and could be off by this.
     observables: dict[str, float] = {}  # Empty if the point was read only to watch the fidelity.
     correlations: dict[str, Correlations] = {}
     entropies: list[float] = []
@@ -133,6 +137,7 @@ class Probes(Struct, frozen=True):
     readout_mismatch: float = 0.0
     compiler_error: float = 0.0  # See mps/allowances.py.
     reach: float | None = None  # A bound on `travelled`. With none, that is the layer.
+    reading: Way = "traversed"
 
     def __post_init__(self) -> None:
         """A point from before 0.2 has no totals, so it gets the most that they can have been.

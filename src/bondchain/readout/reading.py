@@ -1,10 +1,12 @@
 """Reading the state at one layer, as steps that each take one moving piece over a few sites (steps.py).
 
-    left     o--->o--->o    o--->o--->o      The two environments, on all stretches at once (stretches.py).
-    right    o<---o<---o    o<---o<---o
-    local    o----o----o    o----o----o      What one site or two can tell (local.py).
+    left     o--->o--->o--->o--->o--->o      The two environments (traversal.py).
+    right    o<---o<---o<---o<---o<---o
+    short    o----o----o    o----o----o      What one site or two can tell (short_strings.py).
     walks    o--->o    o--->o--->o--->o      All that spans more than two sites (walks.py).
     point    o<-----------------------'      Partial results go to site 0, whose last step makes the point.
+
+A local reading has no traversals (local.py). It takes views of the sites, which rest only for its walks.
 
 This module says what each step does, and step_queue.py when it runs.
 
@@ -18,19 +20,20 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.mps.native import kernel
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.readout import steps, stretches
-from bondchain.readout.environment import product_cost_s
+from bondchain.mps.views import ENTRIES, INDEX, SCHMIDT, SiteView, view_of
+from bondchain.readout import steps
+from bondchain.readout.environment import OUTERMOST, product_cost_s
+from bondchain.readout.local import LocalReader, own_halves
 from bondchain.readout.memory import Keeping, allows_large_sites, is_large
 from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.pauli_strings import PauliWalk
-from bondchain.readout.plan import ReadoutPlan
+from bondchain.readout.plan import ReadoutPlan, reads_locally
 from bondchain.readout.point import Point
 from bondchain.readout.request import Quantities, Request, parse_request, reading_layers, series_layers
 from bondchain.readout.steps import (
@@ -43,19 +46,18 @@ from bondchain.readout.steps import (
     Resting,
     Step,
     StepDone,
+    Views,
     WalkState,
 )
+from bondchain.readout.traversal import Traversal
 from bondchain.readout.walks import Walk
 
-WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
+WINDOW_SITES = 64  # No step takes more sites. Short strings are read anew from each such *window* of sites.
 SHORT_WALK_SITES = 32  # Walks no longer than this take turns only with those that begin as near to them.
 FEW_OPEN_STRINGS = 16  # Where no more cross one bond, short walks over large sites need not take turns.
 EARLY_WALK_SITES = 12  # Large sites keep their halves for walks up to this length. See memory.py.
 LONG_WALKS_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 SMALL_STEP_BYTES = 2**25  # Claiming less than this piece by piece would show in a step's time.
-# Guessing shortens the wait but adds arithmetic. Below these bonds the exact traversal is the better bargain:
-# it takes a fraction of a second, and the traversals of a series follow one another behind the gates.
-LEAST_GUESSED_BOND = {Purpose.FINAL: 48, Purpose.SERIES: 256}
 
 _NOT_YET_CROSSED, _NEVER_CROSSED = steps.Crossed(), steps.Crossed(is_settled=True)
 
@@ -97,20 +99,26 @@ class Reader:
                 quantities,
             )
         if self._least_fidelity is not None or request.probes:
-            only_totals = Request(probes=request.probes), Quantities()
-            wanted[Purpose.FIDELITY] = wanted[Purpose.UNDECIDED] = only_totals
+            wanted[Purpose.FIDELITY] = Request(probes=request.probes), Quantities()
+        if self._least_fidelity is not None:
+            wanted[Purpose.UNDECIDED] = wanted[Purpose.FIDELITY]
         self._header = header = program.header
         self._last_layer = self._depth if last_layer is None else last_layer
         orders = {header.order_read_at(layer) for layer in (self._depth, *header.other_order_layers[:1])}
+        self.is_local = reads_locally(request, quantities, header)
         self._readings = {
-            (purpose, order == header.qubit_order): Reading(purpose, program, *each, order, room)
+            (purpose, order == header.qubit_order): Reading(
+                purpose, program, *each, order, self.is_local and purpose != Purpose.UNDECIDED, room
+            )
             for purpose, each in wanted.items()
             for order in sorted(orders)
         }
         self._finals = [each for each in self._readings.values() if each.purpose == Purpose.FINAL]
         self.layers = reading_layers(request, header)
+        # Before the last layer, a view is all that readings need of any other site.
+        earlier = [each for each in self._readings.values() if each.purpose != Purpose.FINAL]
+        self.resting_sites = frozenset[int]().union(*(each.resting_sites for each in earlier))
         self.memory_factor = max(each.memory_factor for each in self._finals)
-        self.is_exact = any(each.plan.is_exact for each in self._finals)
 
     def reading(self, purpose: Purpose, layer: int) -> "Reading":
         """The one for the order that the qubits have at this layer."""
@@ -123,14 +131,18 @@ class Reader:
         purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
         return self.reading(purpose, layer).begin(layer, site)
 
+    def begin_with_views(self, layer: int, views: list[SiteView]) -> Piece:
+        """The same for any number of sites that are not among the `resting_sites`, before the last layer."""
+        return Piece(layer, self._planned_purpose(layer), views[0][INDEX], Views(views))
+
     def kept_bytes(self, tensor: BlockTensor) -> int:
         """About the most that a reading keeps for this site, beside the site itself."""
         final = self._finals[0]
-        if not is_large(tensor):
+        if self.is_local or not is_large(tensor):
             return int(self.memory_factor * tensor.nbytes)
         # It keeps one half, or two environments of half that size, perhaps in double precision. Samples need
         # the right half, and then only Schmidt values need the right environment.
-        on_right = 2 + bool(final.plan.local.schmidt_bonds) if final.plan.draws_samples else 1
+        on_right = 2 + bool(final.plan.short.schmidt_bonds) if final.plan.draws_samples else 1
         for_bra = 2 * bool(self.request.bra_digest)
         return 8 * tensor.data.size * (1 + on_right + for_bra)
 
@@ -183,22 +195,25 @@ class Reading:
         request: Request,
         quantities: Quantities,
         order: tuple[int, ...],
+        is_local: bool,
         room: WalkRoom | None = None,
     ) -> None:
         self.purpose, self._program, site_count = purpose, program, program.site_count
-        self.plan = plan = ReadoutPlan(program, request, quantities, order, is_final=purpose == Purpose.FINAL)
-        least_guessed_bond = LEAST_GUESSED_BOND.get(purpose, math.inf)
-        self._traversals = [stretches.Traversal(side, plan, least_guessed_bond) for side in (LEFT, RIGHT)]
+        self.plan = plan = ReadoutPlan(
+            program, request, quantities, order, purpose == Purpose.FINAL, is_local
+        )
+        self._traversals = [Traversal(side, plan) for side in (LEFT, RIGHT)]
 
         # Walks take turns, because each may carry much memory. All long ones wait in one line, and short
         # ones in a line for each part of the chain.
         self._long_walks: list[int] = []
         short_lines: dict[int, list[int]] = defaultdict(list)
-        # A site is kept until it has had all its *visits*: from the local reading, and from each walk.
-        visits = np.array([plan.local.visits(index) for index in range(site_count)])
+        # A site is kept until it has had all its *visits*: for its short strings, and from each walk.
+        visits = np.array([plan.short.visits(index) for index in range(site_count)])
         for number, walk in enumerate(plan.walks):
             is_long = len(walk.sites) > SHORT_WALK_SITES or len(walk.sites) == site_count
             is_long |= not isinstance(walk, PauliWalk)  # It may carry much, even over few sites.
+            is_long &= not is_local  # Then no traversal tells the widest bond, for which long walks wait.
             (self._long_walks if is_long else short_lines[walk.sites[0] // SHORT_WALK_SITES]).append(number)
             lowest, highest = sorted((walk.sites[0], walk.sites[-1]))
             visits[lowest : highest + 1] += 1
@@ -219,8 +234,9 @@ class Reading:
         # Walks of one kind and width carry the same, so one of them can stand for all.
         self._alike_walks = [(each[0], len(each)) for each in _grouped_by_width(plan.walks)]
         self._visits = (visits + (purpose == Purpose.UNDECIDED)).tolist()  # The choice is one more visit.
+        self.resting_sites = {index for index, count in enumerate(self._visits) if count}
 
-        # Who reads the halves of a large site, beside its own local reading. See memory.py.
+        # Who reads the halves of a large site, beside its own reading. See memory.py.
         self.keeping = Keeping(plan.draws_samples)
         self._late_sites, self._walk_counts = set[int](), Counter[int]()
         for number, walk in enumerate(plan.walks):
@@ -228,17 +244,14 @@ class Reading:
                 is_late = number in self._turns or len(walk.sites) > EARLY_WALK_SITES
                 (self._late_sites if is_late else self._walk_counts).update(walk.sites)
 
-        # The point can be made once the partial results have so many items. A traversal reports its mismatch.
-        mismatch_count = sum(bool(each.sites) for each in self._traversals)
-        self.item_count = plan.local.item_count + len(plan.walks) + mismatch_count
+        self.item_count = plan.short.item_count + len(plan.walks)  # With so many, the point can be made.
         self._site_steps = sum(len(traversal.sites) for traversal in self._traversals) + sum(self._visits)
+        self._site_steps += is_local * plan.short.item_count
         # What the reading keeps for a site that is not large, as a multiple of the site. Each traversal
         # leaves a half there, as large as the site (environment.py). Usually only the first is kept, until
-        # the other comes. Both are kept if a guess may prove wrong, or for a long walk. Schmidt values need
-        # an environment kept too.
-        may_guess = stretches.may_guess(plan)
-        for_schmidt_values = len(plan.local.schmidt_bonds) / site_count / (1 if may_guess else 2)
-        self.memory_factor = (2 if may_guess or self._long_walks else 1) + for_schmidt_values
+        # the other comes. Both are kept for a long walk. Schmidt values need an environment kept too.
+        for_schmidt_values = len(plan.short.schmidt_bonds) / site_count / 2
+        self.memory_factor = 0.0 if is_local else (2 if self._long_walks else 1) + for_schmidt_values
         self.memory_factor += bool(request.bra_digest)  # The walk from the right leaves a third half.
 
     def _dissolve(self, short_lines: dict[int, list[int]]) -> list[int]:
@@ -248,33 +261,37 @@ class Reading:
         strings cross one bond, their walks join the long ones, which begin once the true sizes are known.
         """
         free_walks = []
-        for line in short_lines.values():
+        for part, line in list(short_lines.items()):
             walks = [self.plan.walks[number] for number in line]
-            strings = (each for walk in walks if isinstance(walk, PauliWalk) for each in walk.open_strings)
+            of_strings = [walk for walk in walks if isinstance(walk, PauliWalk)]
+            strings = (each for walk in of_strings for each in walk.open_strings)
             crossings = Counter(bond for each in strings for bond in range(each.first, each.last))
-            if max(crossings.values()) <= FEW_OPEN_STRINGS:
-                free_walks += line
-            else:
-                self._long_walks += line
-        short_lines.clear()
+            if of_strings == walks and max(crossings.values()) <= FEW_OPEN_STRINGS:
+                free_walks += short_lines.pop(part)
+            elif not self.plan.is_local:
+                self._long_walks += short_lines.pop(part)
         return free_walks
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The site at rest, and the moving pieces that start from it."""
         index, axis = site.index, self._program.axis(site.index, site.clock)
-        crossed = [_NOT_YET_CROSSED if index in each.sites else _NEVER_CROSSED for each in self._traversals]
-        resting = Resting(site, axis, self._visits[index], crossed, [None, None])
-        bodies: list[steps.PieceBody] = [resting]
+        bodies: list[steps.PieceBody] = []
+        if index in self.resting_sites:
+            crossed = [_NOT_YET_CROSSED if index in t.sites else _NEVER_CROSSED for t in self._traversals]
+            bodies.append(resting := Resting(site, axis, self._visits[index], crossed))
+        if self.plan.is_local:
+            bodies += (Views([view_of(site, axis)]), *self._short_walks_from.get(index, ()))
+            return [Piece(layer, self.purpose, index, body) for body in bodies]
         if is_large(site.tensor):
             resting.visits, resting.is_open = resting.visits + 1, False
             resting.has_late_readers = index in self._late_sites
             early_walk_count = 0 if resting.has_late_readers else self._walk_counts[index]
-            resting.early_readers = self.plan.local.visits(index) + early_walk_count
+            resting.early_readers = self.plan.short.visits(index) + early_walk_count
             bodies.append(steps.LargeSiteReading())
-        bodies += [first for traversal in self._traversals if (first := traversal.first_pass(site))]
+        bodies += (Pass(side, OUTERMOST) for side, t in enumerate(self._traversals) if index in t.sites[:1])
         bodies += self._short_walks_from.get(index, ())
         if index % WINDOW_SITES == 0:
-            bodies.append(steps.LocalReading())
+            bodies.append(steps.WindowReading())
         return [Piece(layer, self.purpose, index, body) for body in bodies]
 
     def needs_bra(self, piece: Piece) -> bool:
@@ -283,7 +300,7 @@ class Reading:
     def is_ready(self, piece: Piece, resting: Resting, has_bra: bool) -> bool:
         """Can the moving piece's next step take in this site, which is its own or a later one?"""
         if isinstance(moving := piece.body, Pass):
-            return self._traversals[moving.side].is_ready(moving, resting, resting.site.index == piece.site)
+            return True
         if isinstance(moving, WalkState):
             walk = self.plan.walks[moving.walk]
             if walk.needs_bra and not (has_bra and walk.is_ready(resting)):
@@ -296,17 +313,17 @@ class Reading:
             return self.plan.walks[body.walk].reads_halves and not resting.has_late_readers
         return isinstance(body, steps.LargeSiteReading | steps.OpenPair)
 
-    def reach(self, piece: Piece, resting: Resting) -> range:
+    def reach(self, piece: Piece) -> range:
         """The most sites that the moving piece could cover in one step, in order."""
         index = piece.site
         match piece.body:
-            case Pass(side) as moving if not self._traversals[side].is_for_boundary(moving, resting):
+            case Pass(side):
                 sites = self._traversals[side].sites
                 return range(index, sites.stop, sites.step)[:WINDOW_SITES]
             case WalkState(walk):
                 sites = self.plan.walks[walk].sites
                 return range(index, sites.stop, sites.step)[:WINDOW_SITES]
-            case steps.LocalReading() | steps.ReadingChoice():
+            case steps.WindowReading() | steps.ReadingChoice():
                 return range(index, self._program.site_count)[: WINDOW_SITES - index % WINDOW_SITES]
             case _:
                 return range(index, index + 1)
@@ -314,26 +331,27 @@ class Reading:
     def move(self, step: Step, threads: int) -> StepDone:
         """Take the step's piece over its sites."""
         match step.piece.body:
-            case Pass(side) as moving if self._traversals[side].is_for_boundary(moving, step.sites[0]):
-                return self._traversals[side].join(moving, step.sites[0])
+            case Views() as views:
+                assert isinstance(self.plan.short, LocalReader)
+                return self.plan.short.read_views(views, threads)
             case Pass() as moving:
                 return self._cross(moving, step, threads)
             case WalkState() as state:
                 return self._walk(state, step, threads)
             case steps.OpenPair() as pair:
-                return self.plan.local.close_pair(pair, step.sites[0], threads)
+                return self.plan.short.close_pair(pair, step.sites[0], threads)
             case steps.LargeSiteReading():
                 return self._open(step.sites[0], threads)
             case _:
-                local, sites = self.plan.local, [resting.site for resting in step.sites]
-                done = StepDone(visits=[1]) if is_large(sites[0].tensor) else local.read(step.sites, threads)
-                done.found += local.describe(sites)
+                short, sites = self.plan.short, [resting.site for resting in step.sites]
+                done = StepDone(visits=[1]) if is_large(sites[0].tensor) else short.read(step.sites, threads)
+                done.found += short.describe(sites)
                 return done
 
     def _open(self, resting: Resting, threads: int) -> StepDone:
-        if resting.site.index in self.plan.local.qubits or resting.early_readers > 1:
+        if resting.site.index in self.plan.short.qubits or resting.early_readers > 1:
             resting = self._with_halves(resting, threads)
-        return replace(self.plan.local.read([resting], threads), opened=resting.crossed)
+        return replace(self.plan.short.read([resting], threads), opened=resting.crossed)
 
     def _with_halves(self, resting: Resting, threads: int) -> Resting:
         """A copy that has both, if they were not kept."""
@@ -342,11 +360,8 @@ class Reading:
     def _cross(self, moving: Pass, step: Step, threads: int) -> StepDone:
         traversal = self._traversals[moving.side]
         done, moving = traversal.cross(moving, step, threads)
-        if moving.is_settled and step.sites[-1].site.index == traversal.sites[-1]:
-            mismatch = msgpack.encode(moving.total_mismatch)
-            done.found.append(steps.PartialResult(steps.Topic.MISMATCH, moving.side, 1, mismatch))
-            if moving.side == LEFT:  # Only now is the widest bond known, and so the size of a walk.
-                done.onward += self._start_long_walks(moving.widest)
+        if moving.side == LEFT and not done.onward:  # Only now is the widest bond known.
+            done.onward += self._start_long_walks(moving.widest)
         return done
 
     def _start_long_walks(self, widest: Extent) -> list[tuple[int, steps.PieceBody]]:
@@ -372,7 +387,13 @@ class Reading:
 
     def _walk(self, state: WalkState, step: Step, threads: int) -> StepDone:
         walk, first = self.plan.walks[state.walk], step.sites[0]
-        if first.has_late_readers and walk.needs_halves(first.site.index):
+        if self.plan.is_local:
+            own = (
+                replace(each, crossed=own_halves(each.site)) if walk.needs_halves(each.site.index) else each
+                for each in step.sites
+            )
+            step = replace(step, sites=list(own))
+        elif first.has_late_readers and walk.needs_halves(first.site.index):
             step = replace(step, sites=[self._with_halves(first, threads)])
         state = walk.cross(step, state, threads)
         done = StepDone(visits=[1] * len(step.sites), bra_halves=state.left_behind)
@@ -387,6 +408,9 @@ class Reading:
 
     def cost_s(self, step: Step) -> float:
         """A rough model of the step's time on a typical core. It errs on the long side."""
+        if isinstance(views := step.piece.body, Views):
+            of_pairs = (len(view[SCHMIDT]) // 8 * view[ENTRIES].size for view in views.lefts)
+            return 1e-5 + 4e-10 * sum(of_pairs) + 1e-9 * views.nbytes
         if not step.sites:
             return 1e-5 * self.item_count
         tensors = [resting.site.tensor for resting in step.sites] + [each.tensor for each in step.bra]
@@ -394,7 +418,7 @@ class Reading:
         body, site_s = step.piece.body, 2 * product_cost_s(step.widest_bond, largest)
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)
-        elif isinstance(body, steps.LocalReading | steps.LargeSiteReading) and self.plan.local.schmidt_bonds:
+        elif isinstance(body, steps.WindowReading | steps.LargeSiteReading) and self.plan.short.schmidt_bonds:
             site_s += 2.5e-9 * step.widest_bond**3
         return len(step.sites) * site_s
 
@@ -406,26 +430,25 @@ class Reading:
         match step.piece.body:
             case steps.PartialResults():
                 return 4 * step.piece.nbytes
-            case Pass():  # A half and an environment for each site; the guess, and the kernel's scratch.
+            case Views(lefts=lefts):  # One pair at a time is merged, beside the kernel's scratch.
+                dense_bytes = 2**12 * bool(lefts) + 256 * max(
+                    (view[ENTRIES].size for view in lefts), default=0
+                )
+            case Pass():  # A half and an environment for each site, and the kernel's scratch.
                 dense_bytes = 16 * (3 * step.bond_squares + 7 * step.widest_bond**2)
             case WalkState(walk):
                 dense_bytes = self.plan.walks[walk].workspace_bytes(step)
             case _:
-                dense_bytes = self.plan.local.workspace_bytes(step)
+                dense_bytes = self.plan.short.workspace_bytes(step)
         return min(dense_bytes, SMALL_STEP_BYTES)
 
     def progress(self, step: Step, done: StepDone) -> float:
-        """The step's share of the reading. All steps' shares add up to 1.
-
-        How many passes a site will need is not known. So each does half of what is left, and the settled one
-        does all of it.
-        """
-        if isinstance(moving := step.piece.body, Pass):
-            halvings = moving.number + (not moving.is_settled)
-            return float(len(done.crossed) * 0.5**halvings / self._site_steps)
+        """The step's share of the reading. All steps' shares add up to 1."""
+        if isinstance(moving := step.piece.body, Views):
+            return (len(moving.alone) + len(moving.lefts)) / self._site_steps
         if isinstance(moving, steps.LargeSiteReading):  # Which sites are large was not known beforehand.
             return 0.0
-        return sum(done.visits) / self._site_steps
+        return (len(done.crossed) + sum(done.visits)) / self._site_steps
 
 
 def _grouped_by_width(walks: Iterable[Walk]) -> Iterable[list[Walk]]:

@@ -71,7 +71,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
     # These three are off by default. frontend/options.py has each one's gain, reason, use and journal entry.
-    exact_readout: bool = False  # Traverse the whole chain in turn, and not all its stretches at once.
+    exact_readout: bool = False  # Traverse the chain, even if all values could be read from their own sites.
     keep_order: bool = False  # Keep qubit i on site i. Otherwise the compiler may choose a better order.
     light_cone: bool = False  # Leave out what cannot affect the observables and the tables.
     # Probes gain the evidence that error bars are made from. They are off because one cap alone gives no

@@ -15,10 +15,22 @@ from itertools import count
 from msgspec.structs import replace
 
 from bondchain.mps.site import Site
+from bondchain.mps.views import INDEX
 from bondchain.readout import memory, steps
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, Reading
-from bondchain.readout.steps import BraSite, PartialResults, Pass, Piece, Purpose, Resting, Step, StepDone
+from bondchain.readout.steps import (
+    BraSite,
+    PartialResults,
+    Pass,
+    Piece,
+    Purpose,
+    Resting,
+    Step,
+    StepDone,
+    Views,
+)
+from bondchain.readout.view_pool import ViewPool
 
 # The sum of the squares of a step's bonds: 64 sites at bond 64, and one from 512 on. Steps then take a
 # millisecond or more, which hides their overhead, and hold little memory.
@@ -31,6 +43,8 @@ class _HeldReading:
 
     layer: int
     reading: Reading
+    views: ViewPool
+    has_view_step: bool = False  # One is ready. It gets its views only when it is taken.
     resting: dict[int, Resting] = field(default_factory=dict)
     waiting: dict[int, list[Piece]] = field(default_factory=dict)  # Moving pieces, by their site.
     results: PartialResults = field(default_factory=lambda: PartialResults([]))
@@ -69,6 +83,7 @@ class StepQueue:
         size_bytes += sum(each.nbytes for each in self.bra.values())
         for held in self._held.values():
             size_bytes += sum(resting.nbytes for resting in held.resting.values()) + held.results.nbytes
+            size_bytes += held.views.nbytes
             size_bytes += sum(piece.nbytes for pieces in held.waiting.values() for piece in pieces)
         return size_bytes
 
@@ -77,6 +92,9 @@ class StepQueue:
 
     def add(self, pieces: Iterable[Piece]) -> None:
         for piece in pieces:
+            if isinstance(piece.body, Views):
+                self._add_views(self._held_for(piece), piece.body)
+                continue
             if piece.site not in self._owned:
                 self.leaving.append(piece)
                 continue
@@ -95,6 +113,18 @@ class StepQueue:
             else:
                 self._run_or_wait(held, piece)
 
+    def _add_views(self, held: _HeldReading, views: Views) -> None:
+        for site, leaving in held.views.add(views, self._owned):
+            self.leaving.append(Piece(held.layer, held.reading.purpose, site, leaving))
+        self._offer_views(held)
+        if not held.step_count and not held.item_count:
+            self._tidy(held)
+
+    def _offer_views(self, held: _HeldReading) -> None:
+        if held.views.has_work and not held.has_view_step:
+            held.has_view_step = True
+            self._make_ready(held, Piece(held.layer, held.reading.purpose, 0, Views()))
+
     def adopt(self, owned: range) -> None:
         """Hand on what is no longer ours. A site that a step is reading moves when the step ends."""
         if owned == self._owned:
@@ -104,6 +134,9 @@ class StepQueue:
         for piece in moving:
             self._held_for(piece).step_count -= 1
         for held in self._held.values():
+            held.has_view_step = False
+            if not held.views.is_empty:
+                moving.append(Piece(held.layer, held.reading.purpose, 0, held.views.take_all()))
             for index in list(held.resting):
                 self._release(held, index)
             for index in [index for index in held.waiting if index not in owned]:
@@ -119,7 +152,11 @@ class StepQueue:
         if isinstance(piece.body, PartialResults):
             return Step(piece, ())
         held = self._held_for(piece)
-        reach = held.reading.reach(piece, held.resting[piece.site])
+        if isinstance(piece.body, Views):
+            views, held.has_view_step = held.views.take(one_site_only), False
+            self._offer_views(held)
+            return Step(replace(piece, site=(views.lefts or views.alone)[0][INDEX], body=views), ())
+        reach = held.reading.reach(piece)
         reach = reach[:1] if piece.has_one_site else reach
         sites, widest_bond, bond_squares = list[Resting](), 0, 0
         needs_bra, bra = held.reading.needs_bra(piece), list[BraSite]()
@@ -158,8 +195,6 @@ class StepQueue:
     def finish(self, step: Step, done: StepDone) -> None:
         piece, held = step.piece, self._held_for(step.piece)
         if isinstance(piece.body, Pass):
-            if done.boundary:
-                step.sites[0].boundaries[piece.body.side] = done.boundary
             for resting, crossed in zip(step.sites, done.crossed, strict=False):
                 resting.crossed[piece.body.side] = crossed
         for resting, visits in zip(step.sites, done.visits, strict=False):
@@ -188,7 +223,8 @@ class StepQueue:
     def _held_for(self, piece: Piece) -> _HeldReading:
         key = piece.layer, piece.purpose
         if key not in self._held:
-            self._held[key] = _HeldReading(piece.layer, self._reader.reading(piece.purpose, piece.layer))
+            reading = self._reader.reading(piece.purpose, piece.layer)
+            self._held[key] = _HeldReading(piece.layer, reading, ViewPool(reading.plan.short.pairs))
         return self._held[key]
 
     def _is_ready(self, held: _HeldReading, piece: Piece, index: int) -> bool:
@@ -234,12 +270,12 @@ class StepQueue:
             return
         if held.item_count and 0 not in self._owned:
             self.leaving.append(held.take_results())
-        if not (held.resting or held.waiting or held.item_count):
+        if held.views.is_empty and not (held.resting or held.waiting or held.item_count):
             del self._held[held.layer, held.reading.purpose]
 
 
 def _carries_nothing(piece: Piece) -> bool:
-    return isinstance(piece.body, steps.LocalReading | steps.ReadingChoice)
+    return isinstance(piece.body, steps.WindowReading | steps.ReadingChoice)
 
 
 def _rank(held: _HeldReading, piece: Piece) -> int:

@@ -8,13 +8,13 @@ site to site: environments, Pauli strings, samples. Both are *pieces*, and chang
       Resting                                     the site itself, with what the traversals have made of it
       BraSite                                     a site of the bra, which rests for all readings (bra.py)
       Pass                                        an environment on its way
-      LocalReading, LargeSiteReading,             what reads the sites, once both traversals have settled
+      WindowReading, LargeSiteReading,            what reads the sites, once both traversals have come
         OpenPair, WalkState
+      Views                                       sites for a local reading, which rest only for its walks
       PartialResults                              what has been read, on its way to site 0
       ReadingChoice                               which reading follows an undecided one
 """
 
-import math
 from collections.abc import Sequence
 from enum import IntEnum
 
@@ -23,6 +23,7 @@ from msgspec import Struct
 from bondchain.mps.basis import Axis
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.mps.views import ENTRIES, INDEX, SiteView
 from bondchain.readout.environment import Environment
 from bondchain.readout.point import Point
 
@@ -63,8 +64,7 @@ class Extent(Struct, frozen=True, array_like=True, gc=False):
 class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """What one of the two traversals has made of a site so far."""
 
-    passes: int = 0
-    is_settled: bool = False  # No other pass will follow.
+    is_settled: bool = False  # It has come, or never will.
     half: BlockTensor | None = None  # Kept only if something will read it.
     factor: float = 1.0  # By which the environment was rescaled after crossing.
     on_right_bond: Environment | None = None  # Kept only where Schmidt values are wanted.
@@ -76,18 +76,6 @@ class BraHalf(Struct, frozen=True, eq=False, array_like=True, gc=False):
 
     tensor: BlockTensor
     exponent: int
-
-
-class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
-    """What a traversal remembers at the bond where one stretch ends and the next begins."""
-
-    passes_seen: int = 0  # How many have come from the stretch before.
-    passes: int = 0  # How many have been started over the next stretch.
-    assumed: Environment | None = None  # What the newest of those started from, unless that was the guess.
-    better: Environment | None = None  # What the stretch before has ended with since, if it is too different.
-    mismatch: float = math.inf  # Between what was assumed and the newest end of the stretch before.
-    first_mismatch: float = math.inf
-    widest: Extent = Extent()  # In the stretch before.
 
 
 class _Body(Struct, eq=False, tag=True, array_like=True, gc=False):
@@ -102,8 +90,7 @@ class Resting(_Body):
     site: Site
     axis: Axis  # Of the basis that it is stored in.
     visits: int  # How many moving pieces have yet to come, not counting passes.
-    crossed: list[Crossed]  # This and the next have an entry for each side.
-    boundaries: list[StretchBoundary | None]  # Where the site is the first of a stretch.
+    crossed: list[Crossed]  # One for each side.
     steps_under_way: int = 0
     bra_halves: tuple[BraHalf, ...] = ()  # One for each tier.
     # The rest is for large sites, and memory.py explains it.
@@ -124,9 +111,8 @@ class Resting(_Body):
     @property
     def nbytes(self) -> int:
         kept = sum(_size_bytes(each.half, each.arrived or each.on_right_bond) for each in self.crossed)
-        at_boundaries = sum(_size_bytes(each.assumed, each.better) for each in self.boundaries if each)
         of_bra = sum(half.tensor.nbytes for half in self.bra_halves)
-        return self.site.tensor.nbytes + kept + at_boundaries + of_bra
+        return self.site.tensor.nbytes + kept + of_bra
 
 
 class BraSite(_Body):
@@ -141,28 +127,23 @@ class BraSite(_Body):
 
 
 class Pass(_Body):
-    """One pass of an environment along a stretch, and on to the next boundary. See stretches.py."""
+    """An environment on its way along the chain. See traversal.py."""
 
     side: int
-    environment: Environment | None  # None: start from the guess; or, if it is settled, the last pass stands.
-    is_settled: bool  # No other pass will follow.
-    number: int = 0  # How many passes the stretch has had before this one.
-    is_at_boundary: bool = False  # It has come to the end of its stretch.
-    schmidt: Array | None = None  # The Schmidt values of that boundary, if it comes from the right.
-    widest: Extent = Extent()  # This and the next cover all stretches so far, if the pass is settled.
-    total_mismatch: float = 0.0
+    environment: Environment
+    widest: Extent = Extent()  # Of the sites so far.
 
     @property
     def nbytes(self) -> int:
         return _size_bytes(self.environment)
 
 
-class LocalReading(_Body):
-    """Reads what is local to the small sites, from its own to the end of that one's window. See local.py."""
+class WindowReading(_Body):
+    """Reads the short strings of small sites, from its own to the end of that one's window."""
 
 
 class LargeSiteReading(_Body):
-    """Reads what is local to one large site, without waiting for those on its left."""
+    """Reads the short strings of one large site, without waiting for those on its left."""
 
 
 class OpenPair(_Body):
@@ -174,6 +155,20 @@ class OpenPair(_Body):
     @property
     def nbytes(self) -> int:
         return _size_bytes(self.tensor, self.half)
+
+
+class Views(_Body):
+    """Sites of a local reading, by what is left to do with each. See view_pool.py."""
+
+    new: list[SiteView] = []  # All that the plan asks.
+    alone: list[SiteView] = []
+    lefts: list[SiteView] = []  # Each is to be read with its right neighbour,
+    rights: list[SiteView] = []  # or with its left one.
+
+    @property
+    def nbytes(self) -> int:
+        views = self.new + self.alone + self.lefts + self.rights
+        return sum({id(view[ENTRIES]): view[ENTRIES].nbytes for view in views}.values())
 
 
 class WalkState(_Body):
@@ -199,7 +194,7 @@ class ReadingChoice(_Body):
 
 
 class Topic(IntEnum):
-    """What a partial result is about. All but the last two come from the local reading."""
+    """What a partial result is about. All but the last come from single sites and pairs."""
 
     SUMMARIES = 0
     DIGESTS = 1
@@ -208,14 +203,13 @@ class Topic(IntEnum):
     SCHMIDT_VALUES = 4
     BITS = 5
     WALK = 6
-    MISMATCH = 7
 
 
 class PartialResult(Struct, frozen=True, array_like=True, gc=False):
     """Part of a point: some items on one topic."""
 
     topic: Topic
-    first: int  # A site, a bond, a walk or a side. It puts the partial results on a topic in order.
+    first: int  # A site, a bond or a walk. It puts a topic's partial results in order, unless their rows do.
     count: int
     data: bytes
 
@@ -234,9 +228,10 @@ class PartialResults(_Body):
 PieceBody = (
     Resting
     | Pass
-    | LocalReading
+    | WindowReading
     | LargeSiteReading
     | OpenPair
+    | Views
     | WalkState
     | ReadingChoice
     | PartialResults
@@ -261,11 +256,18 @@ class Step(Struct, frozen=True, eq=False):
     """One moving piece, and the sites that it is to cross."""
 
     piece: Piece
-    sites: Sequence[Resting]  # In the order of crossing. The step that makes the point has none.
+    sites: Sequence[Resting]  # In the order of crossing. There are none for views, or to make the point.
     widest_bond: int = 1
     bond_squares: int = 0  # The sum of the square of each site's wider bond.
     is_memory_short: bool = False  # Then it keeps less, and later steps take longer.
     bra: Sequence[BraSite] = ()  # Beside each of the sites, for a walk that needs it.
+
+    @property
+    def site_indices(self) -> list[int]:
+        """Of all the sites that it works on, in no order."""
+        if isinstance(views := self.piece.body, Views):
+            return [view[INDEX] for view in views.alone + views.lefts + views.rights]
+        return [resting.site.index for resting in self.sites] or [self.piece.site]
 
 
 class StepDone(Struct, eq=False):
@@ -277,7 +279,6 @@ class StepDone(Struct, eq=False):
     crossed: Sequence[Crossed] = ()  # or what a pass has made of it.
     bra_halves: Sequence[tuple[BraHalf, ...]] = ()  # What a walk has left behind at each.
     opened: list[Crossed] | None = None  # Its one site's `crossed`, with the halves that it has made.
-    boundary: StretchBoundary | None = None  # The new state of the boundary before its one site.
     begun: list[Piece] = []  # The first pieces of another reading.
     point: Point | None = None
     cpu_s: float = 0.0

@@ -50,7 +50,7 @@ DECIDES_NO_BIT = (
     # What is kept in memory, and in which order work is done.
     *("mps.program.CACHED_*", "mps.pages.PageCache", "mps.program.Program._remember"),
     *("readout.reading.LONG_WALKS_BYTES", "readout.step_queue.MOST_BOND_SQUARES", "readout.step_queue._rank"),
-    *("readout.reading.FEW_OPEN_STRINGS", "readout.reading.EARLY_WALK_SITES"),
+    *("readout.reading.FEW_OPEN_STRINGS", "readout.reading.EARLY_WALK_SITES", "readout.view_pool.*"),
     *("circuit.readers.*", "circuit.precompiled.*"),  # They have had their say before a job is confirmed.
     *("results.tables.*", "results.assembly._warnings", "results.result.Result.__repr__"),  # Words.
 )
@@ -132,7 +132,6 @@ def _test_libraries() -> Iterator[Array]:
     yield from (wide @ tall, np.linalg.svd(tall, compute_uv=False))
     left, right = BlockTensor.of_matrix(wide @ wide.conj().T), BlockTensor.of_matrix(tall.conj().T @ tall)
     yield environment.schmidt_values(left, right)
-    yield np.array(environment.distance(left, right))
 
 
 def _test_c_library() -> Iterator[Array]:

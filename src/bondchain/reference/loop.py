@@ -73,7 +73,10 @@ def run_reference(
     program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     sorted_copy = SortedCopy(program, request, truncation)
     last_layer = None if until is None else _layer_of(program, until)
-    reader, points = Reader(program, sorted_copy.own_request, last_layer=last_layer, bra=bra), list[Point]()
+    own_request = sorted_copy.own_request
+    if any(site.warm_gates or site.earlier_warm_gates for site in start or ()):  # As a checkpoint may have.
+        own_request = replace(own_request, exact_readout=True)
+    reader, points = Reader(program, own_request, last_layer=last_layer, bra=bra), list[Point]()
     stops = _stops(program, reader, start_layer, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))

@@ -65,5 +65,4 @@ class SortedCopy:
             discarded_weights=(worst := max(both, key=lambda each: each.truncation_error)).discarded_weights,
             discarded_amplitudes=worst.discarded_amplitudes,
             bond_dimensions=list(map(max, point.bond_dimensions, of_copy.bond_dimensions)),
-            readout_mismatch=max(point.readout_mismatch, of_copy.readout_mismatch),
         )

@@ -118,6 +118,7 @@ class SiteFacts(NamedTuple):
     may_be_spare: bool
     has_drawn: bool
     has_had_gates: bool
+    has_had_warm_gates: bool
 
     @classmethod
     def of(cls, site: Site) -> "SiteFacts":
@@ -125,7 +126,7 @@ class SiteFacts(NamedTuple):
         digest = (
             blake3(tensor.table + site.schmidt.tobytes()).update(tensor.data.view(np.uint8).data).digest()
         )
-        past = site.surprise > 0, site.earlier_gates > 0
+        past = site.surprise > 0, site.earlier_gates > 0, bool(site.warm_gates or site.earlier_warm_gates)
         return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site), *past)
 
 
@@ -160,6 +161,8 @@ class StateSurvey(Struct, frozen=True):
         if not error and any(each.has_had_gates for each in sites):  # Its release has not noted that.
             error = MOST_IN_ONE_RUN * (1 if label.made_by and not label.parent else UNKNOWN_RUN_COUNT)
         outline = replace(outline, compiler_error=error, may_be_laid_out=may_be_laid_out)
+        if any(each.has_had_warm_gates for each in sites):
+            outline = replace(outline, had_warm_gates=True)
         whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
         digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
         bonds = tuple(pattern.shape[0] for pattern in patterns[1:])

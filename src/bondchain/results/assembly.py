@@ -145,6 +145,7 @@ def result_of_list(members: Sequence[Result]) -> Result:
         log_fidelity_estimate=min(member.log_fidelity_estimate for member in members),
         log_fidelity_pessimistic=least_faithful.log_fidelity_pessimistic,
         wiped_out=worst.wiped_out,
+        reading="local" if all(member.reading == "local" for member in members) else "traversed",
         gate_index=total("gate_index"),
         state_digest=digest("state_digest"),
     )
@@ -254,6 +255,7 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         site_totals=point.site_totals,
         other_order=None if order == last_order else order,
         readout_mismatch=point.readout_mismatch,
+        reading=point.reading,
         compiler_error=compiler_error(header),
     )
 

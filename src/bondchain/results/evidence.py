@@ -133,7 +133,9 @@ class Comparison:
         return WidestCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
 
     def _guard(self, terms: "Terms", cones: WidestCones) -> Array:
-        worst = cones.worst() + cones.correlated_weight(self._has_start_state)
+        worst = (
+            cones.worst() + cones.correlated_weight(self._has_start_state) + self._shifts(terms, cones.probes)
+        )
         return np.asarray(2 * terms.scale * terms.mean(worst))
 
     def _evidence(self, at: int) -> Evidence | None:
@@ -185,7 +187,18 @@ class Comparison:
         seen = np.maximum(seen, run.losses.reweighted)
         inherited = site_total(probes, "inherited_amplitude")[1:] ** 2
         inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
-        return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)
+        by_term = largest_between(seen, self.terms.first, self.terms.last + 1)
+        return np.asarray(np.maximum(by_term, self._shifts(self.terms, probes)) + inherited_weight)
+
+    @staticmethod
+    def _shifts(terms: "Terms", probes: Probes) -> Array | float:
+        """By term: half of how far a local reading has moved a single qubit, so that charges add up."""
+        if probes.reading != "local":
+            return 0.0
+        by_bond = np.zeros(len(unpack(probes.discarded_weights)) + 1)
+        by_bond[terms.probed_bonds] = unpack(probes.probed)[len(PAIR_LETTERS) :: len(PAIR_LETTERS) + 1]
+        by_bond[-1] = by_bond[len(by_bond) - 2]  # The last qubit has only a bond on its left.
+        return np.asarray(by_bond[terms.first] * (terms.letter_counts == 1))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""

@@ -26,7 +26,7 @@ from bondchain.mps.basis import Axis
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.program import ConeLetters
 from bondchain.mps.wiring import Register, classical_bits, sample_bits
-from bondchain.readout.point import Amplitude, Correlations, Probes
+from bondchain.readout.point import Amplitude, Correlations, Probes, Way
 from bondchain.readout.request import Request, observable_name, parse_open_qubits, part_names
 from bondchain.results.arithmetic import ArithmeticChange
 from bondchain.results.stacking import StackedSeries, stacked
@@ -380,8 +380,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
     magnification: float = 1.0  # The factor in that logarithm which is due to one trajectory's outcomes.
     wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
-    # The sum over the boundaries of the worst reading. 0 for an exact readout: see stretches.py.
-    readout_mismatch: float = 0.0
+    reading: Way = "traversed"  # Or "local": each value was read from its own sites. See readout/local.py.
+    readout_mismatch: float = 0.0  # Up to release 0.3, a traversal was approximate, and could be off by this.
     warnings: list[str]
     qubit_count: int
     qubit_order: tuple[int, ...] = ()  # The qubit on each site of the chain. Empty: qubit i is on site i.

@@ -319,7 +319,7 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
         "in single precision": f"{result.counts.single_precision_gates:,}",
         "warm gates": f"{result.counts.warm_gates:,}",
         "truncation": result.settings.truncation,
-        "readout mismatch": f"{result.readout_mismatch:.1e}",
+        "reading": result.reading,
     }
 
 

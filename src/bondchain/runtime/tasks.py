@@ -325,6 +325,7 @@ def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: D
     def take_turn(turn: tasks.RunMember) -> bytes | Paused | tasks.Overran:
         with lock:
             circuit = listed.circuit(turn.number, file)._replace(shots_apart=turn.shots_apart)
+        circuit = circuit._replace(request=task.inputs.as_read(circuit.request))
         if not (circuit.shape or pool.is_wanted):  # In the fault simulator, which also says when time is up.
             outcome = own_runner().take_turn(circuit, turn.bookmark, lambda: False)
             return outcome if isinstance(outcome, Paused) else msgspec.msgpack.encode(outcome)
@@ -351,7 +352,7 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
         with disk.open(request_name) as file:
             request = msgspec.msgpack.decode(file.read(), type=Request)
         program = Program(disk.open(program_name))
-    return program, replace(request, probes=request.probes or inputs.probes)
+    return program, inputs.as_read(request)
 
 
 def _compile_point(task: tasks.CompilePoint, disk: Disk) -> PointProgram:

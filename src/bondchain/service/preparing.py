@@ -25,6 +25,7 @@ from bondchain.reference.state import StateSurvey, check_needs_no_state
 from bondchain.results.following import not_its_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
+from bondchain.results.past import going_on_with_series
 from bondchain.runtime.disk import Disk
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Refused
@@ -88,7 +89,9 @@ class Preparation:
         compilers = dict.fromkeys((self.submission.compiled_with, spec.compiled_with))
         return replace(
             spec,
-            inputs=replace(spec.inputs, bra=self._shards_of(bra, None)),
+            inputs=replace(
+                spec.inputs, bra=self._shards_of(bra, None), may_read_locally=self._may_read_locally
+            ),
             identity=self.identity,
             compiled_with="+".join(each for each in compilers if each),
             compile_s=time.monotonic() - began_s,
@@ -97,6 +100,10 @@ class Preparation:
             command_digest=self.submission.command_digest,
             past=self.submission.past,
         )
+
+    @property
+    def _may_read_locally(self) -> bool | msgspec.UnsetType:
+        return self.stored.inputs.may_read_locally if self.stored else True
 
     @property
     def _checks_observables(self) -> bool:
@@ -119,6 +126,7 @@ class Preparation:
         if not given:
             check_needs_no_state(header)
         series = self._earlier_series(given, request, header) if given else ""
+        request = going_on_with_series(request, self.submission.past) if series else request
         if self.submission.past and not self.stored:
             self.submission.past.check_may_begin(request, header)
         start = self._shards_of(given, header)

@@ -14,8 +14,8 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
-from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
+from bondchain.readout.short_strings import site_digest
 from bondchain.reference.loop import run_reference
 from tests.mps.dynamic.chains import CX, ONE, PAULIS, Chain, H, X, Y, Z, damping, haar, on_left, random_chain
 

@@ -10,8 +10,6 @@ import sys
 from contextlib import contextmanager
 from functools import cache
 
-from bondchain.readout.steps import Purpose
-
 # Every seed keeps each of these as it is, or takes one of the values. The draws come from the same stream as
 # the faults, so adding, removing or reordering an entry would give every seed another story.
 DRAWN_BY_ALL = {
@@ -79,13 +77,11 @@ FIXED = {
     "MOST_SAMPLE_WALKS": 2,
 }
 
-# With these, even short chains are read in many stretches, and by blocks. They too decide bits.
+# With these, strings of any length are read locally, in many steps, and spectra by blocks. Some decide bits.
 SHORT_STRETCHES = {
-    "STRETCH_SITES": 2,
-    "FEWEST_STRETCHES": 1,
     "LOCAL_SPAN": float("inf"),
-    "MOST_PASSES": 3,
-    "LEAST_GUESSED_BOND": {Purpose.FINAL: 1, Purpose.SERIES: 2},
+    "MOST_PAIR_ENTRIES": 64,
+    "MOST_ALONE_ENTRIES": 256,
     "SMALLEST_SECTORS": 1,
 }
 

@@ -17,8 +17,8 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site, write_sites, zero_site
 from bondchain.mps.writer import write_program
 from bondchain.protocol.ledger import Batch
-from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
+from bondchain.readout.short_strings import site_digest
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.reference.shot_blocks import Branches
 from bondchain.results.ladder import Ladder

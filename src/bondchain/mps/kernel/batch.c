@@ -51,7 +51,16 @@ typedef struct {
     Size widest, rank;     /* Nor does one if it has a wider bond. Among equal clocks, low ranks go first. */
     State state;
     bool is_new;
+    const uint32_t *next_reading; /* If set, the layer of the next reading that the loop is to serve. */
+    struct OldValue *_Atomic *old_values;
 } Site;
+
+/* A site as some readings need it, after a gate has replaced it. These make a list, which Python takes. */
+typedef struct OldValue {
+    struct OldValue *next;
+    Site site;          /* Its `next_reading` is the first of those readings. */
+    Size reading_count;
+} OldValue;
 
 typedef struct {
     Size max_bond;
@@ -326,6 +335,22 @@ static bool meet(const Site *left, const Site *right) {
            right->bonds[right->step] == left->index && left->layers[left->step] == right->layers[right->step];
 }
 
+/* Returns false if memory ran out. The old value stays NULL if no reading lies between the site and this gate. */
+static bool note_old_value(const Site *s, Size layer, OldValue **old) {
+    if (!s->next_reading || *s->next_reading > layer) return true;
+    if (!(*old = malloc(sizeof(OldValue)))) return false;
+    **old = (OldValue){.site = *s};
+    while (s->next_reading[(*old)->reading_count] <= layer) (*old)->reading_count++;
+    return true;
+}
+
+/* Once the gate has succeeded, the list takes over the site's old tensor. */
+static void keep_old_value(Site *s, OldValue *old) {
+    if (!old) return;
+    s->is_new = false, s->next_reading += old->reading_count;
+    for (old->next = *s->old_values; !atomic_compare_exchange_weak(s->old_values, &old->next, old);) continue;
+}
+
 /* Sweep over some sites until no gate is ready, one fails, or the budget is spent. */
 static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, Spent *spent) {
     Times now = thread_times();
@@ -334,12 +359,16 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
         for (Site *left = first, *right = first + 1; right < end; left++, right++) {
             if (!meet(left, right) || is_too_wide(left) || is_too_wide(right)) continue;
             Size layer = left->layers[left->step];
-            Outcome out = apply_next_gate(b, left, right);
+            OldValue *old[2] = {0};
+            bool has_room = note_old_value(left, layer, old) && note_old_value(right, layer, old + 1);
+            Outcome out = has_room ? apply_next_gate(b, left, right) : (Outcome){OUT_OF_MEMORY};
             if (out.route >= NO_ROUTE_PASSED) {
+                free(old[0]), free(old[1]);
                 spent->failure = out.route, spent->failed_bond = left->index;
                 return;
             }
             if (out.route != BY_GRAM) fallback_counts[out.route - BY_LEVELS]++;
+            keep_old_value(left, old[0]), keep_old_value(right, old[1]);
             take_step(left, out.left, layer, left->index);
             take_step(right, out.right, layer, left->index);
             Times before = now;

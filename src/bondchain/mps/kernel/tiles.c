@@ -19,6 +19,7 @@ typedef struct {
     Site *row;              /* Site i is row[i + 1], so the first and the last have absent neighbours. */
     _Atomic uint64_t *best; /* A tournament of the ready gates: each entry is the greater of two below it. */
     Size *leaving;
+    OldValue *_Atomic old_values;
 } Loop;
 
 typedef struct {

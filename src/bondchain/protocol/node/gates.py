@@ -1,8 +1,9 @@
 """The sites that wait for a gate on one node, and the tasks that run those gates.
 
 Most gates run in the native loop (mps/tiles.py). Each site goes in with its *stops*, the layers at which it
-must come out again: the next checkpoint, reading or horizon, and the layers at which its bonds pass to
-another node. A task is then one thread's stay in the loop, and gives the sites that have come out meanwhile.
+must come out again: the next checkpoint or horizon, the next reading unless a view will do for that, and the
+layers at which its bonds pass to another node. A task is then one thread's stay in the loop, and gives the
+sites that have come out meanwhile.
 
 Three kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory. A gate
 in the *suspect layers*, where the run has just failed, runs alone so that another failure names it. A recipe
@@ -14,7 +15,8 @@ some of the sites back, and they go in again.
 """
 
 import heapq
-from collections.abc import Iterator
+from bisect import bisect_left
+from collections.abc import Container, Iterator
 from itertools import chain
 
 from bondchain.mps.cost import pair_cost_s
@@ -22,6 +24,7 @@ from bondchain.mps.memory import WIDEST_UNPLANNED, any_gate_bytes, gate_need
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import LAST_RANK, TileLoop, TilePace
+from bondchain.mps.views import SiteView
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER, Cut
 from bondchain.protocol.messages import TrackedSite
@@ -46,11 +49,19 @@ TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back
 
 
 class GateQueue:
-    def __init__(self, attempt: AttemptContext, program: Program) -> None:
+    def __init__(
+        self,
+        attempt: AttemptContext,
+        program: Program,
+        reading_layers: list[int],
+        resting_sites: Container[int],
+    ) -> None:
+        """The resting sites must come out for each reading."""
+        self._reading_layers, self._resting_sites = reading_layers, resting_sites
         self._attempt, self._name, self._threads = attempt, attempt.node.name, attempt.node.threads
         self._program, self._truncation = program, attempt.inputs.truncation
         self._suspect_layers = range(*attempt.plan.suspect_layers)
-        self._loop = TileLoop(program, self._truncation, self._threads)
+        self._loop = TileLoop(program, self._truncation, self._threads, reading_layers)
         # Each site is in one of these three, under its index.
         self._in_loop: dict[int, TrackedSite] = {}
         self._in_pairs: dict[int, TrackedSite] = {}  # Its gate waits for a task of its own.
@@ -94,9 +105,7 @@ class GateQueue:
         bonds = [max(each.site.tensor.shape) for index, each in entering.items() if index not in alone]
         # Leave room for the bonds to double before their sites have to come out.
         self._widest = max(self._widest, min(2 * max([16, *bonds]), WIDEST_IN_TILES))
-        layers = {tracked.layer for tracked in entering.values()}
-        self._lowest_layer = min(self._lowest_layer, *layers)
-        self._highest_stop = max(self._highest_stop, stops[max(layers)])
+        self._lowest_layer = min(self._lowest_layer, *(tracked.layer for tracked in entering.values()))
         for index, tracked in entering.items():
             self._put(tracked, stops[tracked.layer], widest=0 if index in alone else self._widest)
 
@@ -107,14 +116,20 @@ class GateQueue:
     def _put(self, tracked: TrackedSite, stop: int, widest: int) -> None:
         """Put a site into the loop. Near a cut, it also stops where either bond passes to another node."""
         index, layout = tracked.site.index, self._attempt.plan.layout
+        next_reading: int | None = tracked.read_count
+        if index in self._resting_sites and tracked.read_count < len(self._reading_layers):
+            stop, next_reading = min(stop, self._reading_layers[tracked.read_count]), None
         left_stop = right_stop = stop
+        self._highest_stop = max(self._highest_stop, stop)
         if index not in self._inner_sites:
             # A site has one gate in a layer, so its other bond matters only from the next layer on.
             left_from = tracked.layer if tracked.bond == index - 1 else tracked.layer + 1
             right_from = tracked.layer if tracked.bond == index else tracked.layer + 1
             left_stop = min(stop, layout.runs_until(self._name, index - 1, left_from))
             right_stop = min(stop, layout.runs_until(self._name, index, right_from))
-        self._loop.put(tracked.site, left_stop, right_stop, widest, self._ranks.get(index, LAST_RANK))
+        self._loop.put(
+            tracked.site, left_stop, right_stop, widest, self._ranks.get(index, LAST_RANK), next_reading
+        )
 
     def _find_cuts(self) -> None:
         site_count = self._program.site_count
@@ -202,7 +217,20 @@ class GateQueue:
         self._is_loop_moving = spent.gate_count > 0
         if spent.gate_count:
             self._gate_s += (spent.cpu_s / spent.gate_count - self._gate_s) / 8
-        return _take_from(self._in_loop, sites)
+        return self._take_from_loop(sites)
+
+    def _take_from_loop(self, sites: list[Site]) -> list[TrackedSite]:
+        """The loop has kept the values for all readings that lie before a site's last gate."""
+        tracked_sites = _take_from(self._in_loop, sites)
+        for tracked in tracked_sites:
+            tracked.read_count = max(
+                tracked.read_count, bisect_left(self._reading_layers, tracked.site.layer)
+            )
+        return tracked_sites
+
+    def take_views(self) -> dict[int, list[SiteView]]:
+        """Give up those old values, by the number of the reading."""
+        return self._loop.take_views()
 
     def take_back(self, task: RunGate) -> list[TrackedSite]:
         """Give up the sites of a gate that was stopped."""
@@ -210,7 +238,7 @@ class GateQueue:
 
     def take(self) -> list[TrackedSite]:
         """Give up the sites that have come out of the loop, and that no task has taken."""
-        return _take_from(self._in_loop, self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
+        return self._take_from_loop(self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
 
     def adopt_plan(self) -> list[TrackedSite]:
         """Give up all sites, as their stops may be wrong now. Any that cannot come at once follow later."""
@@ -223,6 +251,7 @@ class GateQueue:
         """Free every site, whoever may still refer to this queue or its loop. No task may be under way."""
         self._loop.call_back(self._sites)
         self._loop.take(self._program.site_count)
+        self._loop.take_views()
         self._in_loop, self._in_pairs, self._in_tasks, self._pairs = {}, {}, {}, []
 
     def tick(self) -> None:

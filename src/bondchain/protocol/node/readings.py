@@ -17,6 +17,7 @@ from collections.abc import Iterable
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
+from bondchain.mps.views import SiteView
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
@@ -29,7 +30,7 @@ from bondchain.readout.step_queue import StepQueue
 from bondchain.readout.steps import BraSite, Extent, Piece, Purpose, Step, StepDone
 
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
-# behind, the horizon stops the gates, and then readings get all threads.
+# behind, the horizon stops the gates, and then readings get all threads. A local reading always goes first.
 READINGS_SHARE = 0.25
 LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
 TWO_STATES_MEMORY_SHARE = 0.5  # If a reading and a second state would take more, the gates wait for it.
@@ -41,6 +42,7 @@ class Readings:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
         self.layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
+        self.are_local = reader.is_local
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._running_tasks = 0
@@ -56,7 +58,7 @@ class Readings:
     @property
     def threads_owed(self) -> int:
         """How many more threads readings could use now, within their share."""
-        share = math.ceil(READINGS_SHARE * self._attempt.node.threads)
+        share = math.ceil((1 if self.are_local else READINGS_SHARE) * self._attempt.node.threads)
         return min(self.queue.ready_count, max(0, share - self._running_tasks))
 
     @property
@@ -124,6 +126,10 @@ class Readings:
         self.queue.add(pieces)
         self._send_off()
 
+    def add_views(self, by_reading: dict[int, list[SiteView]]) -> None:
+        """Those that the native loop has kept. They are read at once, so they are not counted as memory."""
+        self.add(self._reader.begin_with_views(self.layers[at], views) for at, views in by_reading.items())
+
     def add_bra(self, sites: Iterable[tuple[int, BraSite]]) -> None:
         self.queue.add_bra(sites)
         self._send_off()
@@ -138,7 +144,7 @@ class Readings:
         self._send_off()
         self._running_tasks += 1
         reading = self._reader.reading(step.piece.purpose, step.piece.layer)
-        ends = step.piece.site, step.sites[-1].site.index if step.sites else step.piece.site
+        ends = step.site_indices
         task = RunReadingStep(self._reader, step, self._attempt.node.threads, run=run)
         task.place = ProgramPlace(run, "reading", min(ends), max(ends), layer, layer)
         task.memory_bytes, task.cost_s = reading.workspace_bytes(step), reading.cost_s(step)

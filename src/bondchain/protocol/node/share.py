@@ -156,7 +156,7 @@ class RunShare:
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy or self.links.are_carrying
         report.busy |= self.intake.is_waiting  # Perhaps for another run's long gate, as a task might.
         report.empty = sites.is_empty and self.links.are_settled
-        report.reading_done = sites.readings.done_share
+        report.reading_done, report.reads_locally = sites.readings.done_share, sites.readings.are_local
         if len(report.sites):
             self._work_clock.see_slowest(report.slowest_layer)
             layers = [self.assignment.saved_layer]

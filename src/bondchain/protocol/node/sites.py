@@ -62,18 +62,19 @@ class NodeSites:
         self._parked: dict[int, TrackedSite] = {}  # By index.
         self._backlog: deque[TrackedSite] = deque()
         self._opening_s_at_tick = program.opening_s
-        self.gates = GateQueue(attempt, program)
         self.readings = Readings(attempt, links, program, reader)
+        self.gates = GateQueue(attempt, program, self.readings.layers, reader.resting_sites)
         self.saver = Saver(attempt, links, program)
         self.points = Points(attempt)
-        # All through the attempt, sites stop to be read, and at both ends of the suspect layers (gates.py).
-        self._fixed_stops = sorted([*self.readings.layers, *attempt.plan.suspect_layers, NEVER])
+        # All through the attempt, sites stop at both ends of the suspect layers (gates.py).
+        self._fixed_stops = sorted([*attempt.plan.suspect_layers, NEVER])
         self.adopt_plan()
 
     # Where sites go.
 
     def _place_all(self, tracked_sites: list[TrackedSite]) -> None:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
+        self.readings.add_views(self.gates.take_views())
         self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: dict[str, list[TrackedSite]] = defaultdict(list)
         self._place_in_time(tracked_sites[:SITES_AT_ONCE], leaving)

@@ -41,6 +41,7 @@ RUN_AHEAD_S = 10.0  # A crash may lose this much more, as a checkpoint is named 
 RUN_AHEAD_LAYERS = 128, 512  # Fewer let a hot spot stall the chain, and more gain nothing.
 LEAST_RUN_AHEAD_S = 1.0  # Whatever was asked: layers of small gates pass faster than orders come.
 READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first two.
+LOCAL_READING_BYTES_PER_SITE = 2**10  # A local one holds only what it has found.
 
 WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
 WEIGH_EVERY_S = 0.5  # Or more often at the start, when bonds change fastest.
@@ -229,7 +230,9 @@ class Progress:
         lead = run_ahead_layers or min(useful_lead, most_layers)
         lead = max(lead, int(layers_per_s * LEAST_RUN_AHEAD_S))
 
-        further_readings = min(64, 1 + READING_BYTES_PER_CORE * core_count // self.state_bytes)
+        is_local = any(report.reads_locally for report in self._absorbed.values())
+        each_bytes = LOCAL_READING_BYTES_PER_SITE * len(self.clocks) if is_local else self.state_bytes
+        further_readings = min(64, 1 + READING_BYTES_PER_CORE * core_count // each_bytes)
         last_reading_allowed = unsaved_readings[min(further_readings, len(unsaved_readings) - 1)]
         wanted = min(self.slowest + lead, last_reading_allowed)
         is_worth_an_order = wanted - self.horizon >= lead // 8  # Each step costs a message to every node.

@@ -3,8 +3,8 @@
 from collections import Counter
 
 import pytest
-
 from bondchain.readout.stretches import Traversal
+
 from tests.simulation.harness.simulation import STRETCHES_FROM, simulate
 
 

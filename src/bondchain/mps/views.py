@@ -1,0 +1,32 @@
+"""A *view* is a site as a local reading takes it (readout/local.py).
+
+A series may read every site at every layer, and Python takes longer to make a `Site` than the kernel takes
+for a small gate. So a view is a plain tuple, which the native loop makes and the kernel reads as it is.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from bondchain.mps.basis import Axis
+from bondchain.mps.gate import record_of, site_with_record
+from bondchain.mps.native import for_kernel, tensor_for_kernel
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array, BlockTensor
+
+# The site's index; its tensor's table and entries; its Schmidt values; its record; the axis of its basis.
+SiteView = tuple[int, bytes, Array, bytes, bytes, Axis]
+INDEX: Final = 0
+ENTRIES: Final = 2
+SCHMIDT: Final = 3
+
+
+def view_of(site: Site, axis: Axis) -> SiteView:
+    table, data, _ = tensor_for_kernel(site.tensor)
+    return site.index, table, data, for_kernel(site.schmidt, float).tobytes(), record_of(site), axis
+
+
+def site_of(view: SiteView) -> Site:
+    """It has no classical bits."""
+    index, table, data, schmidt, record, _ = view
+    return site_with_record(index, BlockTensor.from_table(table, data), np.frombuffer(schmidt), record)
