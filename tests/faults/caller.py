@@ -43,7 +43,12 @@ class Caller:
             "key": key,
             "name": key,
             "truncation": {"max_bond": job.max_bond, "cutoff": 1e-14, "update": job.truncation.update},
-            "request": {"every_layers": job.every_layers, "seed": seed, "shots": job.shots},
+            "request": {
+                "every_layers": job.every_layers,
+                "seed": seed,
+                "shots": job.shots,
+                "exact_readout": job.exact_readout,
+            },
             "tuning": tuning,
         }
         if keep_state:

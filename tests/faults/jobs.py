@@ -42,6 +42,7 @@ class Job(NamedTuple):
     tolerance: float | None = None  # With one, the run climbs a ladder of caps, up to `max_bond` at most.
     shots: int = 0  # With these, so many trajectories are the members of one job.
     points: int = 0  # With these, the workload is "sweep": one circuit with parameters, at so many values.
+    exact_readout: bool = False
 
     @property
     def truncation(self) -> Truncation:
@@ -144,7 +145,10 @@ def reference(job: Job) -> Reference:
         source.write_bytes(job.source())
         compile_file(source, compiled, CompileOptions(every_layers=job.every_layers))
         with compiled.open("rb") as file:
-            program, request = Program(file), Request(every_layers=job.every_layers)
+            program, request = (
+                Program(file),
+                Request(every_layers=job.every_layers, exact_readout=job.exact_readout),
+            )
             if job.is_trajectory:
                 request = Request(seed=job.seed)
             if job.shots:

@@ -33,9 +33,13 @@ RESEARCHERS = {
     "bo": Habits((Job("heisenberg", 40, 2000, 32, every_layers=100), Job("idle", 64, 4000, 32)), 0.1, 2.0),
     "cy": Habits((Job("staircase", 32, 1000, 32), Job("ising", 32, 2400, 24, every_layers=40)), 0.2, 4.0),
     "dee": Habits((Job("distinct", 32, 300, 32), Job("distinct", 8, 10, 4)), 0.8, 1.0),
-    # Short runs on long chains, with and without blocks.
+    # Short runs on long chains, whose traversals cross many nodes.
     "eve": Habits(
-        (Job("parity", 96, 120, 48), Job("fsim", 96, 120, 64, every_layers=30), Job("lab", 96, 60, 48)),
+        (
+            Job("parity", 96, 120, 48, exact_readout=True),
+            Job("fsim", 96, 120, 64, every_layers=30, exact_readout=True),
+            Job("lab", 96, 60, 48, exact_readout=True),
+        ),
         0.0,
         2.0,
     ),

@@ -61,7 +61,7 @@ PROFILES = {
             "leo": Habits((Job("lab", 16, 120, 48), Job("heisenberg", 24, 120, 48)), 0.2, 2.0),
         },
         absent=("ada", "bo", "cy", "eve", "fay", "gus", "hal", "ivy"),
-        routes_not_taken=("in turned bases", "up a ladder", "averaged over shots"),
+        routes_not_taken=("in turned bases", "traversed", "up a ladder", "averaged over shots"),
         has_loans=True,
         calm_s=0.0,
         must_see=("lent tasks",),

@@ -44,7 +44,9 @@ def truncated():
     state = dense(sites)
     local = [np.einsum("a,asb,s->", s.schmidt**2, abs(s.tensor.dense()) ** 2, [1, -1]) for s in sites]
     assert max(abs(local[q] - mean(state, f"Z{q}")) for q in range(QUBITS)) > 1e-2
-    return lambda **wanted: read(Reader(program, Request(**wanted, exact_readout=True)), program.depth, sites), state
+    return lambda **wanted: read(
+        Reader(program, Request(**wanted, exact_readout=True)), program.depth, sites
+    ), state
 
 
 def test_the_default_is_z_on_every_qubit(truncated):
@@ -71,7 +73,9 @@ def test_all_strings_on_each_pair_of_neighbours(truncated):
 
 def test_probes_hold_each_pairs_strings_and_how_far_its_bond_is_reweighted():
     program, sites = evolved(QUBITS, 14, 5)
-    probed = unpack(read(Reader(program, Request(probes=True, exact_readout=True)), 14, sites).probed).reshape(QUBITS - 1, 16)
+    probed = unpack(
+        read(Reader(program, Request(probes=True, exact_readout=True)), 14, sites).probed
+    ).reshape(QUBITS - 1, 16)
     state, left_part = dense(sites), np.ones((1, 1))
     for bond, row in enumerate(probed):
         strings = [re.sub(r"I\d+", "", f"{first}{bond} {second}{bond + 1}") for first, second in PAIR_LETTERS]

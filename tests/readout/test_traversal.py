@@ -1,7 +1,5 @@
-"""Stretches read at once, against the exact traversal; and blocks, against the same state made dense."""
+"""Traversals of long chains and of blocks, and which requests need them."""
 
-import math
-from collections import Counter
 from copy import copy
 from functools import cache
 
@@ -9,19 +7,17 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from scipy.linalg import expm
 
 from bondchain.mps.basis import USERS_AXIS, basis_matrices
 from bondchain.mps.contraction import Contractions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.tensor import BlockTensor
-from bondchain.readout import environment, stretches, walks
+from bondchain.readout import environment, walks
 from bondchain.readout import reading as readout
 from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
-from bondchain.readout.steps import Pass, Purpose
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of, random_strings, untimed
 from tests.mps.symmetries import KINDS, evolved, symmetric_brickwork
@@ -35,49 +31,21 @@ LOCAL = tuple(f"{p}{q}" for q in range(QUBITS) for p in "XYZ") + tuple(
 )
 
 
-@pytest.fixture(autouse=True)
-def guess_at_any_bond(monkeypatch):
-    monkeypatch.setitem(readout.LEAST_GUESSED_BOND, Purpose.FINAL, 1)
-
-
-def repeated(matrix, depth, first_layer=0):
-    return [(first_layer + layer, bond, matrix) for layer, bond, _ in brickwork(QUBITS, depth)]
-
-
 @cache
 def state(family):
     cat = [(0, 0, HADAMARD), *((1 + bond, bond, CNOT) for bond in range(QUBITS - 1))]
-    kick = expm(0.4j * np.kron(Z, Z)) @ expm(0.2j * np.kron(X, np.eye(2)))
-    exchange = sum(np.kron(pauli, pauli) for pauli in (X, Y, Z))
     gates, cap, start = {
         "untruncated": (brickwork(QUBITS, 3), 64, ""),
         "product": ([], 1, "01" * 75),
         "cat": (cat, 2, ""),
         "random": (brickwork(QUBITS, 8), 8, ""),
-        "far too small a cap": (repeated(expm(0.2j * exchange), 30), 4, "01" * 75),
-        "fine steps": (repeated(expm(0.02j * exchange), 60), 6, "01" * 75),
-        "kicked cat": (cat + repeated(kick, 12, QUBITS), 6, ""),
     }[family]
     program = program_of(QUBITS, gates)
     return program, run_reference(program, Truncation(cap), Request(("I",), start_bits=start))[1]
 
 
 def reading(program, sites, **wanted):
-    """The point, and how often each site was crossed by each traversal on average."""
-    reader, counts = Reader(program, Request(**wanted)), Counter()
-
-    def watch(step):
-        moving = step.piece.body
-        if isinstance(moving, Pass) and (moving.environment or not moving.is_settled):
-            is_for_boundary = (
-                reader.reading(Purpose.FINAL, reader.layers[-1])
-                ._traversals[moving.side]
-                .is_for_boundary(moving, step.sites[0])
-            )
-            counts.update(crossings=0 if is_for_boundary else len(step.sites))
-
-    point = read_in_any_order(reader, program.depth, sites, 0, watch)
-    return point, counts["crossings"] / 2 / len(sites)
+    return read_in_any_order(Reader(program, Request(**wanted)), program.depth, sites, 0)
 
 
 def without_sectors(sites):
@@ -89,51 +57,27 @@ def largest_difference(point, other):
 
 
 @pytest.mark.parametrize("family", ["untruncated", "product", "cat"])
-@pytest.mark.parametrize("is_local", [True, False])
-def test_a_canonical_state_is_read_in_one_pass_and_exactly(family, is_local):
-    wanted = {"observables": (*LOCAL, f"Z0 Z{QUBITS - 1}"), "entropies": True, "amplitudes": ("01" * 75,)}
-    wanted |= {"observables": LOCAL, "amplitudes": ()} if is_local else {}
-    point, passes = reading(*state(family), **wanted)
-    exact, _ = reading(*state(family), **wanted, exact_readout=True)
-    assert passes == 1
-    assert largest_difference(point, exact) < 1e-10 and point.readout_mismatch < 1e-11
+def test_both_ways_of_reading_agree_on_a_canonical_state(family):
+    wanted = {"observables": (*LOCAL, "X3 Z5 Y11"), "entropies": True}
+    point, exact = reading(*state(family), **wanted), reading(*state(family), **wanted, exact_readout=True)
+    assert (point.reading, exact.reading) == ("local", "traversed")
+    assert largest_difference(point, exact) < 1e-10
     np.testing.assert_allclose(point.entropies, exact.entropies, atol=1e-10)
-    for bits, amplitude in point.amplitudes.items():
-        assert complex(amplitude) == pytest.approx(complex(exact.amplitudes[bits]), rel=1e-10, abs=0)
-
-
-@pytest.mark.parametrize("family", ["random", "far too small a cap", "fine steps", "kicked cat"])
-def test_a_truncated_state_is_read_as_by_the_exact_traversal(family, monkeypatch):
-    program, sites = state(family)
-    settle, kept = stretches.Traversal._settle, []
-
-    def watched(traversal, index, boundary, ended):
-        kept.append(0.0 if boundary.better else boundary.mismatch)
-        return settle(traversal, index, boundary, ended)
-
-    monkeypatch.setattr(stretches.Traversal, "_settle", watched)
-    point, passes = reading(program, sites, observables=LOCAL)
-    exact, exact_passes = reading(program, sites, observables=LOCAL, exact_readout=True)
-    allowance = 1e-11
-    assert (exact_passes, exact.readout_mismatch) == (1, 0)
-    assert passes > 1, "the guess alone would have done"
-    assert 0 < max(kept) <= allowance and point.readout_mismatch == pytest.approx(sum(kept), rel=1e-9, abs=0)
-    assert largest_difference(point, exact) <= allowance
 
 
 @pytest.mark.parametrize("precision", [np.complex64, np.complex128])
 def test_connected_correlations_have_no_floor_at_long_range(precision):
-    """A boundary's mismatch between the two ends of a correlation once looked like long-range order."""
+    """A local environment between the two ends of a correlation would look like long-range order."""
     program, sites = state("random")
     sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(precision))) for s in sites]
     ends = [("Z40", "Z125"), ("X38 Y39", "X122 Y123")]
     strings = tuple(text for left, right in ends for text in (left, right, f"{left} {right}"))
-    point, _ = reading(program, sites, observables=strings)
+    point = reading(program, sites, observables=strings)
     for left, right in ends:
         values = point.observables
         assert abs(values[f"{left} {right}"] - values[left] * values[right]) < 1e-13
 
-    point, _ = reading(program, sites, correlations=("ZZ 5 20 130 145",))
+    point = reading(program, sites, correlations=("ZZ 5 20 130 145",))
     means = [point.observables[f"Z{qubit}"] for qubit in (5, 20, 130, 145)]
     connected = np.array(point.correlations["ZZ 5 20 130 145"].values) - np.outer(means, means)
     assert abs(connected[:2, 2:]).max() < 1e-13
@@ -158,7 +102,7 @@ def test_a_truncated_state_has_the_norm_1_in_overlaps_and_amplitudes():
     assert reading(program, sites, **wanted) == reading(program, sites, **wanted, exact_readout=True)
 
 
-def test_no_sample_enters_a_branch_that_is_cut_off_beyond_a_boundary():
+def test_no_sample_enters_a_branch_that_is_cut_off_far_away():
     program, sites = state("cat")
     sites = [replace(site, discarded=0.1) for site in without_sectors(sites)]
     for index, site in enumerate(sites):
@@ -166,32 +110,17 @@ def test_no_sample_enters_a_branch_that_is_cut_off_beyond_a_boundary():
         tensor[:, 1] *= {0: 0.04, 70: 0}.get(index, 1)
         schmidt = np.where(has_ones, 0.04, 1) if index else site.schmidt
         sites[index] = replace(site, tensor=BlockTensor.from_dense(tensor), schmidt=schmidt)
-    point, _ = reading(program, sites, observables=("Z0",), shots=10_000, seed=1)
+    point = reading(program, sites, observables=("Z0",), shots=10_000, seed=1)
     assert set(point.samples) == {"0" * QUBITS}
 
 
 def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():
-    """Each stretch of this cat state looks canonical, but one site far away favours a branch."""
+    """This cat state looks canonical but for one site, which favours a branch."""
     program, sites = state("cat")
     sites = without_sectors(sites)
     tilted = BlockTensor.from_dense(sites[3].tensor.dense() * np.array([[2], [1]]))
-    point, passes = reading(program, [*sites[:3], replace(sites[3], tensor=tilted), *sites[4:]])
+    point = reading(program, [*sites[:3], replace(sites[3], tensor=tilted), *sites[4:]], exact_readout=True)
     np.testing.assert_allclose(list(point.observables.values()), 0.6, atol=1e-12)
-    assert passes < 3
-
-
-@pytest.mark.parametrize("qubit", [0, QUBITS // 2, QUBITS - 1])
-@pytest.mark.parametrize("tilt", [1e-13, 1e-11, 1e-8, 1e-5])
-def test_small_flaws_do_not_add_up_to_a_wrong_value(qubit, tilt):
-    """Every site of this cat state favours one branch a little, as truncation may."""
-    program, sites = state("cat")
-    tilted = [
-        replace(site, tensor=BlockTensor.from_dense(site.tensor.dense() * [[1 + tilt], [1]]), discarded=0.1)
-        for site in sites
-    ]
-    point, _ = reading(program, tilted, observables=(f"Z{qubit}",))
-    exact, _ = reading(program, tilted, observables=(f"Z{qubit}",), exact_readout=True)
-    assert largest_difference(point, exact) <= 1.01 * point.readout_mismatch + 1e-14 < 2e-10
 
 
 def test_a_state_that_has_vanished_far_away_is_seen_to_have():
@@ -201,23 +130,11 @@ def test_a_state_that_has_vanished_far_away_is_seen_to_have():
         ruined[index] = replace(
             sites[index], tensor=BlockTensor.from_dense(sites[index].tensor.dense() * kept)
         )
-    point, _ = reading(program, ruined, observables=("Z140",))
+    point = reading(program, ruined, observables=("Z140",), exact_readout=True)
     assert point.wiped_out and point.observables == {"Z140": 0}
 
 
-@pytest.mark.parametrize("most_passes", [1, 2, 16])
-def test_with_nothing_allowed_the_passes_end_in_the_exact_traversal(monkeypatch, most_passes):
-    monkeypatch.setattr(stretches, "ALLOWANCE", 0.0)
-    monkeypatch.setattr(stretches, "MOST_PASSES", most_passes)
-    point, passes = reading(*state("far too small a cap"))
-    assert point.observables == reading(*state("far too small a cap"), exact_readout=True)[0].observables
-    assert passes <= most_passes + 1
-
-
-@pytest.mark.parametrize("least_bond", [1, 8, math.inf])
-def test_bits_depend_on_neither_order_nor_memory_layout(monkeypatch, least_bond):
-    """Only the middle of this chain has bonds of 8, so boundaries that guess meet boundaries that wait."""
-    monkeypatch.setitem(readout.LEAST_GUESSED_BOND, Purpose.FINAL, least_bond)
+def test_bits_depend_on_neither_order_nor_memory_layout():
     program = program_of(100, [gate for gate in brickwork(100, 8) if 20 < gate[1] < 70 or gate[0] < 2])
     sites = run_reference(program, Truncation(8))[1]
     reader = Reader(program, everything(100))
@@ -290,8 +207,6 @@ def test_single_precision_sites_are_read_in_double(monkeypatch):
         return results
 
     monkeypatch.setattr(Contractions, "run", watched)
-    exact, _ = reading(program, sites, observables=LOCAL, exact_readout=True)
-    reading(program, sites, entropies=True)
-    reading(program, [replace(site, discarded=1e-6) for site in sites])
-    point, _ = reading(program, sites, observables=LOCAL)
-    assert precisions == {"complex128"} and largest_difference(point, exact) < 1e-10
+    reading(program, sites, observables=LOCAL, entropies=True, exact_readout=True)
+    reading(program, [replace(site, discarded=1e-6) for site in sites], exact_readout=True)
+    assert precisions == {"complex128"}

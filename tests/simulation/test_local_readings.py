@@ -1,24 +1,38 @@
-"""Readings of many stretches, with passes that are run again, keep the reference's bits under every fault."""
+"""Local readings in many steps, with walks and with values that the loop keeps, under every fault."""
 
 from collections import Counter
 
 import pytest
-from bondchain.readout.stretches import Traversal
 
+from bondchain.protocol.node.readings import Readings
+from bondchain.readout.reading import Reading
+from bondchain.readout.steps import Views
 from tests.simulation.harness.simulation import STRETCHES_FROM, simulate
 
 
 @pytest.mark.parametrize("first_seed", range(STRETCHES_FROM, STRETCHES_FROM + 60, 15))
-def test_faults_change_only_the_speed_of_a_reading_in_stretches(monkeypatch, first_seed):
-    cross, crossings = Traversal.cross, Counter()
+def test_faults_change_only_the_speed_of_a_local_reading(monkeypatch, first_seed):
+    move, add, add_views, seen = Reading.move, Readings.add, Readings.add_views, Counter()
 
-    def counted(traversal, moving, sites, threads):
-        crossings[moving.number > 0, moving.is_settled, moving.environment is not None] += 1
-        return cross(traversal, moving, sites, threads)
+    def counted_move(reading, step, threads):
+        seen[reading.plan.is_local, type(step.piece.body).__name__] += 1
+        return move(reading, step, threads)
 
-    monkeypatch.setattr(Traversal, "cross", counted)
+    def counted_add(readings, pieces):
+        pieces = list(pieces)
+        seen["pair"] += any(isinstance(each.body, Views) and each.body.lefts for each in pieces)
+        add(readings, pieces)
+
+    def counted_views(readings, by_reading):
+        seen["kept"] += len(by_reading)
+        add_views(readings, by_reading)
+
+    monkeypatch.setattr(Reading, "move", counted_move)
+    monkeypatch.setattr(Readings, "add", counted_add)
+    monkeypatch.setattr(Readings, "add_views", counted_views)
     for seed in range(first_seed, first_seed + 15):
         simulate(seed)
-    assert crossings[True, False, True], "no stretch had a second pass"
-    assert crossings[True, True, True], "no settled pass had to cross a stretch again"
-    assert crossings[True, True, False], "no pass ever stood"
+    assert seen["kept"], "the native loop kept no value for a reading"
+    assert seen["pair"], "no pair was read across a cut"
+    assert seen[True, "WalkState"], "no local reading had a walk"
+    assert seen[False, "Pass"], "nothing was traversed"

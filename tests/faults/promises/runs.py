@@ -23,6 +23,7 @@ ROUTES: dict[str, Callable[[Line], bool]] = {
     "in turned bases": lambda result: result["counts"]["block_gates"] > 0 and bool(result["final_axes"]),
     "in single precision": lambda result: result["counts"]["single_precision_gates"] > 0,
     "read locally": lambda result: result["reading"] == "local",
+    "traversed": lambda result: result["reading"] == "traversed",
     "up a ladder": lambda result: bool(result["rungs"]),
     "averaged over shots": lambda result: result["trajectory_count"] > 1,
 }

@@ -29,7 +29,7 @@ def loaded_node(folder, program_bytes, memory_bytes=2**30):
     disk, work = Disk(FileSystem(folder)), Workload(SITES, [(0, 0)], Request())
     program = disk.write("r1/work", ".program", lambda file: file.write(program_bytes))
     request = disk.write("r1/work", ".request", lambda file: file.write(work.request_bytes))
-    inputs = Inputs(program.split("/")[2], request.split("/")[2], work.truncation)
+    inputs = Inputs(program.split("/")[2], request.split("/")[2], work.truncation, may_read_locally=True)
     layout, participants = Layout((Range("n0", 0, SITES),)), {"n0": Participant(1, "n0", 1, (0, SITES))}
     assignment = Assignment(
         "r1", 0, -1, 100.0, AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants, None), inputs

@@ -45,7 +45,9 @@ class _Stage:
         self._workload = work = Workload(4, places, Request())
         program = disk.write("r1/work", ".program", lambda file: file.write(work.program_bytes))
         request = disk.write("r1/work", ".request", lambda file: file.write(work.request_bytes))
-        self._inputs = Inputs(program.split("/")[2], request.split("/")[2], work.truncation)
+        self._inputs = Inputs(
+            program.split("/")[2], request.split("/")[2], work.truncation, may_read_locally=True
+        )
         self._nodes = {
             name: Node(Identity(name, 1, name, name, "", 1, 2**30, ""), ["c0"]) for name in ("n0", "n1")
         }

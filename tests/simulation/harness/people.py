@@ -193,7 +193,14 @@ class Researcher:
         truncation = (
             replace(work.truncation, max_bond=self._ladder.max_bond) if self._ladder else work.truncation
         )
-        inputs = Inputs(program, request, truncation, start, member=SMALL_MEMBERS if work.outline else None)
+        inputs = Inputs(
+            program,
+            request,
+            truncation,
+            start,
+            member=SMALL_MEMBERS if work.outline else None,
+            may_read_locally=True,
+        )
         of_bra = getattr(work, "bra_shards", ())
         bra = tuple(Shard(write(".npz" if sites else ".note", data), sites) for sites, data in of_bra)
         inputs = replace(inputs, bra=bra)

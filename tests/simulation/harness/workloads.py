@@ -235,7 +235,7 @@ def untimed(point):
 
 
 @cache
-def draw_workload(number, qubit_count=None):
+def draw_workload(number, qubit_count=None, with_more=lambda request, qubit_count: request):
     random = Random(number)
     is_small = qubit_count is None
     qubit_count = qubit_count or random.choice([1, 2, 3, 4, 5, 6, 6, 7, 8, 8, 9, 10, 12])
@@ -253,11 +253,12 @@ def draw_workload(number, qubit_count=None):
         before = Workload(qubit_count, brickwork(qubit_count, 2, random), Request(("Z0",)))
         start = [Site(site.index, site.tensor, site.schmidt) for site in before.final_sites]
         cuts = sorted({random.randrange(1, qubit_count) for _ in range(random.randrange(3))})
+    request = with_more(request, qubit_count)
     return Workload(qubit_count, places, request, random.choice([2, 2, 3, 4]), number, start, cuts)
 
 
 @cache
-def draw_symmetric_workload(number):
+def draw_symmetric_workload(number, with_more=lambda request, qubit_count: request):
     """Its sites are in blocks, until a gate breaks the symmetry, if one does."""
     random = Random(f"symmetric {number}")
     qubit_count, symmetry = random.randint(4, 12), random.choice(list(KINDS))
@@ -273,13 +274,29 @@ def draw_symmetric_workload(number):
         before = Workload(qubit_count, brickwork(qubit_count, 4), request, 8, symmetry=symmetry)
         start = [Site(site.index, site.tensor, site.schmidt) for site in before.final_sites]
         request, cuts = replace(request, start_bits=""), [random.randrange(1, qubit_count)]
+    request = with_more(request, qubit_count)
     return Workload(qubit_count, places, request, random.choice([2, 4, 8, 16]), number, start, cuts, symmetry)
 
 
 @cache
 def draw_workload_for_stretches(number):
-    """Either kind, with a reference of its own, because short stretches give other bits."""
-    return (draw_workload, draw_symmetric_workload)[number % 2].__wrapped__(number)
+    """Either kind, with strings, pairs and a density matrix to read. A third of them are traversed."""
+    random = Random(f"readings {number}")
+
+    def with_more(request, qubit_count):
+        def string(first):
+            qubits = range(first, min(qubit_count, first + random.choice([1, 2, 2, 2, 4])))
+            return " ".join(f"{random.choice('XYZ')}{qubit}" for qubit in qubits)
+
+        return replace(
+            request,
+            observables=(*request.observables, *map(string, range(qubit_count))),
+            density_matrices=(f"{qubit_count // 2}-{qubit_count - 1}",) * (random.random() < 0.2),
+            every_layers=request.every_layers and random.choice([1, 2, request.every_layers]),
+            exact_readout=random.random() < 1 / 3,
+        )
+
+    return (draw_workload, draw_symmetric_workload)[number % 2].__wrapped__(number, with_more=with_more)
 
 
 @cache
