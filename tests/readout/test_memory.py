@@ -84,7 +84,7 @@ def requests(middle):
 @measuring
 def test_a_large_step_claims_what_it_touches(kind, site_count, is_dense, is_single, threads):
     sites = chain(site_count, is_dense, is_single)
-    reader = Reader(program_of(site_count, []), requests(site_count // 2)[kind])
+    reader = Reader(program_of(site_count, []), replace(requests(site_count // 2)[kind], exact_readout=True))
     queue, most_bytes = StepQueue(reader, range(site_count)), Counter()
     queue.add_bra((site.index, BraSite(site.tensor, USERS_AXIS)) for site in sites)
     queue.add(piece for site in sites for piece in reader.begin(0, site))
@@ -101,6 +101,25 @@ def test_a_large_step_claims_what_it_touches(kind, site_count, is_dense, is_sing
         queue.finish(step, peak.result)
     largest_bytes = max(16 * site.tensor.data.size for site in sites)
     assert len(most_bytes) >= 2 and largest_bytes / 2 < max(most_bytes.values()) < 9 * largest_bytes
+
+
+@pytest.mark.parametrize("kind", ["error bars", "long strings", "a density matrix"])
+@pytest.mark.parametrize(("site_count", "is_dense", "is_single"), [(20, True, False), (24, False, True)])
+@measuring
+def test_a_large_local_step_claims_what_it_touches(kind, site_count, is_dense, is_single):
+    sites = chain(site_count, is_dense, is_single)
+    reader = Reader(program_of(site_count, []), requests(site_count // 2)[kind])
+    queue, most_bytes = StepQueue(reader, range(site_count)), 0
+    queue.add(piece for site in sites for piece in reader.begin(0, site))
+    while not queue.is_empty:
+        step = queue.take()
+        workspace_bytes = reader.reading(step.piece.purpose, 0).workspace_bytes(step)
+        peak = peak_of(partial(reader.run, step, 2), workspace_bytes)
+        assert peak.touched_bytes <= peak.claimed_bytes + UNCOUNTED_BYTES, type(step.piece.body)
+        most_bytes = max(most_bytes, peak.touched_bytes)
+        queue.finish(step, peak.result)
+    largest_bytes = max(16 * site.tensor.data.size for site in sites)
+    assert reader.is_local and largest_bytes / 4 < most_bytes < 9 * largest_bytes
 
 
 def test_sectors_that_an_environment_joins_are_solved_together_and_the_rest_apart():
@@ -256,6 +275,6 @@ def test_a_pair_that_cannot_exchange_its_charges_is_not_flipped(monkeypatch):
     monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 0)
     joins, join = [], Contractions.join
     monkeypatch.setattr(Contractions, "join", lambda *a, **named: joins.append(1) or join(*a, **named))
-    reader = Reader(program_of(12, []), Request(("X5 X6",)))
+    reader = Reader(program_of(12, []), Request(("X5 X6",), exact_readout=True))
     assert read(reader, 0, two_charges(12)).observables == {"X5 X6": 0} and len(joins) == 2 + 1
     assert read(reader, 0, chain(12, False, False)).observables["X5 X6"] and len(joins) == 3 + 2 + 5

@@ -106,10 +106,14 @@ class TileLoop:
                 widest = 0
             else:
                 right_stop = min(right_stop, page.stops[bisect_left(page.stops, site.layer)])
+        reading_address = 0
+        if next_reading is not None:  # A guest may have sent the number, and the kernel trusts it.
+            next_layer = page.layers.item(site.clock - page.first_clock)
+            assert next_reading >= 0 and self._reading_layers.item(next_reading) > next_layer
+            reading_address = self._readings_address + self._reading_layers.itemsize * next_reading
         fields = gate.site_for_kernel(site, page)
         self._borrowed[index] = site, fields
-        reading = 0 if next_reading is None else self._readings_address + 4 * next_reading
-        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, reading)
+        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, reading_address)
 
     def take_views(self) -> dict[int, list[SiteView]]:
         """By the number of the reading, the old values that have been kept for it."""

@@ -40,6 +40,8 @@ from tests.simulation.harness.workloads import Workload, brickwork
 DEPTH = 2
 REQUEST = Request(("X0 Z1 Y2 X3", "Z1 Z2"), spectra=(1,), amplitudes=("0000",), shots=2, seed=1, probes=True)
 KINDS = ["SiteBatch", "OldValues", "Resting", "Pass", "OpenPair", "WalkState", "PartialResults"]
+LOCAL_REQUEST = replace(REQUEST, amplitudes=(), shots=0, every_layers=1)
+LOCAL_KINDS = ["SiteBatch", "Views", "WalkState", "PartialResults"]
 OTHER_TENSORS = [
     msgspec.msgpack.decode(encode(BlockTensor.from_dense(np.ones((left, 2, right)) * [[1], [second]])))
     for left in (1, 2, 3000)
@@ -61,8 +63,8 @@ class Memory(dict):
 
 
 @cache
-def run_and_disk():
-    work, disk = Workload(4, brickwork(4, DEPTH), REQUEST, max_bond=4), Memory()
+def run_and_disk(wanted):
+    work, disk = Workload(4, brickwork(4, DEPTH), wanted, max_bond=4), Memory()
     program = disk.write("r1/work", ".program", lambda file: file.write(work.program_bytes))
     request = disk.write("r1/work", ".request", lambda file: file.write(work.request_bytes))
     layout = Layout((Range("n0", 0, 2), Range("n1", 2, 4)))
@@ -74,9 +76,9 @@ def run_and_disk():
     return Assignment("r1", DEPTH, -1, 100.0, plan, inputs, retention=Retention(1, 0, 2**30)), disk
 
 
-def play(lie_at=None, lie=None):
+def play(wanted, lie_at=None, lie=None):
     """Returns the envelopes that were sent, and the last reports. `lie` takes the place of one envelope."""
-    (assignment, disk), sent, reports = run_and_disk(), [], {}
+    (assignment, disk), sent, reports = run_and_disk(wanted), [], {}
     nodes = {name: Node(Identity(name, 1, name, name, "", 1, 2**30, ""), ["c0"]) for name in ("n0", "n1")}
     events = deque((name, Orders((1, 1), name, "c0", 0.1, (assignment,), None)) for name in nodes)
     last_ticks, disk = [(name, Tick(now_s)) for now_s in (0.0, 0.9) for name in nodes], copy(disk)
@@ -108,9 +110,9 @@ def kind_of(envelope):
     return type(payload.piece.body if hasattr(payload, "piece") else payload).__name__
 
 
-def honest_examples(kind):
+def honest_examples(wanted, kind):
     """The first envelope of this kind for each node, by its place among all."""
-    sent, _ = play()
+    sent, _ = play(wanted)
     if kind == "OldValues":
         sites = (sent[0].packet.payload.tracked_sites[0].site,)
         return {0: replace(sent[0], packet=replace(sent[0].packet, payload=OldValues(1, sites)))}
@@ -134,16 +136,17 @@ def is_tensor(tree, place):
     return list(map(type, tree)) == [list, bytes, list]
 
 
-def test_honest_guests_get_to_a_point():
-    _, reports = play()
+@pytest.mark.parametrize("wanted", [REQUEST, LOCAL_REQUEST], ids=["traversed", "local"])
+def test_honest_guests_get_to_a_point(wanted):
+    _, reports = play(wanted)
     assert reports["n0"].runs[0].points and not any(each.runs[0].failure for each in reports.values())
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("kind", [*KINDS, *(f"local {kind}" for kind in LOCAL_KINDS)])
 def test_every_field_of_a_packet_from_a_guest_that_takes_part(kind):
-    played_count = 0
-    for at, envelope in honest_examples(kind).items():
+    played_count, wanted = 0, LOCAL_REQUEST if kind.startswith("local") else REQUEST
+    for at, envelope in honest_examples(wanted, kind.removeprefix("local ")).items():
         tree = msgspec.msgpack.decode(encode(envelope))
         for place, value in lies_about(envelope):
             lie = None
@@ -151,6 +154,6 @@ def test_every_field_of_a_packet_from_a_guest_that_takes_part(kind):
                 lie = decode(msgspec.msgpack.encode(changed(tree, place, value)))
             if lie:
                 print(place, str(value)[:100])  # The last line says which lie has failed.
-                play(at, lie)
+                play(wanted, at, lie)
                 played_count += 1
     assert played_count > 50
