@@ -75,7 +75,8 @@ Release 0.3 added these:
 | Readings, and how far to trust them: `readout/` | |
 |---|---|
 | [readout.md](readout/readout.md) | Read the true state, in small steps that travel like sites |
-| [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every boundary |
+| [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every boundary. Local readings have replaced that |
+| [local-reading.md](readout/local-reading.md) | Read local values from their own sites, follow the sectors so that charges add up, and keep a series out of the gates' way |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
 | [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
 | [fewer-mechanisms.md](readout/fewer-mechanisms.md) | What was merged in the readout, the program file and the compiler, and what looked doubled but stays |

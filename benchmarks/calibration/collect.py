@@ -65,6 +65,14 @@ def _named_sums(sums: dict[str, list[tuple[float, str]]]) -> tuple[str, ...]:
 def collect(name: str, family: Family, seed: int, path: Path, rule: str = "plain") -> None:
     rng = np.random.default_rng([seed, zlib.crc32(name.encode())])
     steps, request = family.build(family.qubits, rng), request_for(family, rng)
+    (ladder,) = ladders_of(name, family, steps, [request], rule)
+    path.write_bytes(msgspec.msgpack.encode(ladder))
+
+
+def ladders_of(
+    name: str, family: Family, steps: Steps, requests: list[Request], rule: str = "plain"
+) -> list[Ladder]:
+    """One for each request. They must all read the same values."""
     ends = [len(steps) * point // family.points for point in range(family.points + 1)]
     stretches = [[gate for step in steps[start:stop] for gate in step] for start, stop in pairwise(ends)]
 
@@ -72,28 +80,34 @@ def collect(name: str, family: Family, seed: int, path: Path, rule: str = "plain
     for gates in stretches:
         add_gates(circuit, gates)
         circuit.barrier()
-    probed = msgspec.structs.replace(request, probes=True)  # Separate runs keep their probes.
-    truncations = (Truncation(cap, family.cutoff, rule=rule) for cap in sorted(family.caps))
-    jobs = [JobDescription(circuit, truncation, probed) for truncation in truncations]
-    results = [Execution(job, Display(quiet=True)).in_this_process() for job in jobs]
-    ladder = Ladder(name, results, *exact_series(family, stretches, request))
-    path.write_bytes(msgspec.msgpack.encode(ladder))
+    exact, ladders = exact_series(family, stretches, requests[0]), []
+    for request in requests:
+        probed = msgspec.structs.replace(request, probes=True)  # Separate runs keep their probes.
+        truncations = (Truncation(cap, family.cutoff, rule=rule) for cap in sorted(family.caps))
+        jobs = [JobDescription(circuit, truncation, probed) for truncation in truncations]
+        ladders.append(
+            Ladder(name, [Execution(job, Display(quiet=True)).in_this_process() for job in jobs], *exact)
+        )
+    return ladders
 
 
 def exact_series(family: Family, stretches: Steps, request: Request) -> tuple[dict, dict]:
     if family.oracle == "published":
         return {"sum mean Z": [EAGLE_MAGNETISATION]}, {}
-    n, (table,) = family.qubits, request.correlations
+    n = family.qubits
     sums = {observable_name(text): parse_observable(text.split("=")[1], n) for text in request.observables}
-    qubits = parse_table(table, n).qubits
-    observables, tables = {name: [] for name in sums}, []
+    observables, tables = {name: [] for name in sums}, {table: [] for table in request.correlations}
     for oracle in ORACLES[family.oracle](n, stretches):
         value = functools.cache(oracle)
         for name, terms in sums.items():
             observables[name].append(float(sum(weight * value(string) for weight, string in terms)))
-        pairs = [[tuple((qubit, "Z") for qubit in sorted({a, b})) for b in qubits] for a in qubits]
-        tables.append([[float(value(pair)) if len(pair) == 2 else 1.0 for pair in row] for row in pairs])
-    return observables, {table: tables}
+        for table, over_time in tables.items():
+            qubits = parse_table(table, n).qubits
+            pairs = [[tuple((qubit, "Z") for qubit in sorted({a, b})) for b in qubits] for a in qubits]
+            over_time.append(
+                [[float(value(pair)) if len(pair) == 2 else 1.0 for pair in row] for row in pairs]
+            )
+    return observables, tables
 
 
 def load(path: Path) -> Ladder:

@@ -103,6 +103,9 @@ def try_trap(family: str, seed: int, truncation: str | None = None) -> Finding:
             first, state = circuit_of(trap, trap.gates[: trap.saved_after], True), Path(folder, "state")
             bondchain.run(first, trap.caps[0], "Z0", save_state=state, **options)
             options["start_state"] = state
+            if trap.is_imported:
+                tensors = [site.tensor.dense() for site in bondchain.State.load(state).sites]
+                options["start_state"] = bondchain.State.from_arrays(tensors)
         circuit = circuit_of(trap, trap.gates[trap.saved_after :], not trap.saved_after)
         result = bondchain.run(circuit, trap.caps, texts, **options)
         errors = np.abs(result.values - exact)

@@ -29,6 +29,7 @@ class Trap:
     options: dict[str, object] = field(default_factory=dict)
     saved_after: int = 0  # So many gates run first, at the smaller cap, and their state is saved.
     is_turned: bool = False  # It runs with X and Z exchanged, which the oracle need not know.
+    is_imported: bool = False  # The saved state comes back as bare tensors, and the first part cuts nothing.
 
 
 def spread_evenly(rng: Random, low: float, high: float) -> float:
@@ -224,11 +225,21 @@ def continued_states(rng: Random) -> Trap:
     return Trap(n, gates + more, cap_and_half(rng, 8, 16), "fermions", saved_after=len(gates))
 
 
+def imported_cats(rng: Random) -> Trap:
+    """Both caps lose one branch in a patch. Very weak gates carry nothing, but hand its Schmidt values on."""
+    n, size = int(rng.integers(70, 130)), 14
+    first, share = int(rng.choice([0, n - size])), spread_evenly(rng, 0.01, 0.3)
+    start = cat(n, [], set(range(n)) - set(range(first + 1, first + size, 2)), share)
+    patch = [gate for gate in chain(n, hop(0.8)) if first <= gate[0][0] < first + size - 1]
+    gates = start + patch * 12 + chain(n, hop(0.001)) * int(rng.integers(20, 50))
+    return Trap(n, gates, (4, 8), "fermions", saved_after=len(start), is_imported=True)
+
+
 FAMILIES: dict[str, Callable[[Random], Trap]] = {
     draw.__name__: draw
     for draw in (
         *(cats, nested_pairs, hidden_pairs, near_iswap, drifting_pairs, returning_pairs, carried_pairs),
         *(weak_links, small_steps, raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
-        *(repeated_turns, masked_turns),
+        *(repeated_turns, masked_turns, imported_cats),
     )
 }

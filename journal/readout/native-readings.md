@@ -17,7 +17,7 @@ In memory they shared their arrays, but on the wire they did not. When a cut mov
 - **Sites rest and other pieces move** (`readout/step_queue.py`). A reading keeps one record of each site, with its two halves. A moving piece takes all the
   ready sites that its node has in a row: up to 64 small ones, or one large one. Each site's arithmetic is the same however they are grouped,
   so bits follow from no layout. A record moves once, when no step is reading it.
-- **Local strings need no walks** (`readout/local.py`). Steps collect a raw density matrix for each qubit and each pair that is wanted.
+- **Local strings need no walks** (`readout/short_strings.py`). Steps collect a raw density matrix for each qubit and each pair that is wanted.
   They become Pauli strings, in the user's basis, once for the whole chain. All the probes of error bars cost about one more reading.
 - **Partial results go straight to site 0,** when their node has nothing more to do for that reading. The binomial tree is gone, and so are the
   passes that told a boundary that nothing had changed.

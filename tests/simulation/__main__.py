@@ -2,7 +2,7 @@
 
 python -m tests.simulation 0 100000 --cores 32
 python -m tests.simulation 1000000 20000        circuits with a symmetry
-python -m tests.simulation 100000000 20000      readings in many stretches
+python -m tests.simulation 100000000 20000      readings of many kinds, in many steps
 python -m tests.simulation 1000000000000000 2000    tolerances and other ladders
 python -m tests.simulation 100000000000000000 2000    lists of circuits, in batches
 python -m tests.simulation 1000000000000000000 2000    all but lists, with small limits

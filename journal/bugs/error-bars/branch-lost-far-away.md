@@ -12,7 +12,7 @@ along the chain, and the two then agree again.
 What no loss nearby explains is carried along the light cone, and counts twice in the bar. Three siblings went with it:
 
 - Where two branches have equal weight, the Schmidt vectors may mix them, and losing one changes only entries off the diagonal. The gate's
-  probe sees those. The reading has the same probe (`_moved_off_diagonal` in `readout/local.py`).
+  probe sees those. The reading has the same probe (`_moved_off_diagonal` in `readout/short_strings.py`).
 - The term was scaled by a contrast that was read off the step. That assumes two branches, and is gone.
 - The light cone came from a sample of 4,096 gates, which could miss one chain of swaps, and it gave a CNOT 0.82 sites a layer.
 

@@ -6,6 +6,6 @@
 
 **Fix.** [Only local readings guess](samples-entered-a-dead-branch.md).
 
-**Test.** `test_a_truncated_state_has_the_norm_1_in_overlaps_and_amplitudes` in `tests/readout/test_stretches.py`.
+**Test.** `test_a_truncated_state_has_the_norm_1_in_overlaps_and_amplitudes` in `tests/readout/test_traversal.py`.
 
 **Cost.** As there. A bra's own walks already crossed the chain in turn.

@@ -22,6 +22,7 @@
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise
     loans/          one gate on several machines, in steps that can be taken anywhere
     tiles.py        the loop that runs a node's small gates
+    views.py        a site as that loop keeps it for a local reading
     watch.py        following and stopping a long gate from another thread
     native.py       loading the compiled kernel, whose C is in kernel/
 

@@ -9,10 +9,11 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     point.py          the values of one reading
     numbering.py      from the user's qubits to the sites of the chain, and back
     idle_sites.py     the same for a program that leaves out sites with no gate
-    plan.py           whether a value is read locally or by a walk, and how the values make a point
+    plan.py           whether a run is read locally, which values need walks, and how they make a point
 
     How it is computed
-    local.py          all that one site or two can tell: short Pauli strings, entropies, the errors so far
+    short_strings.py  all that one site or two can tell: short Pauli strings, entropies, the errors so far
+    local.py          the same from those sites alone, with no traversal. This is the default
     pauli_strings.py  longer Pauli strings, sums of strings, and correlation tables
     walks.py          what is carried along the chain from site to site; and amplitudes
     samples.py        samples, which share the work of their common beginnings
@@ -20,13 +21,14 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     densities.py      density matrices of a few qubits, and distributions of a charge
     bra.py            the overlap and the matrix elements with a second state
     tiers.py          what amplitudes and overlaps carry, where its entries span more than a float can
-    stretches.py      the two environments that all of those need, found on all stretches of the chain at once
+    traversal.py      the two environments that all other readings need
     environment.py    an environment, and what follows from one or two of them
 
     How it is spread over threads and nodes, whatever is read
     steps.py          the plain data that goes from step to step
     reading.py        what each step does
     step_queue.py     which step can run next on one node
+    view_pool.py      the sites of a local reading, until their neighbours have come
     memory.py         what is kept of each site meanwhile
 
 To add a kind of reading:
@@ -34,7 +36,7 @@ To add a kind of reading:
 1. Give it a field in `Request`, and one in `Point` (and in its `_VALUE_FIELDS`).
 2. In request.py, refuse bad values in `parse_request`, and count its numbers in `_parse_arrays`.
 3. Write a `RecordingWalk` for it, as `AmplitudeWalk` or `ChargeWalk` is written, and list that in plan.py.
-   If it names qubits, translate them in numbering.py.
+   If it names qubits, translate them in numbering.py. Unless it is local, name it in `reads_locally`.
 
 The reference and every cluster now compute it, in any layout. To let a researcher ask for it and see it:
 
