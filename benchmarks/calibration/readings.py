@@ -31,6 +31,8 @@ FAMILIES = {
     for name, family in families.items()
     if family.oracle != "published" and min(family.caps) <= 32
 }
+MOST_QUBITS = {"vector": 16, "fermions": 300}
+HEAVY_HEX_QUBITS = 21  # That lattice comes in one size.
 KINDS = "one qubit", "pairs", "strings", "sums", "regions"
 MOST_MEAN_RATIO, MOST_RATIO = 0.8, 1.25  # For one qubit: over all families, and in any one.
 MOST_CHARGE_RATIO = 2.0  # For regions, in a family that conserves a count.
@@ -48,7 +50,7 @@ class Figures(NamedTuple):
 def measure(name: str) -> Figures:
     warnings.simplefilter("ignore")
     family = FAMILIES[name]
-    n = min(family.qubits, 21) if family.oracle == "vector" else family.qubits
+    n = min(family.qubits, MOST_QUBITS[family.oracle]) if family.qubits != HEAVY_HEX_QUBITS else family.qubits
     caps = [cap for cap in (8, 16, 32, 64) if min(family.caps) <= cap <= (64 if n <= 220 else 32)]
     family = dataclasses.replace(
         family, qubits=n, caps=caps, points=4 if family.points == 8 else family.points

@@ -31,6 +31,7 @@ from bondchain.mps.site import (
     ERRORS,
     SHARD_PATTERN,
     Site,
+    has_had_warm_gates,
     may_be_raw,
     may_hide_warm_gates,
     read_order,
@@ -126,7 +127,7 @@ class SiteFacts(NamedTuple):
         digest = (
             blake3(tensor.table + site.schmidt.tobytes()).update(tensor.data.view(np.uint8).data).digest()
         )
-        past = site.surprise > 0, site.earlier_gates > 0, bool(site.warm_gates or site.earlier_warm_gates)
+        past = site.surprise > 0, site.earlier_gates > 0, has_had_warm_gates(site)
         return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site), *past)
 
 
@@ -578,7 +579,7 @@ class FormCheck:
             self._rounding = GATES_TOLERANCE
         elif site.tensor.data.dtype == np.complex64:
             self._rounding = max(self._rounding, SINGLE_PRECISION_TOLERANCE)
-        if site.earlier_warm_gates:
+        if has_had_warm_gates(site):
             self._warm_room = WARM_TOLERANCE
 
     def finish(self) -> None:
