@@ -62,8 +62,11 @@ def short_of_copies(
     A count alone would let the point of another rung, or of an abandoned attempt, stand in for a missing one.
     """
     holders = Counter(name for files in disks for name in files)
-    folders = (name.rpartition("/")[0] for name, count in holders.items() if count >= copies)
-    safe = Counter(re.sub(r"_\d+/", "/", folder) for folder in folders)  # r7_64 is a member of r7.
+    safe = Counter[str]()
+    for name in (name for name, count in holders.items() if count >= copies):
+        folder = re.sub(r"_\d+/", "/", name.rpartition("/")[0])  # r7_64 is a member of r7.
+        of_several = re.search(r"\.[0-9a-f]{12}_\d+_0_(\d+)\.point$", name)  # As in docs/formats.md.
+        safe[folder] += int(of_several[1]) if of_several else 1
     return [
         run
         for run, count in point_counts.items()

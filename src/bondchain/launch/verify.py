@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 from typing import IO, Any
 
@@ -22,7 +23,7 @@ from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.cluster.losses import name_sites
 from bondchain.protocol.ledger import KEPT_MANIFESTS, Job, Ledger, Manifest, Run, Saved, files_of
 from bondchain.protocol.names import short_id
-from bondchain.readout.point import Point
+from bondchain.readout.point import decode_points
 from bondchain.reference.state import ChainCheck
 from bondchain.results.members import ListOutline, decode_list
 from bondchain.runtime.store.opening import open_store
@@ -238,11 +239,14 @@ def _check_files(run: Run, saved: Saved, sound: dict[str, Path], check_result: C
         for manifest in saved.manifests:
             check_result.checkpoint_count += 1
             check_result.breaches += _check_manifest(manifest, program, sound)
-        for point in saved.points:
-            with _open(sound.get(point.file)) as file:
-                found = msgspec.msgpack.decode(file.read(), type=Point) if file else None
-            if found and (found.layer, found.gate_index) != (point.layer, program.layer_starts[point.layer]):
-                check_result.breaches.append(f"{point.file} was not read at layer {point.layer}")
+        for name, own in groupby(saved.points, lambda point: point.file):
+            with _open(sound.get(name)) as file:
+                found = (
+                    {(each.layer, each.gate_index) for each in decode_points(file.read())} if file else None
+                )
+            for point in own:
+                if found is not None and (point.layer, program.layer_starts.item(point.layer)) not in found:
+                    check_result.breaches.append(f"{name} was not read at layer {point.layer}")
     if run.phase == "done" and not (saved.points and saved.points[-1].final):
         check_result.breaches.append("the run is done, but its result is not saved")
 

@@ -142,6 +142,7 @@ class Label(NamedTuple):
     """The end of a name, which says all that the ledger notes of the file. Its numbers are
 
     of a point                   its layer, and 1 if it is final or else 0
+    of several points            the same of the last, and how many there are
     of a batch                   its first member, its stop, and the gates that it has left out
     of a batch that is begun     its first member, its stop, the members that are done, and the gates
     """
@@ -155,12 +156,17 @@ class Label(NamedTuple):
         label = "_".join([self.lineage, *map(str, self.numbers)])
         return f".{label}.{self.kind}" if self.lineage else f".{self.kind}"
 
+    @property
+    def point_count(self) -> int:
+        return self.numbers[2] if len(self.numbers) > 2 else 1
+
     @classmethod
     def parse(cls, name: str) -> "Label | None":
         if (found := _LABELLED.search(name)) is None:
             return None
         label = cls(found[3], found[1], tuple(map(int, found[2].split("_")[1:])))
-        return label if len(label.numbers) == {"point": 2, "batch": 3, "begun": 4}[label.kind] else None
+        lengths = {"point": (2, 3), "batch": (3,), "begun": (4,)}[label.kind]
+        return label if len(label.numbers) in lengths else None
 
 
 def point_suffix(attempt: int, tag: str, label: Label) -> str:

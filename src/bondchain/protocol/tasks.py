@@ -245,10 +245,10 @@ class WriteShard(WriteWork):
     layer: int = 0
 
 
-class WritePoint(WriteWork):
-    """Gives the file's name."""
+class WritePoints(WriteWork):
+    """Write consecutive points into one file. Gives its name."""
 
-    point: Point
+    points: tuple[Point, ...]
     attempt: int
     tag: str = ""  # The attempt's.
 
@@ -395,7 +395,7 @@ class Consultation(NamedTuple):
     decision: Decision
     saved: dict[int, tuple[SavedPoint, ...]]  # By member: the points that the decision is about.
     policy: Policy
-    read: dict[str, Point]  # The same points, by file. Empty if they are too large to keep.
+    read: dict[str, list[Point]]  # The same points, by file. Empty if they are too large to keep.
 
 
 class ConsultPolicy(Task):

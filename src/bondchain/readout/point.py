@@ -17,7 +17,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 import numpy as np
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import UNSET, Struct, UnsetType, msgpack
 from msgspec.structs import force_setattr, replace
 
 from bondchain.mps.site import UNTRACED
@@ -119,6 +119,12 @@ class Point(Struct, frozen=True):
         """For a state that the user's circuit does not pass through, whose values would mislead."""
         empty = Point(self.layer, self.final)
         return replace(self, **{name: getattr(empty, name) for name in _VALUE_FIELDS})
+
+
+def decode_points(data: bytes) -> list[Point]:
+    """Those of a file, which holds a lone point by itself, and several as a list."""
+    found = msgpack.decode(data, type=Point | list[Point])
+    return found if isinstance(found, list) else [found]
 
 
 class Probes(Struct, frozen=True):

@@ -39,11 +39,11 @@ from bondchain.protocol.files import (
     work_name,
     working_copy_of,
 )
-from bondchain.protocol.ledger import Inputs
+from bondchain.protocol.ledger import Inputs, points_in
 from bondchain.protocol.loans import Cargo
 from bondchain.protocol.names import job_number
 from bondchain.readout import step_queue
-from bondchain.readout.point import Point
+from bondchain.readout.point import Point, decode_points
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import own_arithmetic
@@ -185,8 +185,10 @@ def _file_of(task: tasks.WriteWork) -> tuple[str, str, Callable[[IO[bytes]], obj
         case tasks.WriteBegunBatch(batch, results, gates_done, serial):
             suffix = Label("begun", task.lineage, (*batch, task.member_count, gates_done)).suffix
             return begun_folder(task.run, serial, task.tag), suffix, partial(_write_begun, results)
-        case tasks.WritePoint(point, attempt, tag):
-            data, label = packed(point), Label("point", task.lineage, (point.layer, int(point.final)))
+        case tasks.WritePoints(points, attempt, tag):
+            last, are_several = points[-1], len(points) > 1
+            numbers = last.layer, int(last.final), *[len(points)] * are_several
+            data, label = packed(points if are_several else last), Label("point", task.lineage, numbers)
         case tasks.WriteBatch(batch, results, attempt, tag):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
             data, label = packed((batch, raw)), Label("batch", task.lineage, (*batch, task.gates_left_out))
@@ -205,7 +207,7 @@ def _summary_of(name: str, disk: Disk) -> tuple[int, ...]:
     """As in `Inventory`. It is empty for a file that fits its name, and yet is not what its suffix says."""
     with disk.open(name) as file, suppress(ValueError, KeyError, zipfile.BadZipFile, msgspec.DecodeError):
         if name.endswith(".point"):
-            point = msgspec.msgpack.decode(file.read(), type=Point)
+            *_, point = decode_points(file.read())
             return point.layer, int(point.final)
         if label := Label.parse(name):
             return _summary_of_batch(label, file.read())
@@ -388,12 +390,12 @@ def _consult_policy(
     for name in sorted(task.files - read.keys()):
         try:
             with disk.open(work_name(job.id, content_of(name))) as file:
-                read[name] = shrink(msgspec.msgpack.decode(file.read(), type=Point))
+                read[name] = list(map(shrink, decode_points(file.read())))
         except OSError as error:  # Find all that are damaged, or each would cost a try of its own.
             first_error = first_error or error
     if first_error:
         raise first_error
-    points = {member: [read[point.file] for point in own] for member, own in task.saved.items()}
+    points = {member: list(points_in(own, read.__getitem__)) for member, own in task.saved.items()}
     return tasks.Consultation(policy.next(points), task.saved, policy, read)
 
 

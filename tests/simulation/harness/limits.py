@@ -82,6 +82,7 @@ SHORT_STRETCHES = {
     "LOCAL_SPAN": float("inf"),
     "MOST_PAIR_ENTRIES": 64,
     "MOST_ALONE_ENTRIES": 256,
+    "LONG_SERIES_POINTS": 1,
     "SMALLEST_SECTORS": 1,
 }
 

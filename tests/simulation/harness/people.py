@@ -3,15 +3,14 @@
 Each is a generator that yields the seconds it waits.
 """
 
-import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.files import DAMAGED, UNREADABLE, is_input
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Prune, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
 from bondchain.protocol.leader.handover import SubmissionUnwritten
-from bondchain.protocol.ledger import Inputs, Spec
-from bondchain.readout.point import Point
+from bondchain.protocol.ledger import Inputs, Spec, points_in
+from bondchain.readout.point import decode_points
 from bondchain.results.members import SMALL_MEMBERS
 from bondchain.results.policies import Decision
 from bondchain.runtime.coordinator import ANSWER_WITHIN_S
@@ -248,7 +247,9 @@ class Researcher:
         def read(disk):
             names = [*job.program_and_request, *saved.point_files]
             files = [disk.load(process.core.roster.sources(name, copies[name])) for name in names]
-            return [msgspec.msgpack.decode(data, type=Point) for data in files[2:]]
+            return list(
+                points_in(saved.points, dict(zip(names[2:], map(decode_points, files[2:]), strict=True)).get)
+            )
 
         return [untimed(point) for point in self._on_disk(process, read) or ()]
 
@@ -267,7 +268,7 @@ class Researcher:
             results = [item for batch in batches for item in batch.items()]
             require(results == list(self._workload.results.items()), "right answer", self.run)
             for number in job.spec.outline.large:
-                points = [untimed(msgspec.msgpack.decode(data, type=Point)) for data in files[number]]
+                points = [untimed(point) for data in files[number] for point in decode_points(data)]
                 require(points == self._workload.members[number].points, "right answer", self.run)
             if self._workload.whole:
                 self._check_means(job, dict(results))

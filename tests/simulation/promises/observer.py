@@ -16,10 +16,10 @@ from bondchain.protocol.drafts import REPAIR_WAS_CANCELLED
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
 from bondchain.protocol.failures import classify
 from bondchain.protocol.leader.status import job_status
-from bondchain.protocol.ledger import Ledger, Saved
+from bondchain.protocol.ledger import Ledger, Saved, points_in
 from bondchain.protocol.messages import Envelope, Orders, Report
 from bondchain.protocol.names import job_of
-from bondchain.readout.point import Point
+from bondchain.readout.point import decode_points
 from bondchain.schemas.shards import content_of
 from tests.simulation.harness.trace import short
 from tests.simulation.harness.workloads import untimed
@@ -290,8 +290,12 @@ class Observer:
         for number, point in enumerate(saved.points):
             require(point.file in saved.copies, "two copies", point.file)
             if before.points[number : number + 1] != (point,):
-                read = untimed(msgspec.msgpack.decode(self._read(point.file), type=Point))
-                require([read] == workload.points[number : number + 1], "right answer", f"point {number}")
+                read = points_in([point], lambda name: decode_points(self._read(name)))
+                require(
+                    list(map(untimed, read)) == workload.points[number : number + 1],
+                    "right answer",
+                    f"point {number}",
+                )
         self._check_losses(run, before, saved, events)
         check_given_up(self.ledger.job(job_of(run.id)), run, before, saved, events)
         if run.spec.outline:

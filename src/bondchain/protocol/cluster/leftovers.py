@@ -49,7 +49,10 @@ def lineage_in(file: str) -> str:
 
 
 def work_in(files: Iterable[str], *lineages: str) -> GivenUp:
-    """The points, batches and checkpoints of batches among these files that have such a lineage, in order."""
+    """The points, batches and checkpoints of batches among these files that have such a lineage, in order.
+
+    Of several points in one file, only the last is given.
+    """
     labelled = sorted((label, name) for name in files if (label := Label.parse(name)))
 
     def of_kind(kind: str) -> Iterator[tuple[str, tuple[int, ...]]]:
@@ -58,7 +61,7 @@ def work_in(files: Iterable[str], *lineages: str) -> GivenUp:
         )
 
     return GivenUp(
-        points=tuple(SavedPoint(layer, name, bool(final)) for name, (layer, final) in of_kind("point")),
+        points=tuple(SavedPoint(layer, name, bool(final)) for name, (layer, final, *_) in of_kind("point")),
         batches=tuple(SavedBatch(Batch(*own[:2]), name, *own[2:]) for name, own in of_kind("batch")),
         begun=tuple(BegunBatch(Batch(*own[:2]), name, own[2], own[3]) for name, own in of_kind("begun")),
     )

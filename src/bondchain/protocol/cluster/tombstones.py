@@ -52,7 +52,7 @@ class KnownWork(Struct, frozen=True, array_like=True):
             batch = Batch(*label.numbers[:2])
             is_dealt_here = writer[0] <= self.attempt and batch.stop <= self.dealt_up_to
             return is_dealt_here or is_among(batch, self.members)
-        layer, is_final = label.numbers
+        layer, is_final = label.numbers[:2]
         return layer <= self.read_through or (writer[0] <= self.attempt and not is_final)
 
 

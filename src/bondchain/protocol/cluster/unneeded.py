@@ -82,9 +82,11 @@ def find_unneeded(
 
 def _without_saved_points(ledger: Ledger, run_id: str, files: Collection[str]) -> set[str]:
     """Those are needed. A series has thousands, and its files are sorted again at each new one."""
-    points = ledger.saved[run_id].points if run_id in ledger.saved else ()
+    saved = ledger.saved.get(run_id)
     folder = f"{points_folder(run_id)}/"
-    return set(files).difference([point.file for point in points if point.file.startswith(folder)])
+    return set(files).difference(
+        name for name in (saved.point_files if saved and saved.points else ()) if name.startswith(folder)
+    )
 
 
 def _unneeded_paths(

@@ -14,8 +14,9 @@ Only the tag in its id shows that such work is its own, so a run without a tag a
 """
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -29,7 +30,7 @@ from bondchain.protocol.cluster.review import REPAIRS_PER_RUN
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Emit
-from bondchain.protocol.files import CheckpointName, Transfer, folder_of
+from bondchain.protocol.files import CheckpointName, Label, Transfer, folder_of
 from bondchain.protocol.leader.adopted_shots import set_apart
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.leader.tidying import Tidier
@@ -201,6 +202,7 @@ class _Adoption:
         if self.replicator.transfers:
             return None  # Another checkpoint may turn out to be whole.
 
+        by_layer = {each.layer: each for last in points for each in self._points_in_file_of(last)} | by_layer
         following, is_read, first_unread = list[SavedPoint](), saved.is_read, math.inf
         for layer in (layer for layer in self._readings if layer > saved.read_through):
             if is_read or layer not in by_layer:
@@ -217,6 +219,11 @@ class _Adoption:
         if not (lineage or is_read):  # Today's arithmetic is to read all that lies beyond the checkpoint.
             following = [each for each in following if best and each.layer <= best[0].layer]
         return GivenUp(best, tuple(following))
+
+    def _points_in_file_of(self, last: SavedPoint) -> Iterator[SavedPoint]:
+        stop = bisect_right(self._readings, last.layer)
+        count = label.point_count if (label := Label.parse(last.file)) else 1
+        return (replace(last, layer=layer) for layer in self._readings[max(0, stop - count) : stop])
 
     def _whole_checkpoints(self, draft: Draft, files: set[str], lineage: str) -> list[Manifest]:
         """Those beyond the run's own, the furthest first. They have no gate index yet."""

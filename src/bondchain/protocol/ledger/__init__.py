@@ -64,6 +64,7 @@ from bondchain.protocol.ledger.entries import (
     Spec,
     StatePart,
     files_of,
+    points_in,
 )
 
 __all__ = [
@@ -102,6 +103,7 @@ __all__ = [
     "id_in",
     "job_key",
     "note_key",
+    "points_in",
     "run_key",
     "runs_changed_by",
     "saved_key",

@@ -23,7 +23,7 @@ to a site, at a cut and elsewhere.
        └─ NodeSites     sites.py        decides where each site stops, and where it goes next
           ├─ GateQueue  gates.py        makes the tasks that apply gates
           ├─ Readings   readings.py     makes the tasks that read the state
-          ├─ Points     saving.py       writes what was read
+          ├─ Points     points.py       writes what was read
           └─ Saver      saving.py       writes checkpoints, also from the old values of retained.py
 
 They all share what is in context.py. This folder may import the files of protocol/, but none of its other

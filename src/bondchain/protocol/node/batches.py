@@ -20,7 +20,7 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Batch, BegunBatch, Participant, SavedBatch
 from bondchain.protocol.messages import Assignment, RunReport
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.node.saving import RETRY_WRITE_S, REWRITE_BYTES_PER_S, REWRITE_S
+from bondchain.protocol.node.points import RETRY_WRITE_S, REWRITE_BYTES_PER_S, REWRITE_S
 from bondchain.protocol.node.share import RETRY_LOAD_S, RunShare
 from bondchain.protocol.tasks import (
     LoadSites,

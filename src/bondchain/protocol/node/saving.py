@@ -1,4 +1,4 @@
-"""What a node writes to its disk for a run: the shards of a checkpoint, and points.
+"""What a node writes to its disk for a run: the shards of a checkpoint. points.py has its points.
 
 A checkpoint is the value of every site at one layer, which the plan names. Whichever node holds a site as it
 gets there *gives* that value to its `Snapshot`, and marks the `TrackedSite` so that no other node does. Sites
@@ -7,33 +7,26 @@ past the layer has *missed* the checkpoint, and says so. run/checkpoints.py has 
 why a checkpoint cannot be torn.
 """
 
-import math
 from collections import deque
 from collections.abc import Iterable, Sequence
 from itertools import groupby
 
-from msgspec import Struct
-
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import NEVER
-from bondchain.protocol.ledger import PendingCheckpoint, SavedPoint
-from bondchain.protocol.messages import Ending, OldValues, RunReport, TrackedSite
+from bondchain.protocol.ledger import PendingCheckpoint
+from bondchain.protocol.messages import OldValues, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import OPENING_S, SITES_AT_ONCE
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.retained import RetainedSites
-from bondchain.protocol.tasks import WritePoint, WriteShard
-from bondchain.readout.point import Point
+from bondchain.protocol.tasks import WriteShard
 from bondchain.schemas.shards import Shard
 
 SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large enough for few fsyncs.
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.
 # Of a node's memory. Once values that only wait for the disk take more, wide gates wait for it too.
 UNWRITTEN_SHARE, LEAST_UNWRITTEN_BYTES = 1 / 16, 2**28
-RETRY_WRITE_S = 1.0
-REWRITE_S, REWRITE_BYTES_PER_S = 5.0, 1e6  # Together, far longer than it takes to copy and commit a point.
 
 
 class Saver:
@@ -227,56 +220,3 @@ class Snapshot:
         )
         self._writing_since_s[write] = self._node.clock.now_s
         self._node.effects.append(write)
-
-
-class _HeldPoint(Struct):
-    point: Point
-    write_at_s: float  # Infinite while a write is under way.
-
-
-class Points:
-    """The points that were completed on this node, until the store has them.
-
-    They stay in memory, and are written again now and then: until it is copied, a file may rot unseen.
-    """
-
-    def __init__(self, attempt: AttemptContext) -> None:
-        self._node, self._run, self._attempt_number = attempt.node, attempt.run, attempt.plan.attempt
-        self._tag, self._lineage = attempt.plan.tag, attempt.plan.lineage
-        self._held: dict[int, _HeldPoint] = {}  # By layer.
-        self._written: dict[int, SavedPoint] = {}  # Those of them that are on the disk.
-
-    @property
-    def is_empty(self) -> bool:
-        return not self._held
-
-    def add_to(self, report: RunReport) -> None:
-        report.points = tuple(self._written.values())
-        if final_layers := [layer for layer, point in self._written.items() if point.final]:
-            report.ending = Ending.of(self._held[min(final_layers)].point)
-        report.is_writing_point = len(self._written) < len(self._held)
-
-    def write(self, point: Point) -> None:
-        self._held[point.layer] = _HeldPoint(point, math.inf)
-        write = WritePoint(point, self._attempt_number, self._tag, run=self._run, lineage=self._lineage)
-        self._node.effects.append(write)
-
-    def forget_through(self, saved_layer: int) -> None:
-        for layer in [layer for layer in self._written if layer <= saved_layer]:
-            del self._held[layer], self._written[layer]
-
-    def tick(self) -> None:
-        for held in self._held.values():
-            if held.write_at_s <= self._node.clock.now_s:
-                self.write(held.point)
-
-    def finish(self, point: Point, result: str | Exception) -> None:
-        held, now_s = self._held.get(point.layer), self._node.clock.now_s
-        if isinstance(result, Exception):
-            self._node.note_disk_error(result)
-            if held:
-                held.write_at_s = now_s + RETRY_WRITE_S
-        elif held:
-            self._written[point.layer] = SavedPoint(point.layer, result, point.final)
-            held.write_at_s = now_s + REWRITE_S + size_of(result) / REWRITE_BYTES_PER_S
-            self._node.has_news = True

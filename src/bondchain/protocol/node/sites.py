@@ -45,8 +45,9 @@ from bondchain.protocol.messages import (
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import DYNAMIC_SITES_AT_ONCE, OPENING_S, SITES_AT_ONCE, GateQueue
 from bondchain.protocol.node.link import Links
+from bondchain.protocol.node.points import Points
 from bondchain.protocol.node.readings import Readings
-from bondchain.protocol.node.saving import Points, Saver
+from bondchain.protocol.node.saving import Saver
 from bondchain.readout.reading import Reader
 
 # A larger message would cost little less for each byte, and its first site would wait for the others.
@@ -65,7 +66,7 @@ class NodeSites:
         self.readings = Readings(attempt, links, program, reader)
         self.gates = GateQueue(attempt, program, self.readings.layers, reader.resting_sites)
         self.saver = Saver(attempt, links, program)
-        self.points = Points(attempt)
+        self.points = Points(attempt, self.readings.layers)
         # All through the attempt, sites stop at both ends of the suspect layers (gates.py).
         self._fixed_stops = sorted([*attempt.plan.suspect_layers, NEVER])
         self.adopt_plan()
@@ -158,11 +159,11 @@ class NodeSites:
                 self.finished_tasks += 1
                 self.readings.finish(step, result)
                 if result.point:
-                    self.points.write(result.point)
+                    self.points.add(result.point)
             case tasks.WriteShard():
                 self.saver.finish(task, result)
-            case tasks.WritePoint(point):
-                self.points.finish(point, result)
+            case tasks.WritePoints():
+                self.points.finish(task, result)
 
     def take_back(self, task: tasks.ComputeTask) -> None:
         """Take back what a task was working on, when it is stopped because this node leaves.

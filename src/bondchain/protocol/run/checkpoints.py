@@ -191,10 +191,13 @@ class Checkpoints:
         if not written and not self._has_unsaved_reading(saved, below_layer=progress.slowest + 1):
             return False
 
-        safe_points, copies = {}, {}
-        for layer, (point, machine) in written.items():
-            if machines := self._replicator.secure(point.file, layer, FileCopy(machine, point.file)):
-                safe_points[layer], copies[point.file] = point, machines
+        files = {point.file: (layer, machine) for layer, (point, machine) in written.items()}
+        copies = {
+            file: machines
+            for file, (layer, machine) in files.items()
+            if (machines := self._replicator.secure(file, layer, FileCopy(machine, file)))
+        }
+        safe_points = {layer: point for layer, (point, _) in written.items() if point.file in copies}
         points = list(saved.points)
         for layer in self.unsaved_readings(saved):
             if layer not in safe_points or (points and points[-1].final):

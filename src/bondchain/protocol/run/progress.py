@@ -232,7 +232,9 @@ class Progress:
 
         is_local = any(report.reads_locally for report in self._absorbed.values())
         each_bytes = LOCAL_READING_BYTES_PER_SITE * len(self.clocks) if is_local else self.state_bytes
-        further_readings = min(64, 1 + READING_BYTES_PER_CORE * core_count // each_bytes)
+        further_readings = min(
+            1024 if is_local else 64, 1 + READING_BYTES_PER_CORE * core_count // each_bytes
+        )
         last_reading_allowed = unsaved_readings[min(further_readings, len(unsaved_readings) - 1)]
         wanted = min(self.slowest + lead, last_reading_allowed)
         is_worth_an_order = wanted - self.horizon >= lead // 8  # Each step costs a message to every node.
