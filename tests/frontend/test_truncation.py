@@ -60,7 +60,8 @@ def test_the_primitives_take_it():
     z5 = SparsePauliOp.from_sparse_list([("Z", [5], 1)], QUBITS)
     found = Estimator(max_bond=CAP, truncation="compensated").run([(kicks(12), z5)]).result()[0].data.evs
     compensated, plain = (
-        run(kicks(12), truncation=rule).observables["Z5"] for rule in ("compensated", "plain")
+        run(kicks(12), truncation=rule, exact_readout=True).observables["Z5"]
+        for rule in ("compensated", "plain")
     )
     assert abs(found - compensated) < 1e-9 < 1e-4 < abs(found - plain)
     with pytest.raises(BadInput, match="the truncation cannot be"):

@@ -139,7 +139,7 @@ def test_a_constant_counts_only_for_the_jobs_whose_bits_it_decides(module, const
     [
         ("results.evidence", "of_shortcuts"),
         ("results.tolerance", "HOPELESS"),
-        ("readout.short_strings", "normalised"),
+        ("readout.short_strings", "_reweightings"),
     ],
 )
 def test_renaming_counts_for_nothing(module, name):

@@ -54,10 +54,13 @@ def assert_calibrated(values: np.ndarray, bars: np.ndarray, truth: np.ndarray, w
 
 @pytest.mark.parametrize("caps", [16, 32, [24, 32], [30, 32], [4, 32]])
 @pytest.mark.parametrize("operators", [LOCAL, STRINGS, SUMS], ids=["local", "strings", "sums"])
-def test_bars_hold_the_exact_values_and_are_not_far_wider(caps, operators):
+@pytest.mark.parametrize("exact_readout", [False, True])
+def test_bars_hold_the_exact_values_and_are_not_far_wider(caps, operators, exact_readout):
+    """Local values have about the same bars, and here up to three times smaller errors."""
     circuit, truth = quench(14), exact(quench(14), operators)
-    result = run(circuit, caps, operators, error_bars=isinstance(caps, int))
-    assert_calibrated(result.values, result.errors, truth, 1000 if caps == [30, 32] else 800)
+    result = run(circuit, caps, operators, error_bars=isinstance(caps, int), exact_readout=exact_readout)
+    widest = (1000 if caps == [30, 32] else 800) * (1 if exact_readout else 3)
+    assert_calibrated(result.values, result.errors, truth, widest)
 
 
 def test_every_point_of_a_series_and_every_entry_of_a_table_has_its_own_bar():
@@ -196,7 +199,9 @@ def test_a_cat_state_that_loses_a_branch_all_along_the_chain_gets_no_small_bars(
     circuit.cx(range(0, 600, 2), range(1, 600, 2))  # The branches are now 0000 and 1010.
     circuit.barrier()
     truth = 1 - hopping(circuit, 9, np.full(600, 0.3))[:, ::2].sum(axis=1)
-    assert_honest(run(circuit, 16), truth)
+    assert_honest(run(circuit, 16, exact_readout=True), truth)
+    local = run(circuit, 16)
+    assert not (abs(local.values - truth) > local.errors).any()
 
 
 @pytest.mark.parametrize(("kicks", "cap"), [(5, 16), (6, 32), (7, 64)])

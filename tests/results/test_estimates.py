@@ -164,13 +164,15 @@ def test_a_tolerance_that_only_the_bars_miss_says_so():
 
 
 def test_the_estimator_gives_them_and_can_trust_them():
-    pub, its_defaults = (quench(14), LOCAL), {"cutoff": 1e-24, "precision": "double"}
+    pub, its_defaults = (quench(14), LOCAL), {"cutoff": 1e-24, "precision": "double", "exact_readout": True}
     expected = run(quench(14), 128, LOCAL, tolerance=1e-3, trust="estimate", **its_defaults)
     (trusting,) = Estimator(128, trust="estimate").run([pub], precision=1e-3).result()
     assert np.array_equal(trusting.data.stds, expected.estimated_errors)
     assert trusting.metadata["max_bond"] == expected.max_bond
     (guarded,) = Estimator(16, error_bars=True).run([pub]).result()
-    assert np.array_equal(guarded.data.error_estimates, run(quench(14), 16, LOCAL).estimated_errors)
+    assert np.array_equal(
+        guarded.data.error_estimates, run(quench(14), 16, LOCAL, exact_readout=True).estimated_errors
+    )
     assert list(Estimator(16).run([pub]).result()[0].data) == ["evs", "stds"]
 
 

@@ -41,5 +41,26 @@ def test_far_cuts_in_a_cat_state_count_though_no_gate_leads_from_them(tmp_path, 
             circuit.rx(0.006, [left, left + 1])
             circuit.rz(0.004, [left, left + 1])
             circuit.rzz(0.008, left, left + 1)
-    result = run(circuit, 32, "Z0", tolerance=6e-9, trust="estimate", cutoff=1e-6, **settings)
+    result = run(
+        circuit, 32, "Z0", tolerance=6e-9, trust="estimate", cutoff=1e-6, exact_readout=True, **settings
+    )
     assert_not_confident(result, 0, least_error=6e-9)
+    local = run(circuit, [16, 32], "Z0", cutoff=1e-6, **settings)
+    assert abs(local.values[0]) <= local.errors[0]
+
+
+def test_a_local_value_has_no_bar_for_cuts_that_no_gates_can_have_told_it_of(tmp_path):
+    cat, circuit = QuantumCircuit(60), QuantumCircuit(60)
+    cat.h(0)
+    cat.cx(range(59), range(1, 60))
+    cat.rx(0.3, range(60))
+    run(cat, 4, "Z0", save_state=tmp_path / "cat")
+    for layer in range(12):
+        for left in range(48 + layer % 2, 59, 2):
+            circuit.rx(0.6, [left, left + 1])
+            circuit.rzz(0.8, left, left + 1)
+    local, traversed = (
+        run(circuit, [4, 8], "Z0", start_state=tmp_path / "cat", exact_readout=is_exact)
+        for is_exact in (False, True)
+    )
+    assert abs(local.values[0]) <= local.errors[0] < 1e-9 and not traversed.errors[0] < 1e-3

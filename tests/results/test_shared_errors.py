@@ -65,7 +65,9 @@ def test_a_lost_branch_is_known_where_the_schmidt_vectors_mix_the_branches():
     circuit.barrier()
     circuit.h(range(16))
     circuit.cx(range(1, 16, 2), range(0, 16, 2))
-    assert_not_confident(run(circuit.compose(patch, range(16)), [2, 4], "X119"), 0, least_error=0.5)
+    assert_not_confident(
+        run(circuit.compose(patch, range(16)), [2, 4], "X119", exact_readout=True), 0, least_error=0.5
+    )
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["lost on the left", "lost on the right"])
@@ -82,7 +84,7 @@ def test_so_is_one_that_differs_from_the_other_in_no_single_qubit(is_mirrored):
     circuit.cx(range(1, 16, 2), range(0, 16, 2))
     circuit.compose(patch, range(16), inplace=True)
     circuit, name = (circuit.reverse_bits(), "Z18 X19 Z20") if is_mirrored else (circuit, "Z99 X100 Z101")
-    assert_not_confident(run(circuit, [2, 4], name), 0, least_error=0.5)
+    assert_not_confident(run(circuit, [2, 4], name, exact_readout=True), 0, least_error=0.5)
 
 
 def test_weak_gates_do_not_hide_the_loss_of_a_small_branch():
@@ -91,8 +93,10 @@ def test_weak_gates_do_not_hide_the_loss_of_a_small_branch():
     circuit.cx(range(599), range(1, 600))
     circuit.cx(range(0, 600, 2), range(1, 600, 2))
     exact = 1 - 2 * share * hopping(circuit, 150, np.full(600, 0.02))[300, ::2].sum()
-    result = run(circuit, [8, 16], "Z300")
+    result = run(circuit, [8, 16], "Z300", exact_readout=True)
     assert_not_confident(result, exact, least_error=3e-3)
+    local = run(circuit, [8, 16], "Z300")
+    assert not abs(local.values[0] - exact) > local.errors[0]
 
 
 @pytest.mark.parametrize(("cutoff", "steps"), [(1e-8, 1000), (1e-6, 200), (1e-12, 3000)])

@@ -95,12 +95,16 @@ class PauliMeans:
         terms = [term for observable in quantities.observables.values() for term in observable]
         self._term_positions = np.array([positions[string] for _, string in terms], int)
         self._term_weights = np.array([weight for weight, _ in terms], float)
-        self._term_edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
+        edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
+        self._first_terms = np.array(edges[:-1], int)
+        self._sums = [(at, slice(*ends)) for at, ends in enumerate(pairwise(edges)) if ends[1] != ends[0] + 1]
 
     def observables(self, means: Array) -> dict[str, float]:
-        terms = (self._term_weights * np.append(means, 1.0)[self._term_positions]).tolist()
-        sums = [math.fsum(terms[start:stop]) for start, stop in pairwise(self._term_edges)]
-        return dict(zip(self._quantities.observables, sums, strict=True))
+        terms = self._term_weights * np.append(means, 1.0)[self._term_positions] + 0.0
+        values = np.append(terms, 0.0)[self._first_terms].tolist()  # Most have only that one.
+        for at, own_terms in self._sums:
+            values[at] = math.fsum(terms[own_terms].tolist())
+        return dict(zip(self._quantities.observables, values, strict=True))
 
     def correlations(self, means: Array) -> dict[str, Correlations]:
         """The diagonal of a table is the real part of <P_i Q_i>, which is 1 or 0."""

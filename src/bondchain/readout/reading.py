@@ -102,6 +102,7 @@ class Reader:
             wanted[Purpose.FIDELITY] = Request(probes=request.probes), Quantities()
         if self._least_fidelity is not None:
             wanted[Purpose.UNDECIDED] = wanted[Purpose.FIDELITY]
+        self._axis_of = program.axis
         self._header = header = program.header
         self._last_layer = self._depth if last_layer is None else last_layer
         orders = {header.order_read_at(layer) for layer in (self._depth, *header.other_order_layers[:1])}
@@ -130,6 +131,13 @@ class Reader:
         may_stop = self._least_fidelity is not None and layer < self._depth
         purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
         return self.reading(purpose, layer).begin(layer, site)
+
+    def begin_all(self, layer: int, sites: Iterable[Site]) -> list[Piece]:
+        """The same for many sites, in fewer pieces."""
+        if self.resting_sites or layer == self._depth:
+            return [piece for site in sites for piece in self.begin(layer, site)]
+        views = [view_of(site, self._axis_of(site.index, site.clock)) for site in sites]
+        return [self.begin_with_views(layer, views)]
 
     def begin_with_views(self, layer: int, views: list[SiteView]) -> Piece:
         """The same for any number of sites that are not among the `resting_sites`, before the last layer."""

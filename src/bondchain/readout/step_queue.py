@@ -301,7 +301,7 @@ def read(
     """Run a whole reading in this thread. `on_step` gets each step's share of it."""
     queue = StepQueue(reader, range(reader.site_count))
     queue.add_bra(enumerate(reader.bra))
-    queue.add(piece for site in sites for piece in reader.begin(layer, site))
+    queue.add(reader.begin_all(layer, sites))
     while True:
         step = queue.take()
         done = reader.run(step, threads)

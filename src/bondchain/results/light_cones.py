@@ -96,11 +96,15 @@ class WidestCones(LightCones):
         """A cut is a projection, so it can move a string by twice its weight even if no gate leads there.
 
         The two need only be correlated: by a start state, which may span the chain, or by something that has
-        travelled to both from half way between them.
+        travelled to both from half way between them. A local reading learns of a cut only through gates,
+        however weak, and so from no more sites away than there have been layers.
         """
         by_gates = min(2 * self._reach, math.ceil(CORRELATED_PER_TRAVELLED * self.probes.travelled))
         distance = len(self.weights) if has_start_state else max(self._reach, by_gates)
-        return Nearby(self.weights, EDGE_REACH).within(distance, self.first, self.last)
+        weight = Nearby(self.weights, EDGE_REACH).within(distance, self.first, self.last)
+        if self.probes.reading == "local":
+            weight = np.minimum(weight, self._total_within(self.probes.layer, self.weights))
+        return weight
 
     def _total_in_time(self) -> Array:
         """The sum of the amplitudes that were lost early enough to arrive.
