@@ -16,7 +16,11 @@ Neither figure is a bound: see docs/accuracy.md.
 
 import math
 
+import numpy as np
+from numpy.typing import ArrayLike
+
 from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array
 
 DOUBTFUL_FIDELITY = 0.5
 # Each fair coin halves P. But as the mean magnification is 1, only one trajectory in so many can have more.
@@ -31,16 +35,14 @@ WIPED_OUT_WARNING = (
 )
 
 
-def pessimistic_log(discarded_amplitude: float, interference: float, log_fidelity: float) -> float:
-    """One bond's term in the logarithm of the pessimistic fidelity. It is never above the estimate's term."""
-    return min(log_fidelity, -discarded_amplitude * discarded_amplitude - interference)
+def pessimistic_logs(amplitudes: ArrayLike, interferences: ArrayLike, log_fidelities: ArrayLike) -> Array:
+    """Each bond's term in the logarithm of the pessimistic fidelity. None is above the estimate's term."""
+    return np.asarray(np.minimum(log_fidelities, -np.square(amplitudes) - interferences))
 
 
 def pessimistic_log_of(site: Site) -> float:
     """The term of the site's left bond."""
-    return pessimistic_log(
-        float(site.discarded_amplitude), float(site.interference), float(site.log_fidelity)
-    )
+    return float(pessimistic_logs(site.discarded_amplitude, site.interference, site.log_fidelity))
 
 
 def magnification_of(surprise: float) -> float:

@@ -98,11 +98,11 @@ class Advanced(NamedTuple):
     spent: Spent
 
 
-class RunReadingStep(ComputeTask):
-    """Gives what `Reader.run` returns."""
+class RunReadingSteps(ComputeTask):
+    """Gives a list of what `Reader.run` returns for each."""
 
     reader: Reader
-    step: Step
+    steps: list[Step]
     threads: int
 
 

@@ -103,7 +103,7 @@ class LocalReader(ShortStrings):
     def _means(self, found: Mapping[Topic, list[bytes]], axes: Array) -> tuple[Array, Array]:
         blocks = _in_order(found[Topic.QUBITS], _BLOCK_ROW)
         densities = np.zeros((2, len(axes), 2, 2), complex)
-        outputs = (each.ctypes.data for each in densities)
+        outputs = (address := densities.ctypes.data), address + densities.nbytes // 2
         raise_if_failed(kernel.follow_sectors(blocks.ctypes.data, len(blocks), len(axes), *outputs))
         plain, followed = normalised(one_qubit_paulis(densities.reshape(-1, 2, 2))).reshape(2, -1, 4)
         followed[np.isnan(plain)] = np.nan

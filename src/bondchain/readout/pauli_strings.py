@@ -100,8 +100,8 @@ class PauliMeans:
         self._sums = [(at, slice(*ends)) for at, ends in enumerate(pairwise(edges)) if ends[1] != ends[0] + 1]
 
     def observables(self, means: Array) -> dict[str, float]:
-        terms = self._term_weights * np.append(means, 1.0)[self._term_positions] + 0.0
-        values = np.append(terms, 0.0)[self._first_terms].tolist()  # Most have only that one.
+        terms = self._term_weights * np.concatenate([means, [1.0]])[self._term_positions] + 0.0
+        values = np.concatenate([terms, [0.0]])[self._first_terms].tolist()  # Most have only that one.
         for at, own_terms in self._sums:
             values[at] = math.fsum(terms[own_terms].tolist())
         return dict(zip(self._quantities.observables, values, strict=True))

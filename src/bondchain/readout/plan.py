@@ -3,6 +3,7 @@
 It follows from the request and the program alone, so every node makes the same plan for itself.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import starmap
 
@@ -11,7 +12,7 @@ import xxhash
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.fidelity import LOG_OF_NOTHING, magnification_of, pessimistic_log
+from bondchain.mps.fidelity import LOG_OF_NOTHING, magnification_of, pessimistic_logs
 from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 from bondchain.readout.bra import MatrixElements
@@ -84,7 +85,7 @@ class ReadoutPlan:
         self.read_sites = set(self.short.qubits).union(*(walk.sites for walk in self.walks))
 
     def point(self, layer: int, partial_results: list[PartialResult]) -> Point:
-        found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}
+        found: dict[Topic, list[bytes]] = defaultdict(list)
         for each in sorted(partial_results, key=lambda each: each.first):
             found[each.topic].append(each.data)
         gathered, pauli_count = self.short.gather(found), len(self._paulis.walks)
@@ -99,8 +100,7 @@ class ReadoutPlan:
         wiped_out = bool(of_sites["wipeouts"].any() or has_vanished.any())
         highest_log = LOG_OF_NOTHING if wiped_out else 0.0
         means[has_vanished], is_final = 0.0, self._is_final
-        losses = (of_sites[name].tolist() for name in ("discarded_amplitude", "interference", "log_fidelity"))
-        pessimistic_logs = np.array(list(map(pessimistic_log, *losses)))
+        losses = (of_sites[name] for name in ("discarded_amplitude", "interference", "log_fidelity"))
         magnification = magnification_of(_total(of_sites["surprise"]))
         point = Point(
             layer,
@@ -108,7 +108,7 @@ class ReadoutPlan:
             gate_index=self._program.layer_starts.item(layer),
             truncation_error=_total(of_sites["discarded"]),
             log_fidelity_estimate=min(highest_log, _total(of_sites["log_fidelity"])),
-            log_fidelity_pessimistic=min(highest_log, magnification * _total(pessimistic_logs)),
+            log_fidelity_pessimistic=min(highest_log, magnification * _total(pessimistic_logs(*losses))),
             magnification=magnification,
             wiped_out=wiped_out,
             bond_dimensions=of_bonds("left_bond").astype(int).tolist(),
@@ -125,7 +125,7 @@ class ReadoutPlan:
             spectra=gathered.spectra,
             bits=self.short.bits(found[Topic.BITS], layer),
             probed=pack(gathered.probed),
-            site_totals=pack(np.array([of_sites[name][:held_count] for name in self._probed_totals])),
+            site_totals=b"".join(pack(of_sites[name][:held_count]) for name in self._probed_totals),
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
             critical_path_s=float(of_sites["path_s"].max()) if is_final else 0.0,

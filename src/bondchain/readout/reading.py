@@ -418,7 +418,7 @@ class Reading:
         """A rough model of the step's time on a typical core. It errs on the long side."""
         if isinstance(views := step.piece.body, Views):
             of_pairs = (len(view[SCHMIDT]) // 8 * view[ENTRIES].size for view in views.lefts)
-            return 1e-5 + 4e-10 * sum(of_pairs) + 1e-9 * views.nbytes
+            return 5e-5 + 4e-10 * sum(of_pairs) + 1e-9 * views.nbytes
         if not step.sites:
             return 1e-5 * self.item_count
         tensors = [resting.site.tensor for resting in step.sites] + [each.tensor for each in step.bra]

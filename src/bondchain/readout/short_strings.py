@@ -227,7 +227,7 @@ def site_digest(site: Site) -> bytes:
 def one_qubit_paulis(densities: Array) -> Array:
     """The traces with I, X, Y and Z of density matrices. Only their upper triangles are read."""
     up, down, flip = densities[:, 0, 0].real, densities[:, 1, 1].real, densities[:, 0, 1]
-    paulis = np.stack([up + down, 2 * flip.real, -2 * flip.imag, up - down], axis=1)
+    paulis = np.array([up + down, 2 * flip.real, -2 * flip.imag, up - down]).T
     return np.asarray(paulis + 0.0)  # A change of basis would drop the sign of a zero, so none may have one.
 
 
@@ -298,7 +298,7 @@ def paulis_of_parts(means: Array) -> Array:
 def normalised(rows: Array) -> Array:
     """Each row divided by its first entry, which is <psi|psi>. NaN where the state has vanished."""
     norms = np.where(rows[:, :1] > environment.LEAST_WEIGHT, rows[:, :1], np.nan)
-    return np.asarray(np.clip(rows / norms, -1, 1))
+    return np.asarray(np.minimum(np.maximum(rows / norms, -1.0), 1.0))  # `clip` has three times the overhead.
 
 
 def _reweightings(sites: Sequence[Resting], weights: Array) -> Array:

@@ -167,8 +167,10 @@ class Views(_Body):
 
     @property
     def nbytes(self) -> int:
-        views = self.new + self.alone + self.lefts + self.rights
-        return sum({id(view[ENTRIES]): view[ENTRIES].nbytes for view in views}.values())
+        if not (self.lefts or self.rights):
+            return sum([view[ENTRIES].nbytes for view in self.new + self.alone])
+        views = self.new + self.alone + self.lefts + self.rights  # One may be there three times.
+        return sum({view[INDEX]: view[ENTRIES].nbytes for view in views}.values())
 
 
 class WalkState(_Body):

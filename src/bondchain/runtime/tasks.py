@@ -100,8 +100,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             gate_round.accept(part, answer)
         case tasks.Proceed(gate_round, threads):
             return _proceed(gate_round, threads)
-        case tasks.RunReadingStep(reader, step, threads):
-            return reader.run(step, threads)
+        case tasks.RunReadingSteps(reader, steps, threads):
+            return [reader.run(step, threads) for step in steps]
         case tasks.RunMember(opened):
             return opened.take_turn(task)
         case tasks.RunControl():

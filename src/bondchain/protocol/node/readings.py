@@ -23,8 +23,9 @@ from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
-from bondchain.protocol.tasks import RunReadingStep
+from bondchain.protocol.tasks import RunReadingSteps
 from bondchain.readout.memory import is_large
+from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
 from bondchain.readout.steps import BraSite, Extent, Piece, Purpose, Step, StepDone
@@ -32,6 +33,7 @@ from bondchain.readout.steps import BraSite, Extent, Piece, Purpose, Step, StepD
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads. A local reading always goes first.
 READINGS_SHARE = 0.25
+LEAST_LOCAL_TASK_S = 0.004  # The tiny steps of a local series share a task until they are worth this much.
 LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
 TWO_STATES_MEMORY_SHARE = 0.5  # If a reading and a second state would take more, the gates wait for it.
 TWO_STATES_BYTES = 3 * 2**30  # So they do beyond this, where the wait is short beside the reading itself.
@@ -134,32 +136,41 @@ class Readings:
         self.queue.add_bra(sites)
         self._send_off()
 
-    def next_task(self) -> RunReadingStep:
-        """In a suspect layer, a step takes a single site, so that another failure names it."""
-        run, layer = self._attempt.run, self.queue.next_layer
-        is_memory_short = (
-            sum(self._large_bytes.values()) > SHORT_OF_MEMORY_SHARE * self._attempt.node.memory_bytes
-        )
-        step = self.queue.take(layer in self._suspect_layers, is_memory_short)
+    def next_task(self) -> RunReadingSteps:
+        """In a suspect layer, a task is one step on a single site, so that another failure names it."""
+        node, queue, run = self._attempt.node, self.queue, self._attempt.run
+        is_memory_short = sum(self._large_bytes.values()) > SHORT_OF_MEMORY_SHARE * node.memory_bytes
+        is_suspect = queue.next_layer in self._suspect_layers
+        task = RunReadingSteps(self._reader, [], node.threads, run=run)
+        while True:
+            task.steps.append(step := queue.take(is_suspect, is_memory_short))
+            reading = self._reader.reading(step.piece.purpose, step.piece.layer)
+            task.memory_bytes += reading.workspace_bytes(step)
+            task.cost_s += reading.cost_s(step)
+            wants_more = self.are_local and task.cost_s < LEAST_LOCAL_TASK_S and not is_suspect
+            if not (wants_more and queue.ready_count and queue.next_layer not in self._suspect_layers):
+                break
         self._send_off()
         self._running_tasks += 1
-        reading = self._reader.reading(step.piece.purpose, step.piece.layer)
-        ends = step.site_indices
-        task = RunReadingStep(self._reader, step, self._attempt.node.threads, run=run)
-        task.place = ProgramPlace(run, "reading", min(ends), max(ends), layer, layer)
-        task.memory_bytes, task.cost_s = reading.workspace_bytes(step), reading.cost_s(step)
+        sites = [index for step in task.steps for index in step.site_indices]
+        layers = [step.piece.layer for step in task.steps]
+        task.place = ProgramPlace(run, "reading", min(sites), max(sites), min(layers), max(layers))
         return task
 
-    def finish(self, step: Step, done: StepDone) -> None:
+    def finish(self, steps: list[Step], results: list[StepDone]) -> list[Point]:
+        """Returns the points that these steps have made."""
         self._running_tasks -= 1
-        self.queue.finish(step, done)
+        for step, done in zip(steps, results, strict=True):
+            self.queue.finish(step, done)
+            if step.piece.purpose == Purpose.FINAL:
+                self.done_share += self._reader.reading(Purpose.FINAL, step.piece.layer).progress(step, done)
         self._send_off()
-        if step.piece.purpose == Purpose.FINAL:
-            self.done_share += self._reader.reading(Purpose.FINAL, step.piece.layer).progress(step, done)
+        return [done.point for done in results if done.point]
 
-    def take_back(self, step: Step) -> None:
+    def take_back(self, steps: list[Step]) -> None:
         self._running_tasks -= 1
-        self.queue.put_back(step)
+        for step in steps:
+            self.queue.put_back(step)
         self._send_off()
 
     def _send_off(self) -> None:

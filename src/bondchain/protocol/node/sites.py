@@ -155,11 +155,10 @@ class NodeSites:
                 if result.spent.gate_count:  # A task that found nothing to do must not pass for progress.
                     self.finished_tasks += 1
                 self._place_all(self.gates.finish(task, result))
-            case tasks.RunReadingStep(step=step):
+            case tasks.RunReadingSteps(steps=steps):
                 self.finished_tasks += 1
-                self.readings.finish(step, result)
-                if result.point:
-                    self.points.add(result.point)
+                for point in self.readings.finish(steps, result):
+                    self.points.add(point)
             case tasks.WriteShard():
                 self.saver.finish(task, result)
             case tasks.WritePoints():
@@ -174,8 +173,8 @@ class NodeSites:
         match task:
             case tasks.RunGate():
                 self._place_all(self.gates.take_back(task))
-            case tasks.RunReadingStep(step=step):
-                self.readings.take_back(step)
+            case tasks.RunReadingSteps(steps=steps):
+                self.readings.take_back(steps)
 
     def adopt_plan(self) -> None:
         """Place all sites again. One whose gate is under way is placed when that is done."""

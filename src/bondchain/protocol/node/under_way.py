@@ -17,7 +17,7 @@ from bondchain.protocol.tasks import (
     LoadSites,
     PartTask,
     RunGate,
-    RunReadingStep,
+    RunReadingSteps,
     Task,
     WriteShard,
     WriteWork,
@@ -110,7 +110,7 @@ def _describe(task: Task, elapsed_s: float) -> LongTask | None:
     match task:
         case RunGate() if place and task.is_watched:
             return LongTask("gate", place.first_site, place.first_layer, elapsed_s, task.watch.fraction)
-        case RunReadingStep() if place and task.is_watched:
+        case RunReadingSteps() if place and task.is_watched:
             done = count / (count + task.cost_s * TERMS_PER_S / 4)  # Its cost is only roughly known.
             return LongTask("reading", place.first_site, place.first_layer, elapsed_s, done)
         case LoadSites() if count:
