@@ -151,7 +151,9 @@ Release 0.3 added these:
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
+| [formatted-disks.md](saving/formatted-disks.md) | A disk is formatted once, and after every start the tokens wait for such disks |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [trash.md](saving/trash.md) | A deletion only moves files aside, and any store that has the job takes them back |
 | [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
 | [progress-notes.md](saving/progress-notes.md) | Each machine notes the store's last commit, so that a deletion can tell a crash from a restore |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
@@ -185,6 +187,8 @@ Release 0.3 added these:
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
+| [quicker-ci.md](testing/quicker-ci.md) | Stages side by side, cores that tests claim, the longest tests first, and kept object files |
+| [same-stories-on-any-processor.md](testing/same-stories-on-any-processor.md) | How the last bits of numbers reached the simulator's schedules, and why they no longer do |
 | [races-in-the-tests-of-the-service.md](testing/races-in-the-tests-of-the-service.md) | A search for them in the tests of the service and the runtime, with delays at chosen places |
 | [races-in-scenes-and-commands.md](testing/races-in-scenes-and-commands.md) | A second such search, in the tests of scenes, commands and the client |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |

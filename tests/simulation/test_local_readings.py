@@ -7,10 +7,10 @@ import pytest
 from bondchain.protocol.node.readings import Readings
 from bondchain.readout.reading import Reading
 from bondchain.readout.steps import Views
-from tests.simulation.harness.simulation import STRETCHES_FROM, simulate
+from tests.simulation.harness.simulation import READINGS_FROM, simulate
 
 
-@pytest.mark.parametrize("first_seed", range(STRETCHES_FROM, STRETCHES_FROM + 60, 15))
+@pytest.mark.parametrize("first_seed", range(READINGS_FROM, READINGS_FROM + 60, 15))
 def test_faults_change_only_the_speed_of_a_local_reading(monkeypatch, first_seed):
     move, add, add_views, seen = Reading.move, Readings.add, Readings.add_views, Counter()
 

@@ -78,7 +78,7 @@ FIXED = {
 }
 
 # With these, strings of any length are read locally, in many steps, and spectra by blocks. Some decide bits.
-SHORT_STRETCHES = {
+SMALL_READINGS = {
     "LOCAL_SPAN": float("inf"),
     "MOST_PAIR_ENTRIES": 64,
     "MOST_ALONE_ENTRIES": 256,

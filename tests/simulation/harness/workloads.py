@@ -28,6 +28,7 @@ from bondchain.results.policies import policy_for
 from bondchain.results.result import Result, Timing
 from tests.mps.dynamic.chains import random_chain
 from tests.mps.symmetries import KINDS, symmetric_matrix
+from tests.simulation.harness.names import uncompressed_programs
 from tests.simulation.harness.world import require
 
 
@@ -180,7 +181,7 @@ class ShotsWorkload(ListWorkload):
 
     def __init__(self, chains, request, group_size, is_large, start=None):
         self.truncation, file, self.start_shards = Truncation(3), io.BytesIO(), []
-        circuits = [ListedCircuit("", request, None, chain.to_bytes()) for chain in chains]
+        circuits = [ListedCircuit("", request, None, _dynamic_program(chain)) for chain in chains]
         with (
             patch("bondchain.results.members._group_size", lambda *_: 1 if is_large else group_size),
             patch("bondchain.results.members.LARGE_SHOT_FROM_S", 0.0 if is_large else 300.0),
@@ -279,7 +280,7 @@ def draw_symmetric_workload(number, with_more=lambda request, qubit_count: reque
 
 
 @cache
-def draw_workload_for_stretches(number):
+def draw_workload_for_readings(number):
     """Either kind, with strings, pairs and a density matrix to read. A third of them are traversed."""
     random = Random(f"readings {number}")
 
@@ -311,7 +312,7 @@ def draw_dynamic_workload(number):
         start_bits="".join(random.choices("01", k=qubit_count)),
     )
     places = [gate[:2] for gate in chain.gates]
-    return Workload(qubit_count, places, request, random.choice([2, 4, 8]), data=chain.to_bytes())
+    return Workload(qubit_count, places, request, random.choice([2, 4, 8]), data=_dynamic_program(chain))
 
 
 @cache
@@ -391,8 +392,8 @@ def _lesser(ladder, random):
 
 
 @cache
-def draw_workload_for_small_limits(number, in_stretches):
-    """Of any kind, with a reference of its own: the limits decide bits, and so does `in_stretches`."""
+def draw_workload_for_small_limits(number, has_small_readings):
+    """Of any kind, with a reference of its own: the limits decide bits, and so does `has_small_readings`."""
     if number % 64 == 63:
         return draw_single_precision_workload.__wrapped__(number)
     kinds = draw_workload, draw_symmetric_workload, draw_ladder_workload, _draw_much_to_read
@@ -419,6 +420,12 @@ def _draw_much_to_read(number):
     return Workload(qubit_count, places, request, random.choice([2, 4]), number)
 
 
+@uncompressed_programs()
+def _dynamic_program(chain):
+    return chain.to_bytes()
+
+
+@uncompressed_programs()
 def _program(qubit_count, places, seed, symmetry):
     rng, numbers = np.random.default_rng(seed), np.arange(len(places)) % 7
     matrices = np.linalg.qr(rng.normal(size=(7, 4, 4, 2)) @ [1, 1j]).Q

@@ -12,23 +12,25 @@ from itertools import chain, islice, zip_longest
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import accepted_mark, fresh_mark_to_write, marks_to_write, note_id
+from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write, proof_of_folder
 from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import Transfer
+from bondchain.protocol.files import Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
 from bondchain.protocol.messages import Assignment, FileOrders, Identity, Lending, Orders
+from bondchain.protocol.names import job_of
 from bondchain.protocol.run.participants import ShardsToLoad, reports_on, starting_shards
 
 HEARTBEAT_S = 0.4
 SHORTEST_REPORT_S, LONGEST_REPORT_S = 0.08, 0.5  # Between those of a busy node. News is reported at once.
 REPORTS_PER_S = 400  # From all nodes. So many take about a tenth of the leader's core.
 TRANSFERS_PER_ORDER = 64
+JOBS_FROM_TRASH_PER_ORDER = 1000
 SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
 
 _decode_assignment = msgspec.msgpack.Decoder(Assignment).decode
@@ -116,12 +118,8 @@ class Dispatcher:
                 continue
             self._sent[name] = now_s, content
             if file_orders:  # These can wait for a heartbeat, as they are only for the machine's notes.
-                mark = accepted_mark(identity.machine, self._ledger.cluster)
-                note = note_id(identity.machine, self._ledger)
                 store_id, progress = self._ledger.store_id, self._notes.to_write(identity.machine)
-                file_orders = replace(
-                    file_orders, note_id=note, expected_mark=mark, store_id=store_id, progress=progress
-                )
+                file_orders = replace(file_orders, store_id=store_id, progress=progress)
             orders = Orders(
                 sequence_number,
                 name,
@@ -163,8 +161,14 @@ class Dispatcher:
             fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
+            marks_beside=proof_of_folder(machine) if marks else "",
             called_off=machine.called_off,
+            to_trash=() if machine.guest else tuple(filter(self._is_deleted_run, to_delete)),
+            from_trash=tuple(sorted(machine.to_take_back)[:JOBS_FROM_TRASH_PER_ORDER]),
         )
+
+    def _is_deleted_run(self, path: str) -> bool:
+        return path == run_of(path) and job_of(path) in self._ledger.gone
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):

@@ -109,7 +109,7 @@ class Term:
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
-        self.drains = Drains(roster, self.ledger, self.name, self.tidier.deletions.notes)
+        self.drains = Drains(roster, self.ledger, self.name)
         self.departures = Departures(roster, self.ledger)
         self._safekeeping = Safekeeping(roster, self.ledger, self.tidier)
         for job in self.ledger.job_ids():
@@ -156,7 +156,7 @@ class Term:
                 self.tidier.look_at(name)
         with self._containment.tolerate("the sweep of leftovers"):
             self.tidier.settle_deletions()
-            if ask := self.tidier.sweep():
+            if ask := self.tidier.sweep(self.controllers):
                 self.asks.append(ask)
 
     def committed(self) -> None:
@@ -227,12 +227,8 @@ class Term:
         self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
         changes = self._obey() if self._roster.store_room.stops_runs else first() or second()
-        if (
-            not changes
-            and self.tidier.deletions.notes.other_disks_through
-            and not self._roster.store_room.stops_runs
-        ):
-            changes = self._disks.note_new_folders()  # At once, as a blank one may be a mount point.
+        if not (changes or self._roster.store_room.stops_runs):
+            changes = self._disks.note_new_folders(only_if_urgent=True)
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.machines.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
@@ -403,6 +399,7 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
+            self.tidier.thinning.thin_out(draft)
             self._adoptions.look_at(draft)
             if self._adoptions.holds_up(draft.run):
                 return
