@@ -143,6 +143,7 @@ def test_a_folder_that_has_saved_nothing_is_computed_as_a_new_one(release, tmp_p
     expected = folder.reference()
     assert (new["state_digest"], new["arithmetic"]) == (expected["state_digest"], expected["arithmetic"])
     assert not new["arithmetic_changes"]
+    assert (new["reading"], new["observables"]) == ("local", expected["observables"])
 
 
 @pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("plain", "series", "routed")))
@@ -154,6 +155,7 @@ def test_a_half_done_run_goes_on_when_asked_with_the_bits_of_the_reference(relea
 
     new, expected = folder.finish(), folder.reference("--from-checkpoint", "checkpoint")
     assert (new["state_digest"], new["observables"]) == (expected["state_digest"], expected["observables"])
+    assert new["reading"] == "traversed"
     folder.assert_names_the_change(new)
     change = {"gate_index": checkpoint.gate_index, "before": old, "after": own_arithmetic()}
     assert new["arithmetic_changes"] == [change] * (old != own_arithmetic())

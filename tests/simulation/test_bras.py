@@ -8,7 +8,7 @@ from bondchain.readout.step_queue import StepQueue
 from tests.simulation.harness import simulation
 from tests.simulation.harness.simulation import SMALL_LIMITS_FROM, WITH_BRAS, simulate
 
-FAMILIES = "SYMMETRIC", "STRETCHES", "SMALL_LIMITS", "DEATHS", "WRONG_VERDICTS", "LEAVERS"
+FAMILIES = "SYMMETRIC", "READINGS", "SMALL_LIMITS", "DEATHS", "WRONG_VERDICTS", "LEAVERS"
 
 
 @pytest.mark.parametrize("family", FAMILIES)
@@ -36,5 +36,5 @@ def test_seeds_with_and_without_small_limits_share_no_program(monkeypatch):
 
     monkeypatch.setattr(simulation, "draw_workload_with_bra", always_the_same)
     simulate(WITH_BRAS)
-    simulate(WITH_BRAS + SMALL_LIMITS_FROM + 930_008)  # Like the first, it has no short stretches.
+    simulate(WITH_BRAS + SMALL_LIMITS_FROM + 930_008)  # Like the first, it has no small readings.
     assert drawn[0] is not drawn[-1]

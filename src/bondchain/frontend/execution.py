@@ -620,7 +620,10 @@ class Execution:
             )
         if job.save_state and until is not None:
             raise BadInput("only the final state can be saved here.", "leave out --until or --save-state.")
-        request = replace(job.request, start_digest=own_request.start_digest)
+        is_traversed = (
+            job.request.exact_readout or own_request.exact_readout or not checkpoint.may_read_locally
+        )
+        request = replace(job.request, start_digest=own_request.start_digest, exact_readout=is_traversed)
         request = request if is_seed_given else replace(request, seed=own_request.seed)
         request = request if job.names_a_shot else replace(request, trajectory=own_request.trajectory)
         draws = own_request.seed, own_request.trajectory

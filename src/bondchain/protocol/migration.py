@@ -26,16 +26,20 @@ from bondchain.protocol.ledger import (
     Job,
     Ledger,
     Run,
+    Saved,
     history_prefix,
     job_key,
     note_key,
     run_key,
     saved_key,
 )
+from bondchain.protocol.ledger.committed import id_in
+from bondchain.protocol.names import job_of
+from bondchain.protocol.run.arithmetic import has_work
 from bondchain.readout.point import Point
 from bondchain.results.ladder import Ladder
 
-VERSION = 2  # Releases 0.1 and 0.2 stored none, which counts as 0.
+VERSION = 3  # Releases 0.1 and 0.2 stored none, which counts as 0.
 PORTION_BYTES, PORTION_KEYS = 2**20, 1000  # Of one commit. Both are far below etcd's limits.
 MOST_START_FILES = 1000  # Of a job that is not confirmed yet. The leader looks at each in every tick.
 _OLD_DELETIONS_PREFIX = "ledger/deleted/"  # Bits that nothing reads any more.
@@ -87,7 +91,9 @@ def changes_for(keys: Keys, read: Read) -> Changes:
         changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys)
         changes |= _skipped_numbers({**keys, **changes})
         changes |= {key: None for key in keys if key.startswith(_OLD_DELETIONS_PREFIX)}
-    changes |= _flagged_ladders({**keys, **changes})
+    if version < 2:
+        changes |= _flagged_ladders({**keys, **changes})
+    changes |= _jobs_to_read_locally({**keys, **changes})
     changes[Ledger.VERSION_KEY] = b"%d" % VERSION
     return {key: value for key, value in changes.items() if value != keys.get(key)}
 
@@ -264,6 +270,32 @@ def _flagged_ladders(keys: Keys) -> Changes:
         if job != before:
             changes[key] = msgpack.encode(job)
     return changes
+
+
+# Up to version 2, every job was traversed. One that has nothing of that time goes on as a new one would.
+
+
+def _jobs_to_read_locally(keys: Keys) -> Changes:
+    """A start state may have had warm gates, or may end a series that was traversed."""
+    changes: Changes = {}
+    for key, raw in keys.items():
+        if raw is None or not key.startswith(run_key("")) or job_of(name := id_in(key)) != name:
+            continue
+        of_members = keys.get(job_key(name))
+        job = msgpack.decode(of_members, type=Job) if of_members else msgpack.decode(raw, type=Run)
+        runs = {name, *(job.runs.values() if isinstance(job, Job) else ())}
+        if job.phase == "done" or job.spec.inputs.start or any(_may_have_work(keys, run) for run in runs):
+            continue
+        for own_key in job_key(name), *map(run_key, runs):
+            if entry := keys.get(own_key):
+                (fields := msgpack.decode(entry))["spec"]["inputs"]["may_read_locally"] = True
+                changes[own_key] = msgpack.encode(fields)
+    return changes
+
+
+def _may_have_work(keys: Keys, run: str) -> bool:
+    head = keys.get(saved_key(run))
+    return not head or saved_key(run, 1) in keys or has_work(msgpack.decode(head, type=Saved))
 
 
 # A ladder that was done, and has since been extended or has lost a file, had no note of its finished form.

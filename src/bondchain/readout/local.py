@@ -61,6 +61,7 @@ class LocalReader(ShortStrings):
         super().__init__(header, request, quantities, takes_digests)
         self.item_count = header.site_count + len(self.pairs)
         self._qubit_sites, self._pair_sites = np.array([*self.qubits], int), np.array([*self.pairs], int)
+        self._all_sites = list(range(header.site_count))
         self._probed_sites = np.array(self._probed_bonds, int)
 
     def visits(self, index: int) -> int:
@@ -74,12 +75,13 @@ class LocalReader(ShortStrings):
             threads, kernel.read_views, given, len(alone), *wanted, threads, granted_bytes()
         )
         raise_if_failed(failure)
-        topics, counts = (Topic.SUMMARIES, Topic.QUBITS, Topic.PAIRS), (len(alone), 0, len(views.lefts))
-        found = [
-            PartialResult(topic, 0, count, data)
-            for topic, count, data in zip(topics, counts, rows, strict=True)
-            if data
-        ]
+        of_sites, of_blocks, of_pairs = rows
+        found = []
+        if alone:
+            found.append(PartialResult(Topic.SUMMARIES, alone[0][INDEX], len(alone), of_sites))
+            found.append(PartialResult(Topic.QUBITS, alone[0][INDEX], 0, of_blocks))
+        if views.lefts:
+            found.append(PartialResult(Topic.PAIRS, views.lefts[0][INDEX], len(views.lefts), of_pairs))
         for view in alone if self._takes_digests else ():
             found.append(PartialResult(Topic.DIGESTS, view[INDEX], 0, site_digest(site_of(view))))
         for view in alone if self._spectrum_bonds else ():
@@ -90,6 +92,7 @@ class LocalReader(ShortStrings):
 
     def gather(self, found: Mapping[Topic, list[bytes]]) -> OfSites:
         sites = _in_order(found[Topic.SUMMARIES], _SITE_ROW)
+        assert sites["index"].tolist() == self._all_sites, "a site was read twice"
         spectra = map(msgpack.decode, found[Topic.SCHMIDT_VALUES])
         means, probed = self._means(found, sites["axis"]) if self.qubits else (np.empty(0), np.empty(0))
         return OfSites(
@@ -109,7 +112,9 @@ class LocalReader(ShortStrings):
         followed[np.isnan(plain)] = np.nan
         pairs, shifts = np.empty((0, 4, 4)), np.empty(0)
         if self.pairs:
-            pairs = _pair_paulis(_in_order(found[Topic.PAIRS], _PAIR_ROW)["density"])
+            rows = _in_order(found[Topic.PAIRS], _PAIR_ROW)
+            assert np.array_equal(rows["index"], self._pair_sites), "a pair was read twice"
+            pairs = _pair_paulis(rows["density"])
         if self._probed_bonds:
             _, x, y, z = (followed - plain).T
             by_site = np.sqrt(x * x + y * y + z * z) / 2  # As a weight, which moves a Pauli by twice itself.

@@ -40,6 +40,7 @@ class Checkpoint(Struct, frozen=True):
     program: str
     request: str
     shards: tuple[str, ...]
+    may_read_locally: bool = False  # As in the run's `Inputs`.
 
 
 def save_checkpoint(folder: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[bytes]]) -> None:

@@ -17,7 +17,7 @@ from bondchain.mps.basis import in_users_basis
 from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site, has_had_warm_gates, zero_site
+from bondchain.mps.site import Site, zero_site
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
@@ -73,10 +73,7 @@ def run_reference(
     program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     sorted_copy = SortedCopy(program, request, truncation)
     last_layer = None if until is None else _layer_of(program, until)
-    own_request = sorted_copy.own_request
-    if any(map(has_had_warm_gates, start or ())):  # As a checkpoint may have.
-        own_request = replace(own_request, exact_readout=True)
-    reader, points = Reader(program, own_request, last_layer=last_layer, bra=bra), list[Point]()
+    reader, points = Reader(program, sorted_copy.own_request, last_layer=last_layer, bra=bra), list[Point]()
     stops = _stops(program, reader, start_layer, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))

@@ -21,6 +21,13 @@ def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
         raise Refused(f"run {name} has no checkpoint of its bond cap {job.decision.main} yet")
     manifest, (program, request) = ledger.saved[run.id].manifests[0], job.program_and_request
     shards = tuple(shard.file for shard in manifest.shards)
+    inputs = run.spec.inputs
     return Checkpoint(
-        manifest.layer, manifest.gate_index, run.spec.inputs.truncation, program, request, shards
+        manifest.layer,
+        manifest.gate_index,
+        inputs.truncation,
+        program,
+        request,
+        shards,
+        bool(inputs.may_read_locally),
     )

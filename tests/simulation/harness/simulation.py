@@ -60,7 +60,7 @@ WORKLOAD_COUNT = 256  # Few enough that each process soon has every reference.
 
 # A seed's number says what kind of runs it has. From each of these on:
 SYMMETRIC_FROM = 10**6  # their sites are in blocks;
-READINGS_FROM = 10**8  # they are read in many stretches;
+READINGS_FROM = 10**8  # they read many kinds of value, in many steps;
 DYNAMIC_FROM = 10**10  # they are trajectories, with measurements, feed-forward and noise;
 SINGLE_PRECISION_FROM = 10**12  # their bonds are wide enough for single precision;
 LADDERS_FROM = 10**15  # they have a tolerance or several caps;
