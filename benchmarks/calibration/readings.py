@@ -14,6 +14,7 @@ import sys
 import warnings
 import zlib
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -47,7 +48,7 @@ class Figures(NamedTuple):
     worst_in_bars: float
 
 
-def measure(name: str) -> Figures:
+def measure(name: str, threshold: float) -> Figures:
     warnings.simplefilter("ignore")
     family = FAMILIES[name]
     n = min(family.qubits, MOST_QUBITS[family.oracle]) if family.qubits != HEAVY_HEX_QUBITS else family.qubits
@@ -63,7 +64,9 @@ def measure(name: str) -> Figures:
 
     texts = tuple(text for text in request.observables if span(text) <= LOCAL_SPAN)
     request = replace(request, observables=texts, correlations=())
-    local, traversed = ladders_of(name, family, steps, [request, replace(request, exact_readout=True)])
+    local, traversed = ladders_of(
+        name, family, steps, [request, replace(request, exact_readout=True)], threshold=threshold
+    )
     names = [each.split() for each in local.exact_observables]
     columns = [
         [at for at, (first, *rest) in enumerate(names) if first == kind and length in (None, len(rest))]
@@ -94,6 +97,7 @@ def measure(name: str) -> Figures:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("families", nargs="*", default=list(FAMILIES))
+    parser.add_argument("--threshold", type=float, default=0.0)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options, found = parser.parse_args(), []
     print("| Family |", " | ".join(KINDS), "| Estimates cover | Worst error, in bars |\n" + "|---" * 8 + "|")
@@ -107,7 +111,11 @@ def main() -> None:
         return coverage
 
     with ProcessPoolExecutor(options.jobs) as pool:
-        for name, figures in zip(options.families, pool.map(measure, options.families), strict=True):
+        for name, figures in zip(
+            options.families,
+            pool.map(partial(measure, threshold=options.threshold), options.families),
+            strict=True,
+        ):
             found.append(figures)
             show(
                 name.replace("_", " ") + ", with a count" * figures.conserves_count, figures.ratios, [figures]

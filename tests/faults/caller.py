@@ -51,6 +51,8 @@ class Caller:
             },
             "tuning": tuning,
         }
+        if job.threshold:
+            submission["truncation"]["threshold"] = job.threshold
         if keep_state:
             submission["keep_state"] = True
         if job.tolerance:

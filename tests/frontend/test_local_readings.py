@@ -145,7 +145,9 @@ def test_with_nothing_truncated_local_values_are_those_of_the_state_vector(seed)
 @pytest.mark.parametrize("seed", range(48, 72))
 def test_truncated_values_keep_within_their_bars_and_add_up_to_a_conserved_count(seed):
     rng, symmetry, features = drawn_case(seed)
-    steps, results = results_of(rng, symmetry, features | {"ladder"}, (6, 12))
+    steps, results = results_of(
+        rng, symmetry, features | {"ladder"}, (6, 12), threshold=1e-2 * (seed % 3 == 0)
+    )
     for result, angle in results:
         state = Statevector(joined(steps, angle))
         errors = abs(result.values - [exact_mean(state, string) for string in result.observables])

@@ -38,7 +38,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     last_block_layer: float = 0.0  # One more than the layer of the last of them.
     single_precision_gates: float = 0.0
     single_precision_misses: float = 0.0  # Vain tries. The kernel tries less often after them.
-    blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
+    blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see precision.py.
     # Gates up to release 0.3 could be *warm*: they started from the old basis, which left `schmidt` rough.
     warm_gates: float = 0.0  # How many were. No gate adds to this any more.
     warm_caution: float = 0.0  # Unused. Stored shards have it.
@@ -53,6 +53,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     undone: float = 0.0  # Sum of each share on the left bond over its gate's angle: see error_bars.py.
     mixed_precision_gates: float = 0.0  # No gate adds to these two. Stored shards have them.
     mixed_precision_misses: float = 0.0
+    bond_gates: float = 0.0  # How many gates the left bond has had in this run. A threshold goes by that.
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
     counts: tuple[int, ...] = ()  # What one step of a sweep of fans hands to the next: see fans.py.
 
