@@ -1277,3 +1277,8 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |
 | `test_deleting_frees_the_disks_while_the_store_is_full` | Its researcher submits the same job, and does not await the result | The test deletes the job behind that researcher's back, who called it lost if a poll fell before the files had gone. Other draws showed it. The assertions and the observer are the same | Not yet checked |
 | `Job` in `tests/faults/jobs.py`, and `caller.py` | A job may have a threshold. Only the new scene in `test_threshold.py` gives one, and all other jobs are submitted as before | [Thresholds](../gate/threshold.md) are new | Not yet checked |
+| `test_stretches.py`, now `test_local_readings.py`, and the simulator's seeds from 10⁸ | Their workloads also read strings, pairs and density matrices, often at every layer, and a third are traversed. The test demands values that the loop has kept, pairs across a cut, local walks and traversals. `SHORT_STRETCHES` is `SMALL_READINGS`, with limits for steps of views and for shared files | [There are no stretches any more](../readout/local-reading.md) | Meant as strict: the seeds, faults and checks are the same. Not yet read by a second model |
+| The campaign's routes, its load, `test_load.py` and one case of `test_check.py` | "Read in stretches" became "read locally" and "traversed". One researcher's three jobs have `exact_readout`, and so are traversed as they were. The false result has another `reading`, not another mismatch | The same | Meant as strict: two routes must be seen where one was. Not yet read by a second model |
+| The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | Meant as strict: each saved point is still compared with the reference's. Not yet read by a second model |
+| `test_a_node_that_cannot_load_does_not_hold_up_the_last_checkpoint` | It runs at ten depths, not one. Each run must finish. It must restart once wherever the node joins before the last checkpoint is named, and at least one must | With fewer tasks in a reading, the node joined too late at depth 10 to be in the way. The test had never checked that | Meant as strict. Not yet read by a second model |
+| `test_packets.py` | It also lies about the packets of a local series | They are new | Stricter. It found that the loop trusted a guest's count of readings. Not yet read by a second model |

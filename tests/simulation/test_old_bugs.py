@@ -86,14 +86,21 @@ def test_the_files_on_a_dead_disk_are_copied_again(ailment):
 
 
 def test_a_node_that_cannot_load_does_not_hold_up_the_last_checkpoint():
-    with scene(disk_s=0.3) as cluster:
-        cluster.submit(depth=10, keep_state=True)
-        cluster.until(lambda: cluster.files(".point"))
-        machine = cluster.add_machine()
-        machine.volume.lasting = "full"
-        cluster.crippled.add(machine)
-        cluster.finish()
-        assert cluster.run.attempt == 2
+    """It is in the way only if it joins before that checkpoint is named, which depends on the depth."""
+    in_the_way_count = 0
+    for depth in range(10, 20):
+        with scene(disk_s=0.3) as cluster:
+            cluster.submit(depth=depth, keep_state=True)
+            cluster.until(lambda: cluster.files(".point"))
+            pending = cluster.run.plan.pending_checkpoint
+            is_in_the_way = pending is not None and pending.layer < depth
+            machine = cluster.add_machine()
+            machine.volume.lasting = "full"
+            cluster.crippled.add(machine)
+            cluster.finish()
+            assert cluster.run.attempt == 2 or not is_in_the_way
+            in_the_way_count += is_in_the_way
+    assert in_the_way_count
 
 
 def test_a_stall_is_noticed_while_nodes_come_and_go():
