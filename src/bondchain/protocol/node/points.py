@@ -25,7 +25,7 @@ RETRY_WRITE_S = 1.0
 REWRITE_S, REWRITE_BYTES_PER_S = 5.0, 1e6  # Together, far longer than it takes to copy and commit a point.
 
 
-class _HeldFile(Struct):
+class _WaitingPoints(Struct):
     points: tuple[Point, ...]
     write_at_s: float = math.inf  # Infinite while a write is under way.
     saved_as: tuple[SavedPoint, ...] = ()  # Empty until it is on the disk.
@@ -44,7 +44,7 @@ class Points:
         self._may_share_files = len(reading_layers) > LONG_SERIES_POINTS and bool(self._lineage)
         self._gathered: list[Point] = []
         self._next_write_s = -math.inf
-        self._held: dict[int, _HeldFile] = {}  # By the layer of its last point.
+        self._held: dict[int, _WaitingPoints] = {}  # By the layer of its last point.
 
     @property
     def is_empty(self) -> bool:
@@ -88,7 +88,7 @@ class Points:
 
     def _write_gathered(self) -> None:
         for points in self._in_files(sorted(self._gathered, key=lambda point: point.layer)):
-            self._held[points[-1].layer] = held = _HeldFile(points)
+            self._held[points[-1].layer] = held = _WaitingPoints(points)
             self._write(held)
         self._gathered, self._next_write_s = [], self._node.clock.now_s + BETWEEN_WRITES_S
 
@@ -99,7 +99,7 @@ class Points:
         for _, run in groupby(others, lambda each: bisect_left(self._layers, each[1].layer) - each[0]):
             yield tuple(point for _, point in run)
 
-    def _write(self, held: _HeldFile) -> None:
+    def _write(self, held: _WaitingPoints) -> None:
         held.write_at_s = math.inf
         write = WritePoints(
             held.points, self._attempt_number, self._tag, run=self._run, lineage=self._lineage
