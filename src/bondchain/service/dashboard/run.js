@@ -20,6 +20,7 @@ import {
   number,
   percent,
   progress,
+  prose,
   scientific,
   sentence,
   table,
@@ -47,6 +48,12 @@ function stateFigures(run, peak) {
     ["Largest bond", number(run.largest_bond), `peak ${number(peak)}, ${cap}`],
     ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
   ];
+}
+
+function savedMembers(run) {
+  if (run.shots_done !== null) return ["Shots saved", number(run.shots_done), `of ${number(run.shot_count)}`];
+  const unit = run.shot_count ? " circuits or groups of shots" : "";
+  return ["Members saved", number(run.members_done), `of ${number(run.member_count)}${unit}`];
 }
 
 function whyNoMap(run) {
@@ -201,16 +208,16 @@ export class RunPage {
           notice(
             { paused: "warning", failed: "bad" }[state] ?? "",
             `${sentence(state)}:`,
-            foreign(run.reason),
+            prose(run.reason),
             ".",
           ),
-        run.warnings.map((warning) => notice("warning", "Warning:", foreign(warning), ".")),
+        run.warnings.map((warning) => notice("warning", "Warning:", prose(warning), ".")),
       ),
       figures(
         progressFigure(run),
         this.#time(state),
         ...(run.member_count
-          ? [["Members saved", number(run.members_done), `of ${number(run.member_count)}`]]
+          ? [savedMembers(run)]
           : [...stateFigures(run, peak), ["Checkpoints", number(run.checkpoint_count), saved(run)]]),
       ),
       ladderCard(run),
@@ -241,7 +248,7 @@ export class RunPage {
       .map((group) => [
         muted(date(group.at(-1).time)),
         describe(group, this.#status),
-        foreign(group.findLast((each) => each.reason)?.reason),
+        prose(group.findLast((each) => each.reason)?.reason),
       ]);
     return card(
       "History",
