@@ -1,6 +1,8 @@
 # Read all stretches of the chain at once, and check every boundary
 
-*The allowance is now 1e-11 everywhere, and no site is crossed in single precision: [a cat state showed why](../bugs/results/mismatches-add-up-in-a-cat-state.md).*
+*The guessing is gone: [local values are read from their own sites](local-reading.md), and a traversal is exact.*
+
+*Before that, the allowance became 1e-11 everywhere, and no site was crossed in single precision: [a cat state showed why](../bugs/results/mismatches-add-up-in-a-cat-state.md).*
 
 ## The problem
 

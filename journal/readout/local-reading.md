@@ -1,0 +1,58 @@
+# Read local values from their own sites
+
+## The problem
+
+Every reading crossed the chain, in Python, and a site could not go on until its stretch had been crossed. All Z at every layer of
+1,500 × 200 took 15 to 23 times as long as the gates. [Guessing at the boundaries of stretches](stretches.md) made a traversal parallel,
+but it cost an allowance, a term in the bars and [a bug](../bugs/results/mismatches-add-up-in-a-cat-state.md).
+
+## The design
+
+A value is read from its own sites, with the Schmidt values on their left, as TeNPy and Aer do (`readout/local.py`, `kernel/local.c`).
+One qubit costs χ² by blocks, and a pair one product of its two sites. No message passes between nodes, but for the few sites of a string that spans two.
+
+**A run is read in one way.** A difference of a local value and a traversed one was up to 60 times worse than either, because each reading's errors
+cancel only among themselves. `reads_locally` in `readout/plan.py` decides from the header and the request, so every node and the reference agree.
+A traversal is now always exact, and the guessing is gone.
+
+## A profile that adds up
+
+Read plainly, single qubits do not add up to a conserved charge: a cut changes the weights of a bond's sectors, and the bonds beside it do not learn of that.
+Each site does say how likely each block is, given the sector on one side. We chain those chances along the sites, as a Markov chain, and weigh each qubit's blocks by the result.
+The charges add up along any path through the blocks, so the means do too. No charge has to be named, and it costs a few numbers for each block.
+
+The error of the sums of Z from the left end, over that of a traversal, in the three worst of 24 families:
+
+| Family | Plain | Chained from the left | Mean of both ends (kept) |
+|---|---|---|---|
+| chiral hopping | 5.63 | 1.24 | 0.87 |
+| quasiperiodic | 2.57 | 0.81 | 0.80 |
+| colliding clouds | 2.63 | 1.00 | 0.85 |
+
+Tried and dropped:
+
+- **Differences of the bonds' mean charges** add up too, but in a long cat state they were about 50 times worse for one qubit.
+- **A chain from one end** made connected correlations, whose pairs are read plainly, up to 1.53 times worse than a traversal's. With both ends it is 1.16.
+
+How far the chain shifts a qubit is a probe, which the bars and the estimates count. If the compiler finds no symmetry there are no blocks, and nothing adds up.
+
+## Accuracy
+
+`python -m benchmarks.calibration.readings` reads each family in both ways, at caps of 8 to 64, against exact answers. [The docs](../../docs/accuracy.md#local-readings) have the table.
+
+**One family misses the limit** of 1.25 times the traversal's error for one qubit: `link_between_unlike_leads`, with 1.31. Its truncation error is 1 to 4 there, and its values are off by 0.1 either way.
+Read plainly it has about 1.05, but its total charge is then off by 2 or 3. We kept the profile, and the limit, so the benchmark says that it fails.
+
+## A series
+
+- **The native loop keeps what a reading needs.** When a gate replaces a site that has reached a reading's layer, the loop keeps the old value (`OldValue` in `kernel/batch.c`). So no site stops for a reading.
+  One native call reads all the views that have gathered, and one task takes several steps.
+- **Points share files.** In a series of more than 32 readings, consecutive points that come within 0.15 s of the last write share one (`protocol/node/points.py`). The ledger still lists each point.
+- **Sites may be up to 1,024 readings ahead** of the last saved point, because a local reading holds a few numbers and no sites.
+
+Processor time, on a busy machine, for all Z at every layer of 1,500 × 200:
+
+| Cap | Gates | Reading |
+|---|---|---|
+| 2 | 1.2 s | 1.3 s |
+| 16 | 8.3 s | 2.4 s |
