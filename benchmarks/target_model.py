@@ -19,15 +19,14 @@ from benchmarks.lending import SIZES as LENDING_SIZES
 from benchmarks.quenches import Quench
 from benchmarks.target_jobs import TARGET, bond_of, in_layers
 from bondchain.mps.cost import fill_when_grown, speedup
-from bondchain.planning.costs import SITES_PER_TRAVERSAL
 from bondchain.planning.hardware import Hardware, gate_times, overlapped_s
-from bondchain.protocol.placement.forecast import READING_GATES
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.schemas.link_speed import LinkSpeed
 
 CLUSTERS, GBITS_PER_S = ((96, 8), (24, 32)), (2, 10, 100)
 FILLS_AT_64 = {"none": 1.0, "Z2": 0.5, "U(1)": 0.26, "U(1)xU(1)": 0.128}
 BAND_LAYERS = 6
+GATES_PER_PAIR = 0.2  # Reading a pair of sites locally costs as much as this many gates on them.
 
 # Runs of `lending.py --size full`: the case, its layers and its link in Gbit/s. Then come medians of the
 # gates' CPU time without lenders, and of the seconds of gates and reading without and with.
@@ -58,10 +57,10 @@ def exact_outlook(quench: Quench) -> tuple[Outlook, np.ndarray]:
 
 def job_s(outlook: Outlook, edges: np.ndarray, hardware: Hardware, pace: float) -> float:
     """Its gates and its last reading. `pace` is the CPU time of a modelled second."""
-    reading_s = pace * READING_GATES * outlook.double_costs_s[-1]
-    stretches_s = np.convolve(reading_s / speedup(reading_s, hardware.threads), np.ones(SITES_PER_TRAVERSAL))
+    reading_s = pace * GATES_PER_PAIR * outlook.double_costs_s[-1]
+    slowest_s = (reading_s / speedup(reading_s, hardware.threads)).max()
     gates_s = gate_times(outlook, pace * outlook.gate_costs_s, edges, hardware).seconds
-    return gates_s + float(overlapped_s(reading_s.sum(), 2 * stretches_s.max(), hardware))
+    return gates_s + float(overlapped_s(reading_s.sum(), slowest_s, hardware))
 
 
 def cluster(machines: int, cores: int, gbit_per_s: float, lends: bool) -> Hardware:
