@@ -42,3 +42,7 @@ The operator says once that a folder is a disk, and the word is kept on that dis
 One command for each new disk. A report carries up to three names of marks. After a start with most machines off, researchers get only their progress. Machines that have left for good must be declared gone, or they count among those that are awaited.
 A folder of 0.3 that has never held a run is not marked, since nothing tells it from a mount point. Its tokens count, as the old ledger knows it, but it needs the command before a drain.
 A mount point that 0.3 had already filled with copies, and given the store's mark, passes for a disk.
+
+## A disk that goes just before the end of its drain
+At first only the leader looked for the mark, in the machine's last list. One of the generated sequences unmounted an empty disk and drained it within a second, before the next scan, and `DRAINED` was written on the bare mount point.
+The task that writes the file scans the folder anyway, so it now wants the mark in that scan. The test is `test_a_disk_that_is_unmounted_just_before_its_drain_ends_leaves_no_word_on_the_mount_point`.

@@ -6,7 +6,7 @@ import pytest
 import xxhash
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.files import DAMAGED, UNREADABLE, FetchError, Listing, Transfer, size_of
+from bondchain.protocol.files import DAMAGED, FORMATTED, UNREADABLE, FetchError, Listing, Transfer, size_of
 from bondchain.protocol.tasks import EndDrain, RecordDrain
 from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
 from bondchain.runtime.tasks import perform
@@ -290,6 +290,8 @@ def test_a_write_outlasts_the_removal_of_its_empty_folder(tmp_path, monkeypatch)
 def test_the_file_drained_comes_and_goes_only_for_its_own_drain(tmp_path):
     disk = Disk(FileSystem(tmp_path))
     known = frozenset({write(disk, "r1/checkpoint-1", b"sites")})
+    assert perform(RecordDrain("7_a_1", known), disk) == ""  # The folder is not formatted.
+    known |= {disk.mark(FORMATTED)}
     assert perform(RecordDrain("7_a_1", frozenset()), disk) == ""  # Nobody has seen to that file.
     assert perform(RecordDrain("7_a_1", known), disk) == "7_a_1"
     assert "may be wiped" in (tmp_path / "DRAINED").read_text() and disk.scan(()) == known

@@ -339,7 +339,7 @@ class WriteMark(Task):
 
 
 class RecordDrain(Task):
-    """Write the file DRAINED, unless the disk has files of runs beyond those that are known. Gives its id."""
+    """Write the file DRAINED, if the folder is formatted and has only known files of runs. Gives its id."""
 
     drain_id: str
     known: frozenset[str]

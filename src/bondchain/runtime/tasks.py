@@ -31,6 +31,7 @@ from bondchain.protocol.files import (
     checkpoint_folder,
     folder_of,
     input_name,
+    is_formatted,
     is_input,
     point_suffix,
     points_folder,
@@ -134,7 +135,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
                 trashed_jobs,
             )
         case tasks.RecordDrain(drain_id, known):
-            if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
+            found = disk.scan(known)  # The disk may have been unmounted since the leader heard of it.
+            if is_formatted(found) and not any(job_number(run_of(name)) for name in found - known):
                 disk.with_room(partial(disk.record_drain, drain_id))
             return disk.drain_id()
         case tasks.ProbeDisk():

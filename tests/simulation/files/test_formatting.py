@@ -6,7 +6,7 @@ import pytest
 
 from bondchain.protocol.files import FORMATTED, MARKS, is_formatted
 from bondchain.protocol.leader.commands import Declare, Put
-from bondchain.protocol.tasks import WriteMark
+from bondchain.protocol.tasks import RecordDrain, WriteMark
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_draining import drain, files_of_runs
 from tests.simulation.files.test_renamed_machines import listed, says_drained
@@ -111,3 +111,15 @@ def test_no_sequence_of_stores_words_jobs_and_leaders_makes_a_mount_point_a_disk
         assert not drain(cluster, name).drained
         machine.volume.format()
         cluster.until(lambda: listed(cluster, name).drained)
+
+
+def test_a_disk_that_is_unmounted_just_before_its_drain_ends_leaves_no_word_on_the_mount_point():
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        m2 = cluster.machines["m2"]
+        m2.volume.slowness = 50
+        command(cluster, Declare("m2", "draining"))
+        cluster.until(lambda: any(isinstance(each, RecordDrain) for each in m2.tasks))
+        m2.volume.restore({})
+        cluster.world.run_for(20)
+        assert not says_drained(cluster, "m2")
