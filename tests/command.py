@@ -1,6 +1,7 @@
 """Running the `bondchain` command as a user would."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -18,8 +19,8 @@ def bondchain(*arguments: object, **options: Any) -> subprocess.CompletedProcess
 
 
 def empty_the_trash(folder: Path) -> None:
-    """Of each data folder in a stopped cluster, as if its 30 days were over. At least one must have some."""
-    found = list(folder.rglob("trash"))
+    """Of each data folder in a cluster, as if its 30 days were over. At least one must have some."""
+    found = [Path(at, "trash") for at, folders, _ in os.walk(folder) if "trash" in folders]
     assert found
     for each in found:
         shutil.rmtree(each)

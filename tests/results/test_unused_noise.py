@@ -106,7 +106,7 @@ def test_the_warning_of_one_member_is_not_hidden_by_a_worse_members():
         warnings.simplefilter("always")
         pubs = [(truncated, "Z" * 8), (circuit_of("x"), "IZ")]
         Estimator(max_bond=2, noise_model=model_of("cz")).run(pubs, precision=0.5).result()
-    (text,) = (str(each.message) for each in caught)
+    (text,) = (str(each.message) for each in caught if each.category is UserWarning)
     assert WARNING in text and "fidelity" in text
 
 

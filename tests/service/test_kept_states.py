@@ -14,7 +14,7 @@ from bondchain.errors import BadInput, Unreachable
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.service import kept_states
-from tests.command import BONDCHAIN
+from tests.command import BONDCHAIN, empty_the_trash
 from tests.etcd_cluster import eventually
 from tests.fuzz.states import prepared, steps
 from tests.service.clusters import bell, files_in, one_host, submission
@@ -60,7 +60,9 @@ def test_a_job_is_repeated_and_extended_after_the_first_run_is_deleted(cluster, 
     second = user.client.submit(path, submission(4, "key", ladder=Ladder((2, 4)), start_from=state.run))
     user.client.delete(state.run)
     cluster.operator.prune(strays=True)
-    eventually(lambda: not any(state.run in str(each) for each in files_in(cluster.folder)))
+    eventually(lambda: not any(state.run in each.parts for each in files_in(cluster.folder)))
+    empty_the_trash(cluster.folder)
+    assert not any(state.run in str(each) for each in files_in(cluster.folder))
     extended = submission(8, "key", ladder=Ladder((2, 4, 8)), start_from=state.run)
     assert user.client.submit(path, extended) == second
     assert user.client.wait(second).values == pytest.approx(wanted.values, abs=1e-9)

@@ -125,7 +125,7 @@ def _unmarked_jobs(keys: Keys) -> Changes:
     if keys.get(Ledger.STORE_KEY) or not (raw := keys.get(Ledger.CLUSTER_KEY)):
         return {}
     cluster = msgpack.decode(raw)
-    return {Ledger.CLUSTER_KEY: msgpack.encode(cluster | {"last_unmarked_job": cluster["last_run"]})}
+    return {Ledger.CLUSTER_KEY: msgpack.encode(cluster | {"last_unmarked_job": cluster.get("last_run", 0)})}
 
 
 def _store_id(keys: Keys) -> Changes:
