@@ -13,7 +13,7 @@ from tests.simulation.harness.world import World
 FAMILIES = (
     0,
     simulation.SYMMETRIC_FROM,
-    simulation.STRETCHES_FROM,
+    simulation.READINGS_FROM,
     simulation.DYNAMIC_FROM,
     simulation.LADDERS_FROM,
     simulation.LISTS_FROM,
