@@ -202,6 +202,7 @@ def test_faults_change_only_the_speed_where_some_sites_are_too_large_to_retain(f
     assert tally["history: checkpoint"]
 
 
-@pytest.mark.xfail(reason="a link that carries gigabytes for a drain is called very slow", raises=Breach)
+# Not strict: each change to the protocol gives the seed another story, and only some meet the bug.
+@pytest.mark.xfail(reason="a link with gigabytes to carry is called very slow", raises=Breach, strict=False)
 def test_drains_in_turn_cost_no_rollback():
     simulate(LONG_GATES_FROM + 770_056)

@@ -317,8 +317,9 @@ def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():
         holders = {machine for machine, _ in cluster.files("r1/input/")}
         for machine in cluster.machines.values():
             machine.volume.full = True
-        while (leader := cluster.until(cluster.leader)).machine in holders:
-            cluster.crash(leader, down_s=100)
+        for name in cluster.coordinator_names:
+            if cluster.machine_of[name] in holders:  # Or the lead would be handed to it.
+                cluster.crash(cluster.processes[name], down_s=100)
         cluster.world.run_for(5)
         statuses = []
         for _ in range(40):

@@ -14,7 +14,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.people import Researcher, insist
-from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.scripted import needs_its_moment, require_moment, scene
 from tests.simulation.harness.volume import Inode
 from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
 
@@ -203,6 +203,7 @@ def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():
         assert not cluster.files(".unreadable") + cluster.files(".damaged")
 
 
+@needs_its_moment
 def test_a_ladder_that_finished_as_it_was_suspended_makes_a_lost_reading_again():
     with scene(machine_count=2) as cluster:
         ledger = cluster.observer.ledger
@@ -210,7 +211,10 @@ def test_a_ladder_that_finished_as_it_was_suspended_makes_a_lost_reading_again()
         cluster.until(lambda: cluster.run)
         first, *_ = cluster.until(lambda: [run for run in ledger.runs_in("r1") if run.phase == "done"])
         cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
-        cluster.until(lambda: ledger.job("r1").held)
+        cluster.until(lambda: ledger.job("r1").held or ledger.job("r1").phase == "done")
+        require_moment(ledger.job("r1").held)
+        cluster.until(lambda: not any(run.plan for run in ledger.runs_in("r1")))
+        require_moment(all(run.phase == "done" for run in ledger.runs_in("r1")))
         cluster.until(lambda: ledger.job("r1").phase == "done")
         cluster.world.run_for(5)
         for machine, name in cluster.files(f"{first.id}/points/"):

@@ -12,7 +12,7 @@ from tests.simulation.files.test_last_copies import finished_runs, sound_holders
 from tests.simulation.files.test_notice import give_notice
 from tests.simulation.harm.narrow_link import NarrowLink
 from tests.simulation.harness.people import Researcher
-from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.scripted import needs_its_moment, require_moment, scene
 from tests.simulation.harness.workloads import Workload, brickwork
 
 NOTICE_S = 30.0
@@ -111,6 +111,7 @@ def test_receivers_whose_own_links_crawl_do_not_use_up_the_notice(run_count, cra
 
 
 @pytest.mark.parametrize("leaver_count", [2, 3, 4])
+@needs_its_moment
 def test_machines_that_leave_together_use_all_their_links(leaver_count, monkeypatch):
     """Each has made one shard, and has a copy of another. Its link has time for only one."""
     with scene(machine_count=1 + leaver_count, grace_s=300.0) as cluster:
@@ -119,6 +120,7 @@ def test_machines_that_leave_together_use_all_their_links(leaver_count, monkeypa
         command(cluster, Declare("m0", "draining"))
         start_a_job(cluster, 40 * leaver_count, checkpoint_every_s=10)
         files = files_of(cluster.until(lambda: cluster.saved.manifests)[:1])
+        require_moment(len(files) == leaver_count)  # A site that comes late gets a shard of its own.
         command(cluster, Declare("m0", "serving"))
         leavers = sorted(cluster.machines)[1:]
         for name in leavers:

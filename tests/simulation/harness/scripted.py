@@ -1,6 +1,7 @@
 """A quiet simulated cluster, for tests that choose their own faults and moments."""
 
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
+from functools import wraps
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from tests.simulation.harness.world import World
 from tests.simulation.promises.ending import finish
 
 SEED = 0  # Of every scene. conftest.py can choose others.
+MOST_DRAWS = 12  # A moment that comes in every other draw is then missed once in 4,000 times.
 
 
 class Scene(Cluster):
@@ -81,3 +83,26 @@ def scene(moves_per_s=None, has_full_ids=False, beside=None, **shape):
         beside or nullcontext(),
     ):
         yield Scene(world, Shape(**shape))
+
+
+class MomentMissed(Exception):
+    """By chance, the scene has not come to the situation that its test is about."""
+
+
+def require_moment(has_come):
+    """This is about the scene only. What the system must then do is asserted."""
+    if not has_come:
+        raise MomentMissed
+
+
+def needs_its_moment(test):
+    """For a scene that must win a race. It is drawn again if it misses its moment, and for nothing else."""
+
+    @wraps(test)
+    def play(**arguments):
+        for draw in range(MOST_DRAWS):
+            with patch(f"{__name__}.SEED", SEED + 1000 * draw), suppress(MomentMissed):
+                return test(**arguments)
+        raise MomentMissed(f"in each of {MOST_DRAWS} draws")
+
+    return play
