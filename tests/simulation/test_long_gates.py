@@ -29,7 +29,8 @@ def long_run(gate_s=GATE_S, depth=5, tuning=None, machine_count=3):
     shape = {"machine_count": machine_count, "memory_bytes": 2**37, "grace_s": 10.0, "tick_s": 0.3}
     with scene(beside=large_bonds(gate_s), **shape) as cluster:
         cluster.world.run_for(3)
-        workload = Workload(8, brickwork(8, depth), Request(), 4)
+        request = Request(exact_readout=True)  # A local reading has no long steps.
+        workload = Workload(8, brickwork(8, depth), request, 4)
         cluster.submit_workload(workload, tuning or Tuning(balance=False))
         cluster.until(lambda: cluster.run and cluster.run.plan)
         yield cluster
