@@ -189,6 +189,7 @@ Release 0.3 added these:
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [quicker-ci.md](testing/quicker-ci.md) | Stages side by side, cores that tests claim, the longest tests first, and kept object files |
+| [scenes-under-any-draw.md](testing/scenes-under-any-draw.md) | Scenes that held only under one seed, and how to find them |
 | [same-stories-on-any-processor.md](testing/same-stories-on-any-processor.md) | How the last bits of numbers reached the simulator's schedules, and why they no longer do |
 | [races-in-the-tests-of-the-service.md](testing/races-in-the-tests-of-the-service.md) | A search for them in the tests of the service and the runtime, with delays at chosen places |
 | [races-in-scenes-and-commands.md](testing/races-in-scenes-and-commands.md) | A second such search, in the tests of scenes, commands and the client |

@@ -87,7 +87,8 @@ def test_the_traffic_of_a_seed_repeats():
 
 @pytest.mark.parametrize("name", [name for name in NAMES if name != "CACHED_PAGES"])
 def test_a_small_limit_makes_a_difference_in_some_seed(name):
-    candidates = [*LIKELY_SEEDS.get(name, ()), *SEEDS]
+    # The rarest does so in one seed of a hundred, and each change to the protocol picks others.
+    candidates = [*LIKELY_SEEDS.get(name, ()), *range(SEEDS.start, SEEDS.start + 1000)]
     seeds = (seed for seed in candidates if name in limits.draw_small_limits(World(seed)))
     assert any(traffic(seed) != traffic(seed, without=name) for seed in seeds)
 

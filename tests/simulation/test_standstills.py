@@ -108,7 +108,7 @@ def test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_cor
                 take_step(task, unwanted_s)
 
         if is_shared:
-            start_a_job(cluster, 8, checkpoint_every_s=1000)
+            start_a_job(cluster, 8, checkpoint_every_s=1000, run_ahead_layers=2000)  # It never rests.
         monkeypatch.setattr(node, "_take_step", give_way)
         cluster.world.run_for(LONGEST_STILL_S)
         assert (

@@ -18,6 +18,7 @@ from bondchain.service.checkpoints import newest_checkpoint
 from bondchain.service.kept_states import kept_shards
 from tests.simulation.files.test_taking_back import history
 from tests.simulation.harness.owner import owner_of, with_several_arithmetics
+from tests.simulation.harness.scripted import needs_its_moment, require_moment
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
 
@@ -75,13 +76,16 @@ def test_accepting_ends_a_waiting_extension_at_once_and_cancelling_then_takes_no
     assert kept_shards(at_once, "r1") == state
 
 
+@needs_its_moment
 def test_a_kept_state_is_computed_again_when_it_shares_its_lost_bytes_with_a_lower_rung():
     with owner_of(climb()) as owner:
         lower = [shard.file for shard in finish(owner, BY_ESTIMATE)]
         owner.submit(BY_BARS)
-        owner.cluster.until(lambda: (saved := owner.saved_at(48)) and saved.is_read)
+        owner.cluster.until(
+            lambda: (run := owner.job.runs.get(48)) and owner.ledger.runs[run].phase == "done"
+        )
         top = files_of(owner.saved_at(48).manifests[:1])
-        assert set(map(content_of, lower)) & set(map(content_of, top))
+        require_moment(set(map(content_of, lower)) & set(map(content_of, top)))
         owner.lose(lower)
         digest = owner.result().state_digest
         owner.cluster.until(lambda: owner.saved_at(48).given_up.manifests)

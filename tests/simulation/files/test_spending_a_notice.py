@@ -24,9 +24,9 @@ def take_from(cluster, name, files):
         volume.take_away(file)
 
 
-def start_a_job(cluster, qubit_count, checkpoint_every_s):
+def start_a_job(cluster, qubit_count, checkpoint_every_s, run_ahead_layers=8):
     workload = Workload(qubit_count, brickwork(qubit_count, 2000), Request())
-    tuning = Tuning(checkpoint_every_s=checkpoint_every_s, balance=False, run_ahead_layers=8)
+    tuning = Tuning(checkpoint_every_s=checkpoint_every_s, balance=False, run_ahead_layers=run_ahead_layers)
     researcher = Researcher(cluster, workload, tuning=tuning)
     cluster.world.spawn(researcher._submit())
     return cluster.until(lambda: researcher.run)

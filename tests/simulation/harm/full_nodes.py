@@ -40,7 +40,8 @@ def draw_filling_workload(number):
     places = [(layer, first + bond) for layer, bond in brickwork(active_count, random.randint(8, 20))]
     request = Request(
         observables=random.choice([(), ("Z0",), (f"X{first + 2} Z{first + 11}",)]),
-        entropies=random.random() < 0.5,
+        entropies=(has_entropies := random.random() < 0.5),
+        exact_readout=has_entropies,  # That reading takes most memory.
         shots=random.choice([0, 0, 3]),
         every_layers=random.choice([None, None, 3, 7]),
     )

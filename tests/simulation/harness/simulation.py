@@ -228,7 +228,7 @@ def _play_with_long_gates(world):
     qubit_count, depth, request = (
         world.pick(6, 7),
         world.pick(4, 5, 6),
-        Request(every_layers=world.pick(None, 3)),
+        Request(every_layers=world.pick(None, 3), exact_readout=world.seed % 3 > 0),  # Or no step is long.
     )
     workload = Workload(qubit_count, brickwork(qubit_count, depth), request, 4)
     small_workload = Workload(4, brickwork(4, 6), Request(), 2)

@@ -39,7 +39,9 @@ def small_nodes(states, **shape):
 
 
 def workload(depth=12, **request):
-    return Workload(QUBITS, brickwork(QUBITS, depth), Request(**request), BOND)
+    """With entropies it traverses the chain, which takes about twice the memory."""
+    traversed = Request(**request, exact_readout=request.get("entropies", False))
+    return Workload(QUBITS, brickwork(QUBITS, depth), traversed, BOND)
 
 
 def is_set_aside(cluster):
