@@ -1,37 +1,36 @@
 """What lost machines cost a job whose layers take 30 s, and whose machines each hold 4 GiB of its state.
 
-    python -m tests.simulation.large_losses [--machines 24] [--layers 60] [--losses-per-hour 8] [--seed 0]
+    python -m tests.simulation.large_losses [--gbit 10] [--machines 24] [--losses-per-hour 8] [--seeds 4]
 
-All times are simulated: see harness/large_bonds.py. Here a shard also takes the time of its bytes to be
-copied, at 2 Gbit/s. A lost machine falls silent and never returns, and an empty one joins in its place.
-Gates in the outer thirds of the chain are four times as quick, unless `--outer-speedup` says otherwise.
+It runs the job undisturbed, and then with losses for each seed, side by side. All times are simulated: see
+harness/large_bonds.py and harness/hardware.py. A machine has 8 cores. A lost one falls silent and never
+returns, and an empty one joins in its place. Gates in the outer thirds of the chain are four times as quick,
+unless `--outer-speedup` says otherwise.
 """
 
 import argparse
+import os
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from itertools import pairwise
 from random import Random
-from unittest.mock import patch
 
-from bondchain.protocol.tasks import FetchFile, RunGate
+from bondchain.protocol.tasks import RunGate
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harness.large_bonds import STEP_S, WIDE_SITE_BYTES, LongTaskNode, large_bonds
+from tests.simulation.harness.hardware import NodeOnHardware, hardware
+from tests.simulation.harness.large_bonds import STEP_S, large_bonds
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
 
 GATE_S = 25.0  # Gates vary, and wait for each other, so that a layer takes longer.
-COPY_BYTES_PER_S, LINK_BYTES_PER_S = 2.5e8, 1.25e9
 WIDE_SITES_ARE_NOT_RETAINED = {"ALWAYS_RETAINED_BYTES": 128, "LARGEST_RETAINED_SHARE": 0}
 
 
-class CopyingNode(LongTaskNode):
+class UnevenNode(NodeOnHardware):
     outer_speedup = 4
-
-    def __init__(self, *arguments, **keywords):
-        super().__init__(*arguments, **keywords)
-        self._begun, self._busy_until_s = set(), 0.0
 
     def _carry_out(self, effect):
         """The outer thirds of the chain have cheap gates. A gate's time does not depend on when it runs."""
@@ -42,33 +41,20 @@ class CopyingNode(LongTaskNode):
             gate_s = effect.cost_s * spread / (1 if is_in_middle else self.outer_speedup)
             effect.watch._terms_of_try = round(gate_s / STEP_S) + 1
 
-    def _do_task(self, task):
-        if not (isinstance(task, FetchFile) and "checkpoint" in task.transfer.name) or task in self._begun:
-            return super()._do_task(task)
-        self._begun.add(task)
-        self.machine.tasks.pop(task, None)
-        self._busy_until_s = max(self.world.now_s, self._busy_until_s) + WIDE_SITE_BYTES / COPY_BYTES_PER_S
-        return self.after(self._busy_until_s - self.world.now_s, self._end_copy, task)
-
-    def _end_copy(self, task):
-        self.machine.tasks[task] = self
-        self._do_task(task)
-
 
 @contextmanager
-def large_job(machine_count, layer_count, tuning):
+def large_job(machine_count, layer_count, tuning, gbit_per_s=10.0, disk_mb_per_s=400.0, **shape):
     @contextmanager
     def substitutes():
         with (
             large_bonds(GATE_S),
             constants_set_to(WIDE_SITES_ARE_NOT_RETAINED),
-            patch("tests.simulation.harness.cluster.NodeProcess", CopyingNode),
-            patch("tests.simulation.harness.large_bonds.LINK_BYTES_PER_S", LINK_BYTES_PER_S),
+            hardware(gbit_per_s * 1e9 / 8, disk_mb_per_s * 1e6, UnevenNode),
         ):
             yield
 
-    shape = {"machine_count": machine_count, "memory_bytes": 2**35, "grace_s": 10.0, "tick_s": 0.45}
-    with scene(beside=substitutes(), **shape) as cluster:
+    shape = {"threads": (8,), "memory_bytes": 2**35, "grace_s": 10.0, "tick_s": 0.45} | shape
+    with scene(beside=substitutes(), machine_count=machine_count, **shape) as cluster:
         cluster.world.trace = None
         cluster.world.run_for(3)
         site_count = 2 * machine_count
@@ -85,39 +71,52 @@ def lose_a_machine(cluster, random):
     cluster.add_machine()
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    for name, default in {
-        "machines": 24,
-        "layers": 60,
-        "losses-per-hour": 8,
-        "outer-speedup": 4,
-        "seed": 0,
-    }.items():
-        parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--run-ahead", type=int, help="layers, in place of the leader's choice")
-    parser.add_argument("--checkpoint-every", type=float, help="seconds, in place of the leader's choice")
-    options = parser.parse_args()
-    CopyingNode.outer_speedup = options.outer_speedup
+def time_gates(options, losses_per_hour, seed):
+    """Returns the seconds of gates, and the number of losses. The observer checks each checkpoint's bits."""
+    UnevenNode.outer_speedup = options.outer_speedup
     tuning = Tuning(
         balance=False, run_ahead_layers=options.run_ahead, checkpoint_every_s=options.checkpoint_every
     )
-    random, saved_layers, unsaved_gates, loss_count = Random(options.seed), {0: None}, [], 0
-    with large_job(options.machines, options.layers, tuning) as cluster:
+    random, saved_layers, unsaved_layers, loss_count = Random(seed), {0: None}, [], 0
+    with large_job(options.machines, options.layers, tuning, options.gbit, options.disk_mb) as cluster:
         began_s, next_loss = cluster.world.now_s, random.random()
         while cluster.run.gates_done_at is None:
             cluster.world.run_for(1.0)
-            status, took_s = cluster.status(), cluster.world.now_s - began_s
-            saved_layers[max(0, cluster.saved.newest_layer)] = None
-            unsaved_gates.append(status.gates_done - (status.saved_gate_index or 0))
-            if took_s * options.losses_per_hour / 3600 > next_loss and cluster.run.plan:
+            took_s, saved_layer = cluster.world.now_s - began_s, max(0, cluster.saved.newest_layer)
+            saved_layers[saved_layer] = None
+            progress = cluster.leader().core.term.controllers[cluster.run.id].progress
+            unsaved_layers.append(progress.gates_done / (options.machines - 0.5) - saved_layer)
+            if took_s * losses_per_hour / 3600 > next_loss and cluster.run.plan:
                 lose_a_machine(cluster, random)
                 loss_count += 1
                 next_loss = loss_count + random.random()
+    print(
+        f"{took_s:.0f} s of gates, with {loss_count} losses. "
+        f"Unsaved on average: {sum(unsaved_layers) / len(unsaved_layers):.1f} layers. "
+        f"Layers between checkpoints: {[after - before for before, after in pairwise(saved_layers)]}"
+    )
+    return took_s, loss_count
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    counts = {"machines": 24, "layers": 60, "losses-per-hour": 8, "outer-speedup": 4, "seed": 0, "seeds": 1}
+    for name, default in counts.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--gbit", type=float, default=10.0, help="of each machine's link, in a second")
+    parser.add_argument("--disk-mb", type=float, default=400.0, help="of each machine's disk, in a second")
+    parser.add_argument("--run-ahead", type=int, help="layers, in place of the leader's choice")
+    parser.add_argument("--checkpoint-every", type=float, help="seconds, in place of the leader's choice")
+    options = parser.parse_args()
+    seeds = range(options.seed, options.seed + options.seeds * bool(options.losses_per_hour))
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        rates = [0] + [options.losses_per_hour] * len(seeds)
+        (calm_s, _), *disturbed = pool.map(partial(time_gates, options), rates, [0, *seeds])
+    if loss_count := sum(count for _, count in disturbed):
+        loss_s = sum(took_s - calm_s for took_s, _ in disturbed) / loss_count
         print(
-            f"{took_s:.0f} s of gates on {len(status.nodes)} nodes, with {loss_count} losses. "
-            f"Unsaved on average: {sum(unsaved_gates) / len(unsaved_gates) / options.machines:.1f} layers. "
-            f"Layers between checkpoints: {[after - before for before, after in pairwise(saved_layers)]}"
+            f"A loss costs {loss_s:.0f} s, so {options.losses_per_hour} an hour take "
+            f"{loss_s * options.losses_per_hour / 3600:.1%} of the speed."
         )
 
 
