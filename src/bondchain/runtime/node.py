@@ -111,9 +111,10 @@ class NodeProcess:
         self._orders: SimpleQueue[Orders] = SimpleQueue()
         self._deliver = slowed_if_wanted(crash_on_error(self._receive))
         self._slow_link = slow_link = self._deliver if isinstance(self._deliver, SlowLink) else None
-        self._peers = peers.Peers(trust, self._is_due, wire=slow_link.outward if slow_link else None)
+        self._wire_out = slow_link.outward if slow_link else None
+        self._peers = peers.Peers(trust, self._is_due, wire=self._wire_out)
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
-        self._fetch_streams = copying.FetchStreams(trust)
+        self._fetch_streams = copying.FetchStreams(trust, slow_link.inward if slow_link else None)
         self._fetches = copying.WatchedFetches(self._fetch_streams.fetch)
         self._disk = Disk(
             self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name, machine.data_dir)
@@ -169,7 +170,9 @@ class NodeProcess:
             peers.SERVICE: partial(
                 peers.receive_messages, self._deliver, guests=guests, receive_array=receive_array
             ),
-            copying.SERVICE: copying.file_service(self._file_system, self._node.held_files.find),
+            copying.SERVICE: copying.file_service(
+                self._file_system, self._node.held_files.find, self._wire_out
+            ),
             revocations.SERVICE: self._revocations.serve,
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
         }

@@ -12,9 +12,10 @@ import pytest
 from bondchain.mps.watch import Watch
 from bondchain.protocol.files import FetchError, Transfer
 from bondchain.protocol.permits import permit_for
-from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
 from bondchain.runtime.net import copying
 from bondchain.runtime.net.copying import Fetcher, WatchedFetches, fetch_file, file_service
+from bondchain.runtime.net.slow_link import AHEAD_S, Wire
 from bondchain.runtime.net.stream import Stream, StreamListener, frame
 from bondchain.runtime.poured_file import poured_file
 from tests.trusts import trust_of
@@ -48,6 +49,20 @@ def test_a_file_that_is_held_in_memory_is_served_like_any_other(tmp_path):
     assert b"".join(fetch_file(TRUST, listener.address, held.name)) == DATA
     with pytest.raises(FileNotFoundError):
         list(fetch_file(trust_of("m1", "guest"), listener.address, held.name, "no permit"))
+
+
+@pytest.mark.parametrize("end", ["source", "receiver"])
+def test_a_pretended_link_slows_copies_and_they_delay_the_sites_that_cross_it(tmp_path, end):
+    chunk_s, chunk_count = 0.01, len(DATA) // CHUNK_BYTES
+    listener, wire = StreamListener(TRUST, HOST, HOST, 0), Wire(CHUNK_BYTES / chunk_s)
+    name = Disk(there := FileSystem(tmp_path)).write("r1/input", ".program", lambda file: file.write(DATA))
+    listener.start({copying.SERVICE: file_service(there, wire=wire if end == "source" else None)})
+    streams = copying.FetchStreams(TRUST, wire if end == "receiver" else None)
+    streams.use_watch(Watch())
+    site, began_s = wire.book(10**6 * CHUNK_BYTES), time.monotonic()
+    assert b"".join(streams.fetch(listener.address, name, "")) == DATA
+    assert time.monotonic() - began_s > 2 * chunk_count * chunk_s - AHEAD_S  # It has half of the link.
+    assert wire.crossed_s(site) - site.crossed_s == pytest.approx(len(DATA) / CHUNK_BYTES * chunk_s)
 
 
 def test_a_fetch_can_be_followed_and_called_off_in_the_middle_of_a_frame(monkeypatch):

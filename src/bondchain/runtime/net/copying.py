@@ -13,6 +13,7 @@ from bondchain.protocol.files import WHOLE_NAME, size_of
 from bondchain.protocol.permits import permit_for
 from bondchain.protocol.tasks import HeldFile
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, Fetch, FileSystem
+from bondchain.runtime.net.slow_link import Wire
 from bondchain.runtime.net.stream import (
     RECORD_BYTES,
     GuestLimit,
@@ -31,13 +32,23 @@ SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, bu
 MOST_GUEST_STREAMS = 32  # Of one certificate. Each holds two chunks.
 
 
-def file_service(system: FileSystem, find_held: Callable[[str], HeldFile | None] = lambda _: None) -> Service:
+def file_service(
+    system: FileSystem,
+    find_held: Callable[[str], HeldFile | None] = lambda _: None,
+    wire: Wire | None = None,
+) -> Service:
     """Answer each name with the file's bytes, and then an empty frame. If there are none, just with that.
 
     A name is followed by a space and its permit. Without the right one, there seems to be no such file.
+    `wire` is the way out of a pretended link.
     """
 
     def serve(stream: Stream) -> None:
+        def send(chunk: bytes) -> None:
+            if wire:
+                wire.wait_for_copy(len(chunk))
+            stream.send(chunk)
+
         stream.set_patience(SERVING_PATIENCE_S)
         # Our own machines are answered whatever they ask. Guests could fill the memory with long names.
         most_bytes = RECORD_BYTES if stream.peer.role == "guest" else CHUNK_BYTES
@@ -45,10 +56,10 @@ def file_service(system: FileSystem, find_held: Callable[[str], HeldFile | None]
             name, _, permit = bytes(stream.receive(most_bytes)).decode(errors="replace").partition(" ")
             if _may_fetch(stream, name, permit):
                 if held := find_held(name):
-                    held.pour(stream.send)
+                    held.pour(send)
                 else:
                     for frame in _checked_frames(system, name):
-                        stream.send(frame)
+                        send(frame)
             stream.send(b"")
 
     return partial(GuestLimit(MOST_GUEST_STREAMS).serve, serve)
@@ -93,8 +104,10 @@ class FetchStreams:
     On a slow link one frame may take minutes, so both are done at the socket, by another thread.
     """
 
-    def __init__(self, trust: Trust) -> None:
-        self._trust, self._lock, self._of_thread = trust, threading.Lock(), threading.local()
+    def __init__(self, trust: Trust, wire: Wire | None = None) -> None:
+        """`wire` is the way in of a pretended link."""
+        self._trust, self._wire = trust, wire
+        self._lock, self._of_thread = threading.Lock(), threading.local()
         self._open: dict[socket.socket, tuple[Watch, int]] = {}  # With the bytes of each one's handshake.
 
     def use_watch(self, watch: Watch) -> None:
@@ -107,7 +120,10 @@ class FetchStreams:
             with self._lock:
                 self._open[connection] = self._of_thread.watch, received_bytes(connection)
             try:
-                yield from _ask_for(stream, address, name, permit)
+                for chunk in _ask_for(stream, address, name, permit):
+                    if self._wire:
+                        self._wire.wait_for_copy(len(chunk))
+                    yield chunk
             finally:
                 with self._lock:
                     self._count(connection)

@@ -33,7 +33,7 @@ from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Pin
 from bondchain.runtime.net.encoding import INLINE_BYTES, FrameReader, FrameWriter, ReceiveArray, portions
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
 from bondchain.runtime.net.precedence import Precedence
-from bondchain.runtime.net.slow_link import Wire
+from bondchain.runtime.net.slow_link import AHEAD_S, Booking, Wire
 from bondchain.runtime.net.stream import (
     HandshakeError,
     Stream,
@@ -228,9 +228,10 @@ class Peer:
         most_queued = QUEUED_PACKETS if for_packets else QUEUED_MESSAGES
         self.queue: deque[tuple[Message, list[memoryview]]] = deque(maxlen=most_queued)
         self._has_work, self._is_closed = threading.Event(), False
-        self._sending = threading.Lock()  # Guards the three below.
+        self._sending = threading.Lock()  # Guards the four below.
         self._stream: Stream | None = None
         self._unsent: deque[memoryview] = deque()  # What is left of the message under way.
+        self._booking: Booking | None = None  # Of that message on a pretended link, if it is large.
         self._has_warned = False
         self.receiver = ""  # Of the last packet.
         self._delivered_bytes = 0  # When we last looked.
@@ -323,14 +324,21 @@ class Peer:
                 message, pieces = self.queue.popleft()
                 if may_hear(stream.peer, message) and self._is_due(message):
                     self._begin(stream, pieces)
+            elif self._wire and self._booking and len(self._unsent) == 1:
+                if not may_wait:
+                    return False
+                self._wire.wait_until_crossed(self._booking, early_s=AHEAD_S)
+                self._booking = None
             elif rest := stream.write(self._unsent.popleft()):
                 self._unsent.appendleft(rest)
                 return False
         return True
 
     def _begin(self, stream: Stream, pieces: list[memoryview]) -> None:
-        if self._wire:
-            self._wire.wait_for_turn(sum(map(len, pieces)))
+        booking = self._wire.wait_for_turn(sum(map(len, pieces))) if self._wire else None
+        self._booking = booking if len(pieces) > 1 else None
+        if self._booking:  # The last byte waits until all would have crossed, which copies may put off.
+            pieces = [*pieces[:-1], pieces[-1][:-1], pieces[-1][-1:]]
         self._unsent.extend(pieces)
 
     def _disconnect(self) -> None:

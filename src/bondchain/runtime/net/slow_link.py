@@ -4,14 +4,15 @@ gets its packets as if over a link of 1 Gbit/s with a round trip of 2 ms.
 A node has one link, which all its peers share in each direction. A packet waits for its turn at the sender,
 and again at the receiver. A loan's cargo goes in portions, each of which does so, and others get in between.
 The real connection works meanwhile, as encryption does while a real link carries the bytes.
-Orders, reports and copies of files are not slowed. The node's measurement of its link is.
+A copy of a file takes half of the link from the packets that cross meanwhile, as a second TCP stream would.
+Orders, reports and disks are not slowed. The node's measurement of its link is.
 """
 
-import math
 import threading
 import time
 from collections.abc import Callable
 from queue import SimpleQueue
+from typing import NamedTuple
 
 from bondchain.protocol.loans import LoanMessage
 from bondchain.protocol.messages import Envelope, Message
@@ -32,80 +33,115 @@ def slowed_if_wanted(deliver: Deliver) -> Deliver:
     return SlowLink(deliver, link) if link else deliver
 
 
+class Booking(NamedTuple):
+    begin_s: float
+    crossed_s: float  # Unless copies get in between.
+    copying_s: float  # What copies had taken from packets before.
+
+
 class Wire:
     """One direction of a node's link, which all its peers share. Any thread may call it."""
 
     def __init__(self, bytes_per_s: float) -> None:
         self._bytes_per_s, self._lock, self._busy_until_s = bytes_per_s, threading.Lock(), 0.0
+        self._copying_until_s = self._copying_s = 0.0
 
     @property
     def is_full(self) -> bool:
         return self._busy_until_s > time.monotonic() + AHEAD_S
 
-    def book(self, size_bytes: int, since_s: float = math.inf) -> tuple[float, float]:
-        """Put bytes in line, and say when they begin to cross, and when they have."""
+    def book(self, size_bytes: int) -> Booking:
+        """Put bytes in line."""
         with self._lock:
-            begin_s = max(self._busy_until_s, min(since_s, time.monotonic()))
+            begin_s = max(self._busy_until_s, time.monotonic())
             self._busy_until_s = begin_s + size_bytes / self._bytes_per_s
-            return begin_s, self._busy_until_s
+            return Booking(begin_s, self._busy_until_s, self._copying_s)
 
-    def wait_for_turn(self, size_bytes: int) -> float:
-        """The caller then really moves the bytes. Returns when they will have crossed."""
-        begin_s, crossed_s = self.book(size_bytes)
-        _sleep_until(begin_s - AHEAD_S)
+    def wait_for_turn(self, size_bytes: int) -> Booking:
+        """The caller then really moves the bytes."""
+        booking = self.book(size_bytes)
+        _sleep_until(booking.begin_s - AHEAD_S)
+        return booking
+
+    def crossed_s(self, booking: Booking) -> float:
+        """When those bytes will have crossed, as far as is known now."""
+        return booking.crossed_s + self._copying_s - booking.copying_s
+
+    def wait_until_crossed(self, booking: Booking, early_s: float = 0.0) -> float:
+        """Returns when that was."""
+        while (crossed_s := self.crossed_s(booking)) - early_s > time.monotonic():
+            _sleep_until(crossed_s - early_s)
         return crossed_s
+
+    def wait_for_copy(self, size_bytes: int) -> None:
+        """Call it for each chunk of a file."""
+        with self._lock:
+            begin_s, takes_s = max(self._copying_until_s, time.monotonic()), size_bytes / self._bytes_per_s
+            taken_s = min(takes_s, max(0.0, self._busy_until_s - begin_s))
+            self._copying_until_s = begin_s + takes_s + taken_s
+            self._busy_until_s += taken_s
+            self._copying_s += taken_s
+        _sleep_until(begin_s - AHEAD_S)
 
 
 class _ReaderThread(threading.local):
-    began_s = math.inf  # When the first large array of its present packet began to come.
+    booked_bytes = 0  # Of its present packet,
+    booking: Booking | None = None  # and the booking of its last large array.
 
 
 class SlowLink:
     def __init__(self, deliver: Deliver, link: LinkSpeed) -> None:
         self._deliver, self._delay_s = deliver, link.delay_s
-        self.outward, self._inward = Wire(link.bytes_per_s), Wire(link.bytes_per_s)
-        self._packets: SimpleQueue[tuple[float, Message]] = SimpleQueue()
-        self._loans: SimpleQueue[tuple[float, Message]] = SimpleQueue()
+        self.outward, self.inward = Wire(link.bytes_per_s), Wire(link.bytes_per_s)
+        self._packets: SimpleQueue[tuple[Booking | float, Message]] = SimpleQueue()
+        self._loans: SimpleQueue[tuple[Booking | float, Message]] = SimpleQueue()
         self._lock, self._reader = threading.Lock(), _ReaderThread()
-        self._crossed_at_s: dict[str, float] = {}  # By sender: when its last packet will have crossed.
+        self._crossing: dict[str, Booking] = {}  # By sender: its last packet, until that has crossed.
         start_thread("stream", self._pass_on, self._packets)
         start_thread("stream", self._pass_on, self._loans)
 
     def moving_backlogs(self) -> set[str]:
         """The senders whose sockets would show one, if the link were real."""
         with self._lock:
-            return {sender for sender, at_s in self._crossed_at_s.items() if at_s > time.monotonic()}
+            now_s, crossed_s = time.monotonic(), self.inward.crossed_s
+            self._crossing = {name: each for name, each in self._crossing.items() if crossed_s(each) > now_s}
+            return set(self._crossing)
 
     def receive_array(self, stream: Stream, data: memoryview, is_cargo: bool) -> None:
         if not is_cargo:
-            self._reader.began_s = min(self._reader.began_s, time.monotonic())
+            self._reader.booked_bytes += len(data)
+            self._reader.booking = self.inward.book(len(data))
             stream.receive_into(data)
         elif len(data) <= INLINE_BYTES:  # On a real link it would slip in between the bytes of a large site.
-            self._inward.book(len(data))
+            self.inward.book(len(data))
             stream.receive_into(data)
         else:
             for portion in portions(data):
-                crossed_s = self._inward.wait_for_turn(len(portion))
+                booking = self.inward.wait_for_turn(len(portion))
                 stream.receive_into(portion)
-            _sleep_until(crossed_s)
+            self.inward.wait_until_crossed(booking)
 
     def __call__(self, message: Message) -> None:
         if isinstance(message, Envelope):
-            payload = message.packet.payload
-            began_s, self._reader.began_s = self._reader.began_s, math.inf
+            payload, reader = message.packet.payload, self._reader
+            rest_bytes = max(0, (size_bytes(payload) if payload else 0) - reader.booked_bytes)
             with self._lock:
-                _, crossed_s = self._inward.book(size_bytes(payload) if payload else 0, began_s)
-                self._crossed_at_s[message.sender] = crossed_s
-                self._packets.put((crossed_s + self._delay_s, message))
+                booking = self.inward.book(rest_bytes)
+                if reader.booking and rest_bytes <= INLINE_BYTES:  # Those crossed first, in the frame.
+                    booking = reader.booking
+                self._crossing[message.sender] = booking
+                self._packets.put((booking, message))
+            reader.booked_bytes, reader.booking = 0, None
         elif isinstance(message, LoanMessage):
-            self._loans.put((time.monotonic() + self._delay_s, message))
+            self._loans.put((time.monotonic(), message))
         else:
             self._deliver(message)
 
-    def _pass_on(self, under_way: SimpleQueue[tuple[float, Message]]) -> None:
+    def _pass_on(self, under_way: SimpleQueue[tuple[Booking | float, Message]]) -> None:
         while True:
-            due_s, message = under_way.get()
-            _sleep_until(due_s)
+            crossed, message = under_way.get()
+            crossed_s = self.inward.wait_until_crossed(crossed) if isinstance(crossed, Booking) else crossed
+            _sleep_until(crossed_s + self._delay_s)
             self._deliver(message)
             del message  # Or its sites would stay in memory until the next one comes.
 
