@@ -182,7 +182,7 @@ def _step_for(key: str) -> Callable[[Fields], None] | None:
 def _upgrade_run(run: Fields) -> None:
     run.setdefault("compiler_edition", 0)
     _rename(run, mark="checkpoint_serial", suspicion="failure_history")
-    _rename(run.get("plan") or {}, members="participants", mark="pending_checkpoint")
+    _rename(run.get("plan") or {}, members="participants")
     history = run.get("failure_history", {})
     _rename(history, is_isolated="is_quarantined", isolation_count="quarantine_count")
     _rename(history, trouble_layer="failed_layer", strikes="failures")

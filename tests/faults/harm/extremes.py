@@ -110,10 +110,8 @@ class LyingGuest:
         sites, measures = np.array([[0, 1, 1, 1, 1], [1, 1, 1, 1, 2]]), np.array([[0.0, 0.0, 1.0, 1.0]] * 2)
         share = messages.RunReport(run, attempt, version, sites, measures, loaded=True, busy=True)
         share.traffic, share.unanswered_s, share.retained = {"n0": (1, 1)}, {"n0": 0.1}, {1: 1}
-        share.checkpoint_serial, share.shards = (
-            serial,
-            (Shard(f"{run}/checkpoint-{serial}/{CONTENT}.npz", (0, 1)),),
-        )
+        shard = Shard(f"{run}/checkpoint-{serial}/{CONTENT}.npz", (0, 1))
+        share.checkpoint_serial, share.checkpoints = serial, (messages.CheckpointReport(serial, (shard,)),)
         share.points = (SavedPoint(1, point, False),)
         share.batches = (SavedBatch(Batch(0, 1), f"{run}/points/{CONTENT}.{attempt}.batch"),)
         failed = messages.RunReport(

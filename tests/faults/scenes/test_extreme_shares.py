@@ -58,7 +58,7 @@ class Participant:
         """A report whose share of the run has nothing saved, but for these fields."""
         self.run = self._guest.full_id(self.run)
         report = self._guest.report(self.run)
-        share = report["runs"][0] | {"points": [], "shards": [], "batches": []} | fields
+        share = report["runs"][0] | {"points": [], "checkpoints": [], "batches": []} | fields
         identity = report["identity"] | {"files_address": self._files.address}
         shares = [share] if self.plan else []  # Or the leader would take it to have the plan already.
         self._guest.say(self._address, report | {"identity": identity, "runs": shares, "last_death": None})

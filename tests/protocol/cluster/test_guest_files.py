@@ -12,7 +12,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import AttemptPlan, Inputs, Participant, PendingCheckpoint
-from bondchain.protocol.messages import Identity, Report, RunReport
+from bondchain.protocol.messages import CheckpointReport, Identity, Report, RunReport
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.readout.request import Request
 from bondchain.schemas.shards import Shard, content_name
@@ -32,8 +32,8 @@ def test_a_shard_may_have_as_many_classical_bits_as_a_circuit():
     guest = Identity("n0", 1, "m0", "", "", 1, 2**30, "usual", guest=True)
     roster.hear(Report(guest, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, ""))
     layout, participants = Layout((Range("n0", 0, 2),)), {"n0": Participant(1, "", 1, guest=True)}
-    plan = AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants, PendingCheckpoint(1, 1))
-    report = RunReport("r1", 1, 1, None, None, checkpoint_serial=1, shards=(shard,))
+    plan = AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants, (PendingCheckpoint(1, 1),))
+    report = RunReport("r1", 1, 1, None, None, checkpoints=(CheckpointReport(1, (shard,)),))
     allowance = FileAllowance(Inputs("", "", Truncation(2)), (chain.program(), Request()), roster)
     allowance.check(plan, {"n0": report})
     assert "n0" in roster.nodes

@@ -69,7 +69,7 @@ def run_and_disk():
     guests = {
         each.node: Participant(1, each.node, 1, (each.start, each.stop), guest=True) for each in layout.ranges
     }
-    plan = AttemptPlan(1, 1, 0, 0, -1, 1, layout, guests, PendingCheckpoint(1, DEPTH))
+    plan = AttemptPlan(1, 1, 0, 0, -1, 1, layout, guests, (PendingCheckpoint(1, DEPTH),))
     inputs = Inputs(program.split("/")[2], request.split("/")[2], work.truncation)
     return Assignment("r1", DEPTH, -1, 100.0, plan, inputs, retention=Retention(1, 0, 2**30)), disk
 

@@ -70,7 +70,7 @@ class _Stage:
             version,
             layout,
             participants,
-            checkpoint and PendingCheckpoint(1, checkpoint),
+            (PendingCheckpoint(1, checkpoint),) if checkpoint else (),
         )
 
     def tell(self, name):
@@ -113,7 +113,10 @@ class _Stage:
                         self._say(name, f"sends {', '.join(_site(each.site) for each in tracked_sites)}")
                 case Send(_, report):
                     assert not any(own.failure for own in report.runs), report
-                    if any(own.missed for own in report.runs) and name not in self._missed:
+                    if (
+                        any(each.missed for own in report.runs for each in own.checkpoints)
+                        and name not in self._missed
+                    ):
                         self._missed.add(name)
                         self._say(name, "reports that it has missed the checkpoint")
 

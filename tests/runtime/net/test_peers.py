@@ -18,6 +18,7 @@ from bondchain.protocol.effects import CallRefused, HungUp
 from bondchain.protocol.failures import Failure, ProgramPlace
 from bondchain.protocol.ledger import Batch, BegunBatch, SavedBatch, SavedPoint
 from bondchain.protocol.messages import (
+    CheckpointReport,
     Envelope,
     Identity,
     Inventory,
@@ -234,7 +235,8 @@ def with_share(row=(0, 2, 1, 1, 1), measures=(0.0, 0.0, 1.0, 1.0), **fields) -> 
         replace(report("a-0", "a"), slow_sync_s=math.inf),
         replace(report("a-0", "a"), core_share=math.nan),
         with_share(horizon=2**63),
-        with_share(write_s=math.nan),
+        with_share(checkpoints=(CheckpointReport(1, write_s=math.nan),)),
+        with_share(checkpoints=tuple(map(CheckpointReport, (1, 2, 3)))),
         with_share(row=(-1, 2, 1, 1, 1)),
         with_share(row=(0, 2, 1, 1, 2**62)),
         with_share(row=(0, 2, 1, 1)),
@@ -254,8 +256,8 @@ RECORDS = {
     },
     "the bytes held": lambda n: {"failure": Failure("too large", "", held_bytes=n)},
     "the bytes needed": lambda n: {"failure": Failure("too large", "", needed_bytes=n)},
-    "a shard's site": lambda n: {"shards": (Shard(SHARD, (n,)),)},
-    "a shard's size": lambda n: {"shards": (Shard(SHARD, tuple(range(n))),)},
+    "a shard's site": lambda n: {"checkpoints": (CheckpointReport(0, (Shard(SHARD, (n,)),)),)},
+    "a shard's size": lambda n: {"checkpoints": (CheckpointReport(0, (Shard(SHARD, tuple(range(n))),)),)},
     "a point's layer": lambda n: {"points": (SavedPoint(n, POINT, False),)},
     "the gates left out": lambda n: {"batches": (SavedBatch(Batch(0, 2), BATCH, n),)},
     "the members done": lambda n: {"begun": (BegunBatch(Batch(0, 2), BEGUN, n, 1),)},

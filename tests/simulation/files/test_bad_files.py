@@ -1,7 +1,6 @@
 """Files that cannot be read, files that change while they are open, and names that a node has made up."""
 
 import pytest
-from msgspec.structs import replace
 
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
@@ -13,6 +12,7 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command, save
+from tests.simulation.harm.forging import forge_names
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.volume import Inode
@@ -160,8 +160,7 @@ def test_no_machine_is_told_to_fetch_a_name_that_a_node_has_made_up(monkeypatch,
 
     def report(share):
         own = honest_report(share)
-        setattr(own, field, tuple(replace(each, file=forge(each.file)) for each in getattr(own, field)))
-        forged.update(each.file for each in getattr(own, field))
+        forged.update(forge_names(own, field, forge))
         return own
 
     def follow(keeper, orders: FileOrders):

@@ -3,7 +3,6 @@
 import itertools
 
 import pytest
-from msgspec.structs import replace
 
 from bondchain.protocol.files import folder_of, size_of
 from bondchain.protocol.node.batches import BatchShare
@@ -12,6 +11,7 @@ from bondchain.protocol.node.share import RunShare
 from bondchain.readout.request import Request
 from bondchain.schemas.shards import content_of
 from bondchain.schemas.submission import Tuning
+from tests.simulation.harm.forging import forge_names
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
 
@@ -35,8 +35,7 @@ def test_no_machine_is_told_to_fetch_more_than_the_run_can_need(monkeypatch, fie
     def report(share):
         own = honest_report(share)
         if share._node.name == "n2":
-            setattr(own, field, tuple(replace(each, file=forge(each.file)) for each in getattr(own, field)))
-            forged.update(each.file for each in getattr(own, field))
+            forged.update(forge_names(own, field, forge))
         return own
 
     def follow(keeper, orders):
@@ -70,8 +69,7 @@ def test_a_guest_that_claims_to_have_written_another_jobs_file_is_not_sent_it(mo
     def report(share):
         own = honest_report(share)
         if share._node.name == "n2":
-            own.shards = tuple(replace(each, file=f"{folder_of(each.file)}/{secret}") for each in own.shards)
-            claimed.update(each.file for each in own.shards)
+            claimed.update(forge_names(own, "shards", lambda name: f"{folder_of(name)}/{secret}"))
         return own
 
     with scene(machine_count=2) as cluster:

@@ -7,6 +7,7 @@ names the promise that it guards.
 
 import io
 from collections import defaultdict
+from itertools import pairwise
 
 import msgspec
 
@@ -314,7 +315,12 @@ class Observer:
                 require(manifest.gate_index in retired, "nothing saved is lost", "it was retired in silence")
 
     def _check_pending_checkpoint(self, run, saved):
-        if run.plan and (pending := run.plan.pending_checkpoint):
+        all_pending = run.plan.pending_checkpoints if run.plan else ()
+        require(len(all_pending) <= 2, "bounded disks", f"{all_pending} are all pending")
+        for first, second in pairwise(all_pending):
+            is_in_order = first.serial < second.serial and first.layer < second.layer
+            require(is_in_order, "never backwards", f"{second} is not beyond {first}")
+        for pending in all_pending:
             is_newer = all(manifest.layer < pending.layer for manifest in saved.manifests)
             require(is_newer, "never backwards", f"{pending} is not beyond the newest manifest")
 
@@ -342,12 +348,21 @@ class Observer:
                 f"site {site.index} is not as the reference has it at gate index {manifest.gate_index}",
             )
 
+    def _tally_pending(self, before, run, saved):
+        tally, all_pending = self._world.tally, run.plan.pending_checkpoints
+        for pending in (each for each in all_pending if each.serial > before.checkpoint_serial):
+            tally["checkpoints named at a layer of retained values"] += pending.from_retained
+            tally["checkpoints named while another was pending"] += pending != all_pending[0]
+        if before.plan and len(earlier := before.plan.pending_checkpoints) == 2:
+            kept = [manifest.serial for manifest in saved.manifests]
+            is_overtaken = earlier[1].serial in kept and earlier[0].serial not in kept
+            tally["pending checkpoints that the next overtook"] += is_overtaken
+            tally["moves with two checkpoints pending"] += run.plan.epoch > before.plan.epoch
+
     def _check_plan(self, before, run):
         plan, workload, saved = run.plan, self._workload_of(run), self.ledger.saved[run.id]
         self._plans[run.id, plan.version] = plan
-        pending = plan.pending_checkpoint
-        if pending and pending.from_retained and pending.serial > before.checkpoint_serial:
-            self._world.tally["checkpoints named at a layer of retained values"] += 1
+        self._tally_pending(before, run, saved)
         owned = [site for part in plan.layout.ranges for site in range(part.start, part.stop)]
         require(run.spec.outline or owned == list(range(workload.site_count)), "one owner", plan.layout)
         require(self._layouts.setdefault((run.id, plan.epoch), plan.layout) == plan.layout, "one owner", plan)

@@ -85,13 +85,15 @@ class FileAllowance:
         self, plan: AttemptPlan, own: Participant, report: RunReport | None
     ) -> Iterator[tuple[_Work, Iterable[str]]]:
         """All that the leader would copy for this participant, with the files that it names for that."""
-        serial = plan.pending_checkpoint.serial if plan.pending_checkpoint else own.checkpoint_serial
+        serial = own.checkpoint_serial
         about_serial = report if report and report.checkpoint_serial == serial else None
         if self._listed is None:
             points = _Work("points", plan.attempt, None, self._points_bytes, 2 * self._point_count)
             yield points, (point.file for point in (report.points if report else ()))
-            shards = _Work("shards", serial, None, self._shards_bytes, 2 * self._site_count)
-            yield shards, (shard.file for shard in (about_serial.shards if about_serial else ()))
+            for pending in plan.pending_checkpoints:
+                shards = _Work("shards", pending.serial, None, self._shards_bytes, 2 * self._site_count)
+                written = report and report.about(pending.serial)
+                yield shards, (shard.file for shard in (written.shards if written else ()))
         for batch in own.batches:
             results_bytes, begun_bytes = self._bytes_of(batch, len(plan.shots_apart))
             results = _Work("results", plan.attempt, batch, MOST_TRIES * results_bytes, MOST_TRIES)

@@ -109,8 +109,9 @@ def _is_pending(run: Run, folder: CheckpointName) -> bool:
     if folder.kind == "begun":
         named = ((each.checkpoint_serial, each.checkpoint_tag) for each in run.plan.participants.values())
         return (folder.serial, folder.tag) in named
-    pending = run.plan.pending_checkpoint
-    return pending is not None and (pending.serial, pending.tag) == (folder.serial, folder.tag)
+    return any(
+        (each.serial, each.tag) == (folder.serial, folder.tag) for each in run.plan.pending_checkpoints
+    )
 
 
 def _is_needed(saved: Saved, given_up: set[str], listed: str) -> bool:

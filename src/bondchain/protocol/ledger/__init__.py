@@ -39,6 +39,7 @@ from bondchain.protocol.ledger.committed import (
 from bondchain.protocol.ledger.entries import (
     COMPILER_EDITION,
     KEPT_MANIFESTS,
+    MOST_PENDING,
     UNFINISHED,
     AttemptPlan,
     Batch,
@@ -69,6 +70,7 @@ from bondchain.protocol.ledger.entries import (
 __all__ = [
     "COMPILER_EDITION",
     "KEPT_MANIFESTS",
+    "MOST_PENDING",
     "UNFINISHED",
     "AttemptPlan",
     "Batch",

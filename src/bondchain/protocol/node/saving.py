@@ -5,11 +5,14 @@ gets there *gives* that value to its `Snapshot`, and marks the `TrackedSite` so 
 are immutable, so the site goes on at once while its old value is written. A node that finds a site already
 past the layer has *missed* the checkpoint, and says so. run/checkpoints.py has the leader's side, and says
 why a checkpoint cannot be torn.
+
+Two checkpoints may be pending. The one with the higher serial has the higher layer, so a site comes to them
+in the order of their serials, and one mark is enough.
 """
 
 import math
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import groupby
 
 from msgspec import Struct
@@ -19,9 +22,9 @@ from bondchain.mps.site import Site
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.ledger import PendingCheckpoint, SavedPoint
-from bondchain.protocol.messages import Ending, OldValues, RunReport, TrackedSite
+from bondchain.protocol.messages import CheckpointReport, Ending, OldValues, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.gates import OPENING_S, SITES_AT_ONCE
+from bondchain.protocol.node.gates import OPENING_S, SITES_AT_ONCE, WIDEST_IN_TILES
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.tasks import WritePoint, WriteShard
@@ -37,56 +40,59 @@ REWRITE_S, REWRITE_BYTES_PER_S = 5.0, 1e6  # Together, far longer than it takes 
 
 
 class Saver:
-    """Keeps the values of sites that the pending checkpoint needs, or that a later one may need."""
+    """Keeps the values of sites that the pending checkpoints need, or that a later one may need."""
 
     def __init__(self, attempt: AttemptContext, links: Links, program: Program) -> None:
         self._attempt, self._node, self._links, self._program = attempt, attempt.node, links, program
-        self.snapshot: Snapshot | None = None  # For the pending checkpoint.
+        self.snapshots: list[Snapshot] = []  # One for each pending checkpoint, in the plan's order.
         self.retained = RetainedSites()
         self.backlog: deque[OldValues] = deque()  # What was too much for one event.
+        self.pinned_bytes = 0  # What only writes keep in memory, as `is_disk_behind` last found.
         self._left_over: set[WriteShard] = set()  # Those of dropped checkpoints that are still under way.
         self._failed_write = 0, ""  # The last that failed: the serial of its checkpoint, and the error.
 
     @property
+    def snapshot(self) -> "Snapshot | None":
+        """That of the checkpoint which should be saved next."""
+        return self.snapshots[0] if self.snapshots else None
+
+    @property
     def is_empty(self) -> bool:
-        """The pending checkpoint has no value from this node. Retained values do not count."""
-        return not (self.snapshot and self.snapshot.given_count)
+        """No pending checkpoint has a value from this node. Retained values do not count."""
+        return not any(each.given_count for each in self.snapshots)
 
     def is_disk_behind(self, sites_here: Iterable[TrackedSite]) -> bool:
         """A value takes memory of its own once a gate has replaced it. A slow disk must not pile those up."""
-        most_bytes = max(LEAST_UNWRITTEN_BYTES, UNWRITTEN_SHARE * self._node.memory_bytes)
-        held = [write for write in self._node.held_shards if write.run == self._attempt.run]
-        if not (self._left_over or held) and not (self.snapshot and self.snapshot.writing_bytes > most_bytes):
-            return False
-        writes = [*self._left_over, *held, *(self.snapshot.writes if self.snapshot else ())]
-        present = {id(tracked.site) for tracked in sites_here}
-        replaced = (site for write in writes for site in write.sites if id(site) not in present)
-        return sum(site.tensor.nbytes for site in replaced) > most_bytes
+        held = (write for write in self._node.held_shards if write.run == self._attempt.run)
+        writes = [*self._left_over, *held, *(write for each in self.snapshots for write in each.writes)]
+        values = {id(site): site for write in writes for site in write.sites}
+        for tracked in sites_here if values else ():
+            values.pop(id(tracked.site), None)
+        self.pinned_bytes = sum(site.tensor.nbytes for site in values.values())
+        return self._are_too_many_pinned
+
+    @property
+    def _are_too_many_pinned(self) -> bool:
+        return self.pinned_bytes > max(LEAST_UNWRITTEN_BYTES, UNWRITTEN_SHARE * self._node.memory_bytes)
 
     def add_to(self, report: RunReport, parked: Iterable[TrackedSite], horizon: int) -> None:
         report.retained = self.retained.counts_with(parked, horizon)
         report.failed_write = self._failed_write
-        if snapshot := self.snapshot:
-            report.checkpoint_serial, report.missed = snapshot.checkpoint.serial, snapshot.missed
-            report.given_count, report.shards = snapshot.given_count, tuple(snapshot.shards)
-            report.write_s = snapshot.write_s
+        report.checkpoints = tuple(each.report() for each in self.snapshots)
 
     def next_stop(self, layer: int) -> int:
         """The next layer above this one at which values are kept."""
-        checkpoint = self._attempt.plan.pending_checkpoint
-        checkpoint_stop = checkpoint.layer if checkpoint and checkpoint.layer > layer else NEVER
-        return min(checkpoint_stop, self.retained.next_layer(layer))
+        stops = (each.layer for each in self._attempt.plan.pending_checkpoints if each.layer > layer)
+        return min(next(stops, NEVER), self.retained.next_layer(layer))
 
     def adopt_plan(self) -> None:
-        checkpoint = self._attempt.plan.pending_checkpoint
-        if self.snapshot and self.snapshot.checkpoint != checkpoint:
-            self._left_over.update(self.snapshot.writes)
-            self.snapshot = None
-        if checkpoint and not self.snapshot:
-            header = self._program.header
-            is_raw = any((header.start_order, header.qubit_order, header.other_order, header.final_axes))
-            self.snapshot = Snapshot(self._attempt, checkpoint, is_raw)
-            if checkpoint.from_retained:
+        known, header = {each.checkpoint: each for each in self.snapshots}, self._program.header
+        is_raw = any((header.start_order, header.qubit_order, header.other_order, header.final_axes))
+        pending = self._attempt.plan.pending_checkpoints
+        self.snapshots = [known.get(each) or Snapshot(self._attempt, each, is_raw) for each in pending]
+        self._left_over.update(write for each in known if each not in pending for write in known[each].writes)
+        for checkpoint in pending:
+            if checkpoint.from_retained and checkpoint not in known:
                 self.retain(checkpoint.layer, self.retained.take(checkpoint.layer))
 
     def hand_on_if_leaving(self) -> None:
@@ -95,14 +101,16 @@ class Saver:
                 self.retain(layer, self.retained.take(layer))
 
     def offer(self, tracked: TrackedSite, horizon: int) -> None:
-        """Keep the site's present value, if it stands at the checkpoint's layer or at a retained one."""
-        site, snapshot = tracked.site, self.snapshot
-        if snapshot and snapshot.awaits(tracked) and tracked.layer >= snapshot.checkpoint.layer:
+        """Keep the site's present value, if it stands at a checkpoint's layer or at a retained one."""
+        site = tracked.site
+        for snapshot in self.snapshots:
             checkpoint = snapshot.checkpoint
+            if not snapshot.awaits(tracked) or tracked.layer < checkpoint.layer:
+                continue
             tracked.checkpoint_serial = checkpoint.serial
             if checkpoint.from_retained and tracked.retained_through >= checkpoint.layer:
                 pass  # Some node has retained the value that is needed, and will give it.
-            elif site.layer > checkpoint.layer:
+            elif site.layer > checkpoint.layer or self._has_no_room_for(snapshot, site):
                 snapshot.miss()
             else:
                 self._give(snapshot, site)
@@ -112,7 +120,7 @@ class Saver:
         if self.retained.is_too_large(site):
             return
         for layer in self.retained.newly_reached(tracked, horizon):
-            was_just_given = snapshot and snapshot.takes_retained(layer)
+            was_just_given = self._taker_of(layer) is not None
             if not was_just_given:
                 self.retain(layer, [site])
 
@@ -121,13 +129,13 @@ class Saver:
         if len(sites) > SITES_AT_ONCE:
             self.backlog.append(OldValues(layer, tuple(sites[SITES_AT_ONCE:])))
             sites = sites[:SITES_AT_ONCE]
-        if self.snapshot and self.snapshot.takes_retained(layer):
+        if snapshot := self._taker_of(layer):
             until_s = self._program.opening_s + OPENING_S  # Checking an old value opens its old page.
             for given_count, site in enumerate(sites):
                 if self._program.opening_s > until_s:
                     self.backlog.append(OldValues(layer, tuple(sites[given_count:])))
                     break
-                self._give(self.snapshot, site)
+                self._give(snapshot, site)
         elif self._attempt.owned_sites:
             for site in sites:
                 self.retained.add(layer, site)
@@ -136,12 +144,12 @@ class Saver:
             for owner, own in groupby(in_order, lambda site: layout.owner(site.index)):
                 self._links.send(owner, OldValues(layer, tuple(own)))
 
-    def tick(self, sites_here: Iterable[TrackedSite]) -> None:
+    def tick(self, sites_here: Callable[[], Iterable[TrackedSite]]) -> None:
         if self.backlog:
             old = self.backlog.popleft()
             self.retain(old.layer, old.sites)
-        if self.snapshot:
-            self.snapshot.tick(sites_here)
+        for snapshot in self.snapshots:
+            snapshot.tick(sites_here())
 
     def finish(self, write: WriteShard, result: str | Exception) -> None:
         """An error is reported even if its checkpoint has been dropped meanwhile."""
@@ -150,8 +158,17 @@ class Saver:
             self._node.has_news = True
         elif self._node.note_disk_error(result) and write.serial >= self._failed_write[0]:
             self._failed_write = write.serial, str(result)
-        if self.snapshot:
-            self.snapshot.finish(write, result)
+        for snapshot in self.snapshots:
+            snapshot.finish(write, result)
+
+    def _taker_of(self, layer: int) -> "Snapshot | None":
+        """The checkpoint that takes the values which were retained at this layer."""
+        return next((each for each in self.snapshots if each.takes_retained(layer)), None)
+
+    def _has_no_room_for(self, snapshot: "Snapshot", site: Site) -> bool:
+        """Narrow gates do not wait for the disk, and memory is planned for only one copy of their sites."""
+        is_second = snapshot is not self.snapshot
+        return is_second and self._are_too_many_pinned and max(site.tensor.shape) <= WIDEST_IN_TILES
 
     def _give(self, snapshot: "Snapshot", site: Site) -> None:
         layer = snapshot.checkpoint.layer
@@ -171,12 +188,15 @@ class Snapshot:
         self._gathered: list[Site] = []  # For the next shard.
         self._gathered_bytes, self._gathering_since_s = 0, 0.0
         self._writing_since_s: dict[WriteShard, float] = {}
-        self.writing_bytes = 0
 
     @property
     def writes(self) -> Iterable[WriteShard]:
         """Those under way."""
         return self._writing_since_s.keys()
+
+    def report(self) -> CheckpointReport:
+        serial = self.checkpoint.serial
+        return CheckpointReport(serial, tuple(self.shards), self.given_count, self.missed, self.write_s)
 
     def awaits(self, tracked: TrackedSite) -> bool:
         return tracked.checkpoint_serial < self.checkpoint.serial
@@ -208,9 +228,8 @@ class Snapshot:
 
     def finish(self, write: WriteShard, result: str | Exception) -> None:
         if write not in self._writing_since_s:
-            return  # It was for an earlier checkpoint.
+            return  # It was for another checkpoint.
         took_s = self._node.clock.now_s - self._writing_since_s.pop(write)
-        self.writing_bytes -= sum(site.tensor.nbytes for site in write.sites)
         if isinstance(result, Exception):
             self.miss()
             return
@@ -219,7 +238,6 @@ class Snapshot:
 
     def _write(self) -> None:
         sites = sorted(self._gathered, key=lambda site: site.index)
-        self.writing_bytes += self._gathered_bytes
         self._gathered, self._gathered_bytes = [], 0
         named = self.checkpoint
         write = WriteShard(

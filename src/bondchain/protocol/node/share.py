@@ -159,8 +159,7 @@ class RunShare:
         report.reading_done = sites.readings.done_share
         if len(report.sites):
             self._work_clock.see_slowest(report.slowest_layer)
-            layers = [self.assignment.saved_layer]
-            layers += [plan.pending_checkpoint.layer] if plan.pending_checkpoint else []
+            layers = [self.assignment.saved_layer, *(each.layer for each in plan.pending_checkpoints)]
             report.computed_since_s = {layer: self._work_clock.since_s(layer) for layer in layers}
         sites.points.add_to(report)
         sites.add_to(report)

@@ -208,7 +208,7 @@ class NodeSites:
         if not (self._backlog and self.program.is_dynamic):
             self.gates.tick()
         self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
-        self.saver.tick(self.tracked_sites())
+        self.saver.tick(self.tracked_sites)
         self.gates.waits_for_disk = self.saver.is_disk_behind(self.tracked_sites())
 
     def let_go(self, failed_task_count: int) -> None:
@@ -261,9 +261,11 @@ class NodeSites:
         return "neighbour" if self.gates or not self.readings.queue.is_empty else "no work"
 
     def held_bytes(self) -> int:
-        """The sites, their retained values, the pieces of readings and the decoded recipes that are here."""
+        """The sites, their old values, the pieces of readings and the decoded recipes that are here."""
         site_bytes = sum(tracked.site.tensor.nbytes for tracked in self.tracked_sites())
-        beside_bytes = self.saver.retained.size_bytes + self.readings.queue.held_bytes()
+        beside_bytes = (
+            self.saver.retained.size_bytes + self.saver.pinned_bytes + self.readings.queue.held_bytes()
+        )
         return site_bytes + beside_bytes + self.program.cached_bytes
 
 

@@ -1,7 +1,7 @@
 """How long a node has computed for an attempt since its slowest site got to a layer.
 
 The leader cannot tell that for a time in which it was paused, or in which nobody led. So each node remembers
-it, and reports it for the layers of the newest checkpoint and of the pending one (run/progress.py).
+it, and reports it for the layers of the newest checkpoint and of the pending ones (run/progress.py).
 """
 
 import math

@@ -14,7 +14,7 @@ from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
+from bondchain.protocol.ledger import AttemptPlan, Manifest, PendingCheckpoint, Run, Saved, timeline_key
 from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
@@ -200,7 +200,7 @@ class RunController(Controller):
         return self._checkpoints.why_unsaved(run, saved, self.progress)
 
     def room_warnings(self, run: Run, saved: Saved) -> list[str]:
-        kept_or_pending = [each.shards for each in saved.manifests]
+        kept_or_pending: list[Sequence[Shard]] = [each.shards for each in saved.manifests]
         kept_or_pending += [each.shards for each in reports_on(run, self._roster).values()]
         written_bytes = sum(size_of(shard.file) for shards in kept_or_pending for shard in shards)
         if not (chain := self.progress.chain()).is_measured:
@@ -355,7 +355,10 @@ class RunController(Controller):
         unwritten = why_reading_must_wait(reports, workers, roster)
         link_wait = why_last_copies_are_awaited(self._checkpoints.reserved_links(reports))
         load_wait = self._why_load_must_wait(draft, reports)
-        is_saving = must_save or (self.state is RunState.SUSPENDING and self._checkpoints.is_being_saved)
+        is_suspending = self.state is RunState.SUSPENDING
+        is_saving = must_save or (
+            is_suspending and (just_saved or self._checkpoints.is_being_saved(draft.plan))
+        )
         excused = bool(lacks_disks or is_saving or unwritten or link_wait)  # Each gives its reason below.
         stall = self.health.check(plan, reports, progress, excused, load_wait)
         stall = self._excuse_loaders(draft, reports, stall)
@@ -427,8 +430,9 @@ class RunController(Controller):
 
         if self.state is RunState.RUNNING:
             self._rebalance(draft, plan, reports, workers)
-            if self._keeps_a_leaver_too_long(draft, reports):
-                self._checkpoints.drop(draft)
+            for pending in draft.plan.pending_checkpoints:
+                if self._keeps_a_leaver_too_long(draft.plan, pending, reports):
+                    self._checkpoints.drop(draft, pending)
             self._checkpoints.name_next(draft, reports, self.progress, at_once=self._owes_final_state(draft))
         elif just_saved or self._may_suspend_without_saving(draft):
             self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
@@ -443,17 +447,17 @@ class RunController(Controller):
         is_bearable = haste.is_bearable_loss(
             run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer
         )
-        return run.held and is_bearable and self._is_checkpoint_far(draft)
+        return run.held and is_bearable and self._is_far_off(draft.plan.pending_checkpoint)
 
-    def _keeps_a_leaver_too_long(self, draft: Draft, reports: Reports) -> bool:
-        pending, roster = draft.plan.pending_checkpoint, self._roster
-        if not (pending and (leavers := haste.held_up_leavers(draft.plan, reports, roster))):
+    def _keeps_a_leaver_too_long(
+        self, plan: AttemptPlan, pending: PendingCheckpoint, reports: Reports
+    ) -> bool:
+        if not (leavers := haste.held_up_leavers(plan, pending.serial, reports, self._roster)):
             return False
-        can_wait = haste.can_leavers_wait(leavers, pending.layer, self.progress, roster)
-        return not can_wait or self._is_checkpoint_far(draft)
+        can_wait = haste.can_leavers_wait(leavers, pending.layer, self.progress, self._roster)
+        return not can_wait or self._is_far_off(pending)
 
-    def _is_checkpoint_far(self, draft: Draft) -> bool:
-        pending = draft.plan.pending_checkpoint
+    def _is_far_off(self, pending: PendingCheckpoint | None) -> bool:
         return pending is not None and haste.is_far_off(pending.layer, self.progress, self._time_left)
 
     def _rebalance(self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker]) -> None:

@@ -16,11 +16,14 @@ cannot be *torn*, with some sites older than others, or one missing. The reasons
    shards. A restart reads only a manifest's shards, so until then the checkpoint does not exist.
 
 A crash at any step therefore leaves the last manifest as it was, and some files that nothing names.
+
+Large sites need some layers' time from the naming of a checkpoint to its commit. So a second may be named at
+a higher layer meanwhile. Each takes the four steps by itself. If the second is safe first, it replaces both.
 """
 
 import math
 from bisect import bisect_right
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec import Struct
 
@@ -36,6 +39,7 @@ from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import CheckpointName, folder_of
 from bondchain.protocol.ledger import (
     KEPT_MANIFESTS,
+    MOST_PENDING,
     AttemptPlan,
     Copies,
     Manifest,
@@ -43,9 +47,11 @@ from bondchain.protocol.ledger import (
     Run,
     Saved,
 )
-from bondchain.protocol.messages import RunReport
+from bondchain.protocol.messages import CheckpointReport
+from bondchain.protocol.run.disk_room import has_room_for_both
+from bondchain.protocol.run.haste import hurried_leavers
 from bondchain.protocol.run.interval import LONGEST_INTERVAL_SHARE, Interval
-from bondchain.protocol.run.participants import Reports
+from bondchain.protocol.run.participants import Reports, Savings
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import Stall, name_some, sick_machines_of, why_disks_are_awaited
@@ -80,7 +86,7 @@ def adopted_computed_s(run: Run) -> float:
 
 
 class _Headway(Struct):
-    """How the pending checkpoint is getting on."""
+    """How a pending checkpoint is getting on."""
 
     passed_s: float | None = None  # When the slowest site got to its layer,
     passed_computed_s: float = 0.0  # and how long the run had computed by then.
@@ -96,7 +102,7 @@ class Checkpoints:
         self._program, self._readings, self._roster = program, reading_layers(request, program.header), roster
         self._replicator, self._run_ahead = replicator, run_ahead
         self._named_s = roster.clock.now_s  # When the last checkpoint was named.
-        self._headway = _Headway()
+        self._headways: dict[PendingCheckpoint, _Headway] = {}
         self.interval = Interval(roster.clock)
         self.is_urgent = False  # The next checkpoint is due at once, whatever the interval.
         self._problem = ""  # Why the last checkpoint failed, if it did.
@@ -120,53 +126,72 @@ class Checkpoints:
         distance after a miss. If the slowest site is too far behind, or falls so far behind later, a layer at
         which old values were retained is taken instead.
         """
-        pending, saved_layer = draft.plan.pending_checkpoint, draft.saved.newest_layer
-        if pending:
-            retained_layer = self._run_ahead.nearer_layer(pending.layer, progress, reports, saved_layer)
+        run_ahead, saved_layer = self._run_ahead, draft.saved.newest_layer
+        above_layer = saved_layer
+        for pending in draft.plan.pending_checkpoints:
+            retained_layer = run_ahead.nearer_layer(
+                pending.layer, progress, reports, saved_layer, above_layer
+            )
             if retained_layer and not pending.from_retained:
                 self._name(draft, retained_layer, from_retained=True)
-        elif self._is_due(draft, progress, at_once):
+                return
+            above_layer = pending.layer
+        if draft.plan.pending_checkpoints:
+            is_due = not at_once and self._is_second_due(draft, progress)
+        else:
+            is_due = self._is_due(draft, progress, at_once)
+        if is_due:
             lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
             layer = min(progress.front + lead, progress.horizon)
-            retained_layer = self._run_ahead.nearer_layer(layer, progress, reports, saved_layer)
-            if layer > saved_layer and (layer > 0 or at_once):  # On request, even the start is saved.
+            retained_layer = run_ahead.nearer_layer(layer, progress, reports, saved_layer, above_layer)
+            if layer > above_layer and (layer > 0 or at_once):  # On request, even the start is saved.
                 self._name(draft, retained_layer or layer, from_retained=bool(retained_layer))
 
     def commit_if_safe(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
-        """Commit the pending checkpoint if it is whole and safe, and say so. Drop it if it never will be."""
-        plan, headway = draft.plan, self._headway
+        """Commit a pending checkpoint that is whole and safe, and say so. Drop any that never will be."""
+        plan, count_before = draft.plan, draft.run.checkpoint_count
         self._tell_of_late_failures(draft, plan, reports)
-        if (pending := plan.pending_checkpoint) is None:
-            return False
+        own = (report.about(each.serial) for each in plan.pending_checkpoints for report in reports.values())
+        if writes_s := [saving.write_s for saving in own if saving and saving.shards]:
+            self._replicator.disk_slack_s = COPY_PER_WRITE * max(writes_s)
+        self._headways = {each: self._headways.get(each) or _Headway() for each in plan.pending_checkpoints}
+        for pending in plan.pending_checkpoints:
+            if pending in draft.plan.pending_checkpoints:
+                self._follow(draft, pending, reports, progress)
+        return draft.run.checkpoint_count > count_before
+
+    def _follow(self, draft: Draft, pending: PendingCheckpoint, reports: Reports, progress: Progress) -> None:
+        plan, headway, now_s = draft.plan, self._headways[pending], self._roster.clock.now_s
         if progress.slowest < pending.layer:
             headway.below_computed_s = progress.computed_s
         elif headway.passed_s is None:  # It may have passed as soon as the leader stopped looking.
-            headway.passed_s = self._roster.clock.now_s
+            headway.passed_s = now_s
             headway.passed_computed_s = min(headway.below_computed_s, progress.computed_s)
-        reports = _reports_about(pending, reports)
-        if self._drop_if_hopeless(draft, pending, reports, progress):
-            return False
+        savings = _savings_for(pending, reports)
+        if self._drop_if_hopeless(draft, pending, savings, progress):
+            return
 
-        shards = [shard for report in reports.values() for shard in report.shards]
+        shards = [shard for saving in savings.values() for shard in saving.shards]
         self._replicator.room.state_bytes = progress.state_bytes
-        copies = self._copy_shards(reports, turn=draft.run.checkpoint_count)
+        waiting_count = plan.pending_checkpoints.index(pending)  # Of the checkpoints ahead of this one.
+        copies = self._copy_shards(savings, turn=draft.run.checkpoint_count + waiting_count)
         is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
         if not (is_whole and copies):
-            if self.reserved_links(reports):
-                headway.step_count, headway.last_step_s = 0, self._roster.clock.now_s
+            if waiting_count or self.reserved_links(savings):  # Other files may have the links and disks.
+                headway.step_count, headway.last_step_s = 0, now_s
             bytes_per_node = progress.state_bytes / len(plan.participants)
-            if self._is_overdue({shard.file for shard in shards}, bytes_per_node):
+            if self._is_overdue(headway, {shard.file for shard in shards}, bytes_per_node):
                 self._timeouts = min(self._timeouts + 1, MOST_TIMEOUTS)
                 self._run_ahead.failed_tries += pending.from_retained and not is_whole
                 goal = f"reach {self._roster.machines.copy_count} machines" if is_whole else "all get written"
-                late = sorted(set(map(self._roster.machine_of, _writers(reports))))
+                late = sorted(set(map(self._roster.machine_of, _writers(savings))))
                 for machine in late:
                     self._roster.backoff.add(machine, Why.CANNOT_SAVE, DISK_TROUBLE_S)
                 where = f" on {name_some(late)}" if late else ""
-                self.drop(draft, f"its shards did not {goal} in time{where}")
-            return False
+                self.drop(draft, pending, f"its shards did not {goal} in time{where}")
+            return
         if self._has_unsaved_reading(draft.saved, below_layer=pending.layer):
-            return False  # A restart from here could not make that point again.
+            return  # A restart from here could not make that point again.
 
         # The leader may have seen the slowest site pass the layer long after it did.
         by_node_s = progress.computed_s - progress.computed_since_s(pending.layer)
@@ -175,9 +200,8 @@ class Checkpoints:
         )
         self._commit(draft, pending, shards, copies, passed_s)
         threads_per_node = draft.saved.manifests[0].threads / len(plan.layout.ranges)
-        self.interval.see_checkpoint(max(report.write_s for report in reports.values()), threads_per_node)
-        self._learn_from_success()
-        return True
+        self.interval.see_checkpoint(max(saving.write_s for saving in savings.values()), threads_per_node)
+        self._learn_from_success(headway)
 
     def commit_points(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
         """Commit points in order as they become safe. Say whether one is held up for want of disks."""
@@ -213,39 +237,39 @@ class Checkpoints:
         return self._readings[bisect_right(self._readings, saved.read_through) :]
 
     def written_share(self, plan: AttemptPlan, reports: Reports) -> float:
-        """The share of all sites that have been written for the pending checkpoint."""
-        reports = _reports_about(plan.pending_checkpoint, reports) if plan.pending_checkpoint else {}
-        written_count = sum(len(shard.sites) for report in reports.values() for shard in report.shards)
-        return written_count / self._program.site_count
+        """The share of all sites that have been written for the next checkpoint."""
+        savings = _savings_for(plan.pending_checkpoint, reports) if plan.pending_checkpoint else {}
+        return sum(saving.written_count for saving in savings.values()) / self._program.site_count
 
     def go_round_late_disks(self, plan: AttemptPlan, reports: Reports) -> None:
         """For a checkpoint that somebody waits for. A large write would be called hung only after minutes."""
-        if plan.pending_checkpoint is None or self._still_s() <= TELL_OF_WAIT_S:
+        if plan.pending_checkpoint is None or self._still_s(self._next_headway(plan)) <= TELL_OF_WAIT_S:
             return
-        roster, writers = self._roster, _writers(_reports_about(plan.pending_checkpoint, reports))
+        roster, writers = self._roster, _writers(_savings_for(plan.pending_checkpoint, reports))
         late = {roster.machine_of(name) for name in writers if not reports[name].busy}
         is_any_disk_better = len(late) <= max(1, len(set(map(roster.machine_of, reports))) // 2)
         for machine in sorted(late) if is_any_disk_better else ():
             roster.backoff.add(machine, Why.WRITE_WAITS, DISK_TROUBLE_S)
 
-    @property
-    def is_being_saved(self) -> bool:
+    def is_being_saved(self, plan: AttemptPlan) -> bool:
         """Has every site given its value, and do the writing and copying get on, with no failure so far?"""
-        has_all_values = self._headway.passed_s is not None
-        return has_all_values and not self._problem and self._still_s() <= 2 * TELL_OF_WAIT_S
+        headway = self._next_headway(plan)
+        has_all_values = headway.passed_s is not None
+        return has_all_values and not self._problem and self._still_s(headway) <= 2 * TELL_OF_WAIT_S
 
-    def reserved_links(self, reports: Reports) -> set[str]:
+    def reserved_links(self, nodes: Iterable[str]) -> set[str]:
         """The machines under notice whose links are kept for last copies: see leader/departures.py."""
-        return set(filter(self._roster.machines.is_link_reserved, map(self._roster.machine_of, reports)))
+        return set(filter(self._roster.machines.is_link_reserved, map(self._roster.machine_of, nodes)))
 
     def why_held_up(self, plan: AttemptPlan, reports: Reports) -> Stall | None:
         """For a run that has nothing left to do but a checkpoint. None while that gets on."""
         roster, pending = self._roster, plan.pending_checkpoint
         if sick := sick_machines_of(plan, roster):
             return Stall(why_disks_are_awaited(sick))
-        if not pending or self._still_s() <= TELL_OF_WAIT_S or any(each.busy for each in reports.values()):
+        is_getting_on = self._still_s(self._next_headway(plan)) <= TELL_OF_WAIT_S
+        if not pending or is_getting_on or any(each.busy for each in reports.values()):
             return None
-        if writers := _writers(_reports_about(pending, reports)):
+        if writers := _writers(_savings_for(pending, reports)):
             return Stall(why_disks_are_awaited(set(map(roster.machine_of, writers))))
         return Stall("the run waits for a checkpoint to be saved")
 
@@ -274,47 +298,69 @@ class Checkpoints:
             return False
         if self._hung_machines(draft.plan):
             return False  # Its values would only pile up in memory, behind the write that hangs.
-        if at_once or self.is_urgent:
+        is_first = not draft.plan.pending_checkpoints
+        if is_first and (at_once or self.is_urgent):
             return True
         tuning, waited_s = draft.run.spec.tuning, self._roster.clock.now_s - self._named_s
         if tuning.checkpoint_every_s is not None:
             return waited_s >= tuning.checkpoint_every_s
-        if draft.run.attempt > 1 and (newest := restart_point(draft.saved)).serial == draft.plan.start:
+        newest = restart_point(draft.saved)
+        if is_first and draft.run.attempt > 1 and newest.serial == draft.plan.start:
             # Just after a restart there is nothing worth saving, however long ago the last one was named.
             # Half an interval of work will do, since the slowest site then has yet to get to the layer.
             waited_s = 2 * (progress.computed_s - newest.computed_s)
         return waited_s >= self.interval.seconds(tuning.max_unsaved_s)
+
+    def _is_second_due(self, draft: Draft, progress: Progress) -> bool:
+        """It would only add to any trouble of the first, and take the links from a machine that leaves."""
+        plan, roster, run_ahead = draft.plan, self._roster, self._run_ahead
+        if len(plan.pending_checkpoints) >= MOST_PENDING or self._problem or not run_ahead.has_large_sites:
+            return False
+        return (
+            self._is_due(draft, progress, at_once=False)
+            and run_ahead.is_near(plan.pending_checkpoints[-1].layer, progress, draft.saved.newest_layer)
+            and not draft.run.failure_history.has_run_out_of_memory
+            and not any(machine.is_leaving for machine in roster.machines.values())
+            and not hurried_leavers(plan, roster)
+            and has_room_for_both(progress.state_bytes, plan.layout.by_node, roster)
+        )
+
+    def _next_headway(self, plan: AttemptPlan) -> _Headway:
+        return (plan.pending_checkpoint and self._headways.get(plan.pending_checkpoint)) or _Headway()
 
     def _hung_machines(self, plan: AttemptPlan) -> set[str]:
         hung = self._roster.backoff.details(Why.HUNG_DISK)
         return hung.keys() & sick_machines_of(plan, self._roster) if hung else set()
 
     def _name(self, draft: Draft, layer: int, from_retained: bool) -> None:
+        """It replaces any that is pending at or above its layer."""
         pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained, self._roster.tag)
         draft.update(checkpoint_serial=pending.serial)
-        draft.replan(pending_checkpoint=pending)
-        self._named_s, self._headway = self._roster.clock.now_s, _Headway()
+        below = (each for each in draft.plan.pending_checkpoints if each.layer < layer)
+        draft.replan(pending_checkpoints=(*below, pending))
+        self._named_s, self._headways[pending] = self._roster.clock.now_s, _Headway()
         self._run_ahead.see_named(pending)
 
     def _has_unsaved_reading(self, saved: Saved, below_layer: int) -> bool:
         return any(layer < below_layer for layer in self.unsaved_readings(saved)[:1])
 
     def _drop_if_hopeless(
-        self, draft: Draft, pending: PendingCheckpoint, reports: Reports, progress: Progress
+        self, draft: Draft, pending: PendingCheckpoint, savings: Savings, progress: Progress
     ) -> bool:
         plan, roster = draft.plan, self._roster
         if pending.layer <= draft.saved.newest_layer:
-            self.drop(draft)  # Saved work must never go backwards.
-        elif missed_on := {roster.machine_of(name) for name, report in reports.items() if report.missed}:
+            self.drop(draft, pending)  # Saved work must never go backwards.
+        elif missed_on := {roster.machine_of(name) for name, saving in savings.items() if saving.missed}:
             self._misses = min(self._misses + 1, 20)
             errors = roster.backoff.details(Why.DISK_FAILED).items()
-            self.drop(draft, "; ".join(f"{name}: {error}" for name, error in errors if name in missed_on))
-        elif pending.from_retained and self._run_ahead.lacks_values(plan, pending.layer, reports, progress):
+            problem = "; ".join(f"{name}: {error}" for name, error in errors if name in missed_on)
+            self.drop(draft, pending, problem)
+        elif pending.from_retained and self._run_ahead.lacks_values(plan, pending, savings, progress):
             self._run_ahead.failed_tries += 1
-            self.drop(draft, f"some sites' values at layer {pending.layer} had not been retained")
-        elif hung := [name for name in _writers(reports) if self._has_hung_for_too_long(name)]:
+            self.drop(draft, pending, f"some sites' values at layer {pending.layer} had not been retained")
+        elif hung := [name for name in _writers(savings) if self._has_hung_for_too_long(name)]:
             self._timeouts = min(self._timeouts + 1, MOST_TIMEOUTS)
-            self.drop(draft, f"the disk of {roster.machine_of(hung[0])} does not answer")
+            self.drop(draft, pending, f"the disk of {roster.machine_of(hung[0])} does not answer")
         else:
             return False
         return True
@@ -323,26 +369,24 @@ class Checkpoints:
         is_overdue = self._roster.nodes[node].report.hung_write_s >= HUNG_WRITE_S * 2.0**self._timeouts
         return is_overdue and not saves_elsewhere(self._roster, self._roster.machine_of(node))
 
-    def _copy_shards(self, reports: Reports, turn: int) -> Copies | None:
+    def _copy_shards(self, savings: Savings, turn: int) -> Copies | None:
         """Have the shards written so far copied. Returns each one's machines, or None while any lacks a copy.
 
         `turn` varies which machines are paired, from one checkpoint to the next.
         """
-        if writes_s := [report.write_s for report in reports.values() if report.shards]:
-            self._replicator.disk_slack_s = COPY_PER_WRITE * max(writes_s)
         originals = {
             shard.file: FileCopy(self._roster.machine_of(name), shard.file)
-            for name, report in reports.items()
-            for shard in report.shards
+            for name, saving in savings.items()
+            for shard in saving.shards
         }
         return self._replicator.secure_all(originals, turn)
 
-    def _is_overdue(self, written: Collection[str], bytes_per_node: float) -> bool:
+    def _is_overdue(self, headway: _Headway, written: Collection[str], bytes_per_node: float) -> bool:
         """Has the checkpoint stood still for too long, although every site has passed its layer?
 
         One that is getting on, however slowly, is never dropped, as the next would be no quicker.
         """
-        roster, headway = self._roster, self._headway
+        roster = self._roster
         copies_to_make = sum(name in written for _, name in self._replicator.transfers)
         # Each shard takes one step to be written, and one for each machine that must list it.
         step_count = len(written) * (1 + roster.machines.copy_count) - copies_to_make
@@ -350,7 +394,7 @@ class Checkpoints:
             headway.step_count, headway.last_step_s = max(step_count, headway.step_count), roster.clock.now_s
         copying_s = bytes_per_node / SLOWEST_COPY_BYTES_PER_S
         limit_s = 3 * roster.grace_s + copying_s + self._replicator.disk_slack_s
-        return bool(self._still_s() > limit_s * 2**self._timeouts)
+        return bool(self._still_s(headway) > limit_s * 2**self._timeouts)
 
     def _is_a_copy_arriving(self, shards: Collection[str]) -> bool:
         """A mere trickle does not count."""
@@ -359,9 +403,9 @@ class Checkpoints:
             each and each.lacking_bytes and each.elapsed_s + each.left_s < LONGEST_COPY_S for each in fetches
         )
 
-    def _still_s(self) -> float:
+    def _still_s(self, headway: _Headway) -> float:
         """For how long no shard has been written or copied, since every site passed the layer."""
-        passed_s, last_step_s = self._headway.passed_s, self._headway.last_step_s
+        passed_s, last_step_s = headway.passed_s, headway.last_step_s
         return 0.0 if passed_s is None else self._roster.clock.waited_s(max(passed_s, last_step_s))
 
     def _commit(
@@ -375,21 +419,24 @@ class Checkpoints:
         assert all(len(set(machines)) >= roster.machines.copy_count for machines in copies.values())
         draft.save(copies, manifests=(manifest, *draft.saved.manifests)[:KEPT_MANIFESTS])
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
-        draft.replan(pending_checkpoint=None)
+        above = (each for each in draft.plan.pending_checkpoints if each.layer > pending.layer)
+        draft.replan(pending_checkpoints=tuple(above))
         draft.record("checkpoint", **describe_checkpoint(roster, manifest, copies), attempt=draft.run.attempt)
 
-    def _learn_from_success(self) -> None:
+    def _learn_from_success(self, headway: _Headway) -> None:
         """Take back one step of the caution that earlier failures have taught."""
         self._problem, self._run_ahead.failed_tries, self.is_urgent = "", 0, False
         self._misses = max(0, self._misses - 1)
-        passed_s = self._headway.passed_s
+        passed_s = headway.passed_s
         took_s = 0.0 if passed_s is None else self._roster.clock.now_s - passed_s
         if took_s < self._roster.grace_s * 2**self._timeouts:  # Half the time allowed would have been ample.
             self._timeouts = max(0, self._timeouts - 1)
 
-    def drop(self, draft: Draft, problem: str = "") -> None:
-        """Forget the pending checkpoint. The history tells of a `problem`, but not of a mere miss."""
-        draft.replan(pending_checkpoint=None)
+    def drop(self, draft: Draft, pending: PendingCheckpoint, problem: str = "") -> None:
+        """Forget a pending checkpoint. A `problem` takes any later one along, and goes into the history."""
+        others = (each for each in draft.plan.pending_checkpoints if each != pending)
+        kept = (each for each in others if each.serial < pending.serial or not problem)
+        draft.replan(pending_checkpoints=tuple(kept))
         self._named_s = -math.inf
         if problem:
             self._problem, self._told_serial = problem, draft.run.checkpoint_serial
@@ -403,27 +450,26 @@ class Checkpoints:
         """
         for name, report in reports.items():
             serial, error = report.failed_write
-            is_pending = plan.pending_checkpoint is not None and plan.pending_checkpoint.serial == serial
+            is_pending = any(each.serial == serial for each in plan.pending_checkpoints)
             if serial > self._told_serial and not is_pending:
                 self._told_serial = serial
                 draft.record("checkpoint_failed", reason=f"{self._roster.machine_of(name)}: {error}")
 
 
-def _writers(reports: Reports) -> list[str]:
+def _writers(savings: Savings) -> list[str]:
     """The nodes that have values for the checkpoint which are not yet on their disks."""
-    written = {name: sum(len(shard.sites) for shard in report.shards) for name, report in reports.items()}
-    return [name for name, report in reports.items() if report.given_count > written[name]]
+    return [name for name, saving in savings.items() if saving.given_count > saving.written_count]
 
 
-def _reports_about(pending: PendingCheckpoint, reports: Reports) -> Reports:
-    """Those of the nodes that have heard of this checkpoint. The others still tell of an earlier one.
+def _savings_for(pending: PendingCheckpoint, reports: Reports) -> Savings:
+    """Those of the nodes that have heard of this checkpoint.
 
-    Or, if the store has been put back under them, they tell of a newer store's that has the same serial.
+    If the store has been put back under them, others may tell of a newer store's that has the same serial.
     """
 
-    def is_about_it(report: RunReport) -> bool:
-        folders = map(CheckpointName.parse, {folder_of(shard.file) for shard in report.shards})
-        is_in_place = all(each and (each.tag, each.layer) == (pending.tag, pending.layer) for each in folders)
-        return report.checkpoint_serial == pending.serial and is_in_place
+    def is_in_place(saving: CheckpointReport) -> bool:
+        folders = map(CheckpointName.parse, {folder_of(shard.file) for shard in saving.shards})
+        return all(each and (each.tag, each.layer) == (pending.tag, pending.layer) for each in folders)
 
-    return {name: report for name, report in reports.items() if is_about_it(report)}
+    savings = ((name, report.about(pending.serial)) for name, report in reports.items())
+    return {name: saving for name, saving in savings if saving and is_in_place(saving)}

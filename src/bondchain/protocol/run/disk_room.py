@@ -5,14 +5,18 @@ state. A gate's time grows as the cube of its bonds, so a run has spent next to 
 is an eighth of the cap. From then on, its state is expected to keep its shape, and to grow until that bond
 is at the cap. Often the growth of the bonds tells far sooner (placement/outlook.py).
 The run goes on in any case: its answer needs no checkpoint, and somebody may make room.
+
+A second pending checkpoint needs more, and so is named only while there is room to spare.
 """
+
+from collections.abc import Collection
 
 import numpy as np
 
 from bondchain.mps.cost import site_bytes
 from bondchain.protocol.cluster.room import free_bytes
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import KEPT_MANIFESTS
+from bondchain.protocol.ledger import KEPT_MANIFESTS, MOST_PENDING
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.memory import widest_bonds
 
@@ -55,6 +59,14 @@ def warning(
         "A crash would then lose all work since the last that did fit. Free some space, add machines, or "
         "lower the bond cap"
     )
+
+
+def has_room_for_both(state_bytes: float, owners: Collection[str], roster: Roster) -> bool:
+    """Could the disks take two more checkpoints? `owners` are the nodes that must write them."""
+    machines = set(map(roster.machine_of, owners)) & roster.machines.keys()
+    own_bytes = MOST_PENDING * roster.machines.copy_count * state_bytes / max(1, len(machines))
+    has_each_room = all(free_bytes(roster, machine) >= own_bytes for machine in machines)
+    return has_each_room and MOST_PENDING * state_bytes <= _room_bytes(roster)
 
 
 def _room_bytes(roster: Roster) -> float:

@@ -30,16 +30,13 @@ def hurried_leavers(plan: AttemptPlan, roster: Roster) -> tuple[str, ...]:
     return tuple(node.identity.name for node in leavers if node and roster.is_leaving(node))
 
 
-def held_up_leavers(plan: AttemptPlan, reports: Reports, roster: Roster) -> list[str]:
-    """Those that have handed on all their sites, but stay for the values they gave the pending checkpoint."""
-    if plan.pending_checkpoint is None:
-        return []
-    serial = plan.pending_checkpoint.serial
+def held_up_leavers(plan: AttemptPlan, serial: int, reports: Reports, roster: Roster) -> list[str]:
+    """Those that have handed on all their sites, but stay for the values they gave this checkpoint."""
     return [
         name
         for name in hurried_leavers(plan, roster)
-        if (own := reports.get(name)) and own.checkpoint_serial == serial
-        if own.given_count and not len(own.sites)
+        if (own := reports.get(name)) and not len(own.sites)
+        if (saving := own.about(serial)) and saving.given_count
     ]
 
 

@@ -12,10 +12,11 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Participant, Run, Saved
-from bondchain.protocol.messages import RunReport
+from bondchain.protocol.messages import CheckpointReport, RunReport
 from bondchain.schemas.shards import Shard
 
 Reports = dict[str, RunReport]  # By the name of the node.
+Savings = dict[str, CheckpointReport]  # Likewise: what each has done for one pending checkpoint.
 
 
 def reports_on(run: Run, roster: Roster) -> Reports:

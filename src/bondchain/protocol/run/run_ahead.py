@@ -20,7 +20,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, Spec
 from bondchain.protocol.messages import Retention
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run.participants import Reports
+from bondchain.protocol.run.participants import Reports, Savings
 from bondchain.protocol.run.progress import Progress
 
 CATCH_UP_SHARE = 1 / 4  # Of the bound on unsaved work: the time that the slowest site may need to catch up.
@@ -41,13 +41,13 @@ class RunAhead:
         self._catch_up_s = spec.tuning.max_unsaved_s * CATCH_UP_SHARE
         every_s = spec.tuning.checkpoint_every_s
         self._asked_every_s = math.inf if every_s is None else every_s
-        self._has_large_sites = False  # Some are too large to be retained.
+        self.has_large_sites = False  # Some are too large to be retained.
         cap = min(spec.inputs.truncation.max_bond, 2 ** min(spec.site_count, 30))
         self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap), spec.fill))
         self._catch_up_layers = 1  # How many the slowest site can make up in time, at its present pace.
         self._just_named: PendingCheckpoint | None = None  # Until it is seen to be committed.
-        self._awaited_count: int | None = None  # How many values the pending checkpoint should have had,
-        self._awaited_since_s = 0.0  # at this time.
+        # By pending checkpoint: how many values it should have had, and when.
+        self._awaited: dict[PendingCheckpoint, tuple[int, float]] = {}
         self.retention: Retention | None = None  # For the nodes' orders.
         self.most_lead_layers = LEAST_LEAD_LAYERS  # For the horizon.
         self.cannot_spare_a_machine = False  # For its memory. A notice would then suspend it.
@@ -78,8 +78,8 @@ class RunAhead:
             catch_up_s = min(catch_up_s, NOTICE_CATCH_UP_S)
         sizes_bytes = progress.sizes_bytes
         state_bytes = int(sizes_bytes.sum())
-        self._has_large_sites = sizes_bytes.max() > (self.retention or Retention()).largest_site_bytes
-        if self._has_large_sites:
+        self.has_large_sites = sizes_bytes.max() > (self.retention or Retention()).largest_site_bytes
+        if self.has_large_sites:
             catch_up_s = min(catch_up_s, self._asked_every_s)
         self._catch_up_layers = max(1, int(min(layers_per_s * catch_up_s, MOST_LAYERS)))
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
@@ -114,54 +114,61 @@ class RunAhead:
         if not (self.retention and (every := self.retention.every_layers)):
             return MOST_LAYERS  # Nothing is retained, so a checkpoint is ahead of all sites anyway.
         lead = (
-            max(LEAST_LARGE_LEAD_LAYERS, self._catch_up_layers)
-            if self._has_large_sites
-            else LEAST_LEAD_LAYERS
+            max(LEAST_LARGE_LEAD_LAYERS, self._catch_up_layers) if self.has_large_sites else LEAST_LEAD_LAYERS
         )
         # It moves in the same steps as the lowest retained layer, and so costs no further orders.
         return min((math.ceil(progress.slowest / every) + max(1, lead // every)) * every, MOST_LAYERS)
 
-    def nearer_layer(self, layer: int, progress: Progress, reports: Reports, saved_layer: int) -> int | None:
-        """If the slowest site would take too long to get to `layer`: a retained one to use instead."""
+    def is_near(self, layer: int, progress: Progress, saved_layer: int) -> bool:
+        """Will the slowest site get there in time?"""
         # To a new leader, a site that is in no report seems to be where the attempt began.
-        slowest = max(progress.slowest, saved_layer)
-        if layer - slowest <= self._catch_up_layers or self.failed_tries >= MOST_TRIES_WITH_RETAINED:
+        return layer - max(progress.slowest, saved_layer) <= self._catch_up_layers
+
+    def nearer_layer(
+        self, layer: int, progress: Progress, reports: Reports, saved_layer: int, above_layer: int = -1
+    ) -> int | None:
+        """If the slowest site would take too long to get to `layer`: a retained one to use instead."""
+        if self.is_near(layer, progress, saved_layer) or self.failed_tries >= MOST_TRIES_WITH_RETAINED:
             return None
+        above_layer = max(above_layer, progress.slowest, saved_layer)
         retained_counts = sum((Counter(report.retained) for report in reports.values()), Counter[int]())
         for candidate, count in sorted(retained_counts.items()):
-            if slowest < candidate < layer and count >= _count_past(candidate, progress):
+            if above_layer < candidate < layer and count >= _count_past(candidate, progress):
                 return candidate
         return None
 
     def see_named(self, pending: PendingCheckpoint) -> None:
-        self._just_named, self._awaited_count = pending, None
+        self._just_named = pending
 
-    def lacks_values(self, plan: AttemptPlan, layer: int, reports: Reports, progress: Progress) -> bool:
-        """Have more sites passed the pending checkpoint's layer than it was given? Then it is never whole.
+    def lacks_values(
+        self, plan: AttemptPlan, pending: PendingCheckpoint, savings: Savings, progress: Progress
+    ) -> bool:
+        """Have more sites passed this checkpoint's layer than it was given? Then it is never whole.
 
         A value may be dropped, or never retained, while the order is on its way. No node can notice that,
         since a site's old value may lie on any of them. Only the leader can add up.
         """
         roster = self._roster
-        given_count = sum(report.given_count for report in reports.values())
-        past_count = _count_past(layer, progress)
-        have_all_heard = all(name in reports and roster.responsive(name) for name in plan.participants)
+        self._awaited = {
+            each: self._awaited[each] for each in plan.pending_checkpoints if each in self._awaited
+        }
+        given_count = sum(each.given_count for each in savings.values())
+        past_count = _count_past(pending.layer, progress)
+        have_all_heard = all(name in savings and roster.responsive(name) for name in plan.participants)
         if not have_all_heard or given_count >= past_count:
-            self._awaited_count = None
+            self._awaited.pop(pending, None)
             return False
-        if self._awaited_count is None or given_count >= self._awaited_count:
-            self._awaited_count, self._awaited_since_s = past_count, roster.clock.now_s
-        return roster.clock.waited_s(self._awaited_since_s) > VALUES_COME_WITHIN_S
+        if pending not in self._awaited or given_count >= self._awaited[pending][0]:
+            self._awaited[pending] = past_count, roster.clock.now_s
+        return roster.clock.waited_s(self._awaited[pending][1]) > VALUES_COME_WITHIN_S
 
     def _lowest_needed_layer(self, plan: AttemptPlan, progress: Progress) -> int:
         """Nodes may let go of old values below this. They hear of a checkpoint only once it is committed."""
-        named, committed = self._just_named, plan.pending_checkpoint
-        if named and named.from_retained and named != committed:
-            return min(named.layer, progress.slowest)
-        self._just_named = None
-        if committed and committed.from_retained:
-            return min(committed.layer, progress.slowest)
-        return progress.slowest
+        named = self._just_named
+        if not (named and named.from_retained) or named in plan.pending_checkpoints:
+            self._just_named = named = None
+        takers = (each for each in (named, *plan.pending_checkpoints) if each and each.from_retained)
+        return min([progress.slowest, *(each.layer for each in takers)])
 
 
 def _count_past(layer: int, progress: Progress) -> int:
