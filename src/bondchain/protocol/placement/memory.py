@@ -117,6 +117,15 @@ def footprint_of(program: Program, request: Request, bra_bytes: int = 0) -> Foot
     )
 
 
+def most_bytes_per_thread(sizes: Array, layout: Layout, owners: Sequence[Worker]) -> float:
+    """Of any of these nodes of the layout. `sizes` are by site."""
+    before = np.append(0, sizes.cumsum())
+    ranges = ((layout.by_node[owner.name], max(1, owner.threads)) for owner in owners)
+    return float(
+        max(((before[own.stop] - before[own.start]) / threads for own, threads in ranges), default=0)
+    )
+
+
 def least_bytes(outlook: Outlook, footprint: Footprint) -> float:
     """What all nodes together cannot do without: the sites beside one gate, and beside the last reading."""
     sizes = outlook.sizes_bytes

@@ -21,6 +21,7 @@ from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import (
     PLANNED_SHARE,
     footprint_of,
+    most_bytes_per_thread,
     most_state_bytes,
     walks_bytes,
     why_too_large,
@@ -107,6 +108,7 @@ class RunController(Controller):
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
         self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
         owners = self._roster.as_workers(plan.layout.by_node)
+        self._checkpoints.interval.see_sizes(most_bytes_per_thread(progress.sizes_bytes, plan.layout, owners))
         is_interval_fixed = run.spec.tuning.checkpoint_every_s is not None
         hurry_s = math.inf if is_interval_fixed else self._checkpoints.interval.under_losses_s
         is_memory_short = run.failure_history.has_run_out_of_memory

@@ -199,8 +199,7 @@ class Checkpoints:
             restart_point(draft.saved).computed_s, min(headway.passed_computed_s or math.inf, by_node_s)
         )
         self._commit(draft, pending, shards, copies, passed_s)
-        threads_per_node = draft.saved.manifests[0].threads / len(plan.layout.ranges)
-        self.interval.see_checkpoint(max(saving.write_s for saving in savings.values()), threads_per_node)
+        self.interval.see_checkpoint(max(saving.write_s for saving in savings.values()))
         self._learn_from_success(headway)
 
     def commit_points(self, draft: Draft, reports: Reports, progress: Progress) -> bool:

@@ -1,12 +1,13 @@
 """How often a run is saved, unless its owner has said.
 
-While nothing fails, checkpoints may take a small share of the time. Once attempts are being lost, each loss
-costs half an interval on average. The sum of both costs is least at an interval of
+Each checkpoint takes some time from the gates, and each loss of an attempt costs half an interval on average.
+The sum of both is least at an interval of
 
     sqrt(2 x the cost of a checkpoint x the time between losses)            (Young 1974)
 
-which is used if it is the shorter. The store keeps the times of the losses for the next leader, which
-measures the cost afresh.
+The cost follows from the bytes that each core has to save. A gate's work grows faster than its sites do, so
+this saves a narrow chain with large bonds every layer or two, and a long one every ten or more. Until losses
+are seen to come more often, one is expected each hour. The store keeps their times for the next leader.
 """
 
 import math
@@ -16,16 +17,16 @@ from statistics import median
 
 from bondchain.protocol.effects import Clock
 
-# Writing, reading back and copying take about three times the writing alone.
-COST_PER_WRITE = 3
-LEAST_COST_S = 0.03  # However small the state, and before any checkpoint has been timed.
-CALM_COST_SHARE = 0.03  # Of the run's time, even if none of that cost were hidden behind the gates.
+CPU_S_PER_SAVED_BYTE = 3e-9  # To write a shard, send it, and write its copy. Measured, with TLS and hashes.
+LEAST_COST_S = 0.03  # Of the commits and orders, however small the state. It counts only under losses.
+CALM_S = 3600.0  # Between two losses, at most.
+WRITES_PER_INTERVAL = 2  # At least. A disk takes its own shards and another's copies, and must keep up.
 SHORTEST_INTERVAL_S = 10.0  # While nothing fails.
 SHORTEST_UNDER_LOSSES_S = 1.0  # Each checkpoint also costs two commits, and some orders for every node.
 # Checkpoints are at most this share of `max_unsaved_s` apart. The rest of that time is for the slowest site
 # to reach the layer, and for saving it.
 LONGEST_INTERVAL_SHARE = 1 / 3
-WRITE_SAMPLES = 3  # The cost follows the median of so many, so that one slow fsync changes nothing.
+WRITE_SAMPLES = 3  # Writes go by the median of so many, so that one slow fsync changes nothing.
 LOSSES_KEPT = 4
 
 
@@ -33,13 +34,16 @@ class Interval:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
-        self._threads_per_node = 1.0
+        self._cost_s = 0.0
         self._losses_s = deque([clock.now_s], LOSSES_KEPT + 1)  # The first only says since when they count.
 
-    def see_checkpoint(self, write_s: float, threads_per_node: float) -> None:
+    def see_sizes(self, bytes_per_thread: float) -> None:
+        """Of the node that has most."""
+        self._cost_s = CPU_S_PER_SAVED_BYTE * bytes_per_thread
+
+    def see_checkpoint(self, write_s: float) -> None:
         """`write_s` is the longest that one of its shards took to write."""
         self._writes_s.append(write_s)
-        self._threads_per_node = max(1.0, threads_per_node)
 
     def see_lost_attempt(self) -> tuple[float, ...]:
         """Returns what `recall` needs."""
@@ -54,7 +58,7 @@ class Interval:
             self._losses_s.extend(self._clock.now_s - age_s for age_s in ages_s)
 
     def seconds(self, max_unsaved_s: float) -> float:
-        calm_s = max(SHORTEST_INTERVAL_S, COST_PER_WRITE * median(self._writes_s) / CALM_COST_SHARE)
+        calm_s = max(SHORTEST_INTERVAL_S, self._best_s(self._cost_s, CALM_S))
         return min(calm_s, self.under_losses_s, max_unsaved_s * LONGEST_INTERVAL_SHARE)
 
     @property
@@ -62,11 +66,12 @@ class Interval:
         """The interval that loses least time. It is infinite if no attempt has been lost."""
         if len(self._losses_s) == 1:
             return math.inf
-        # Most of the time of saving is waiting for disks and links. It keeps one of a node's cores from the
-        # gates for about as long as the write alone takes.
-        cost_s, between_s = median(self._writes_s) / self._threads_per_node, self._between_losses_s
-        best_s = min(math.sqrt(2 * max(cost_s, LEAST_COST_S) * between_s), between_s / 2)
+        best_s = self._best_s(max(self._cost_s, LEAST_COST_S), self._between_losses_s)
         return max(SHORTEST_UNDER_LOSSES_S, best_s)
+
+    def _best_s(self, cost_s: float, between_losses_s: float) -> float:
+        disks_need_s = WRITES_PER_INTERVAL * median(self._writes_s)
+        return min(max(math.sqrt(2 * cost_s * between_losses_s), disks_need_s), between_losses_s / 2)
 
     @property
     def _between_losses_s(self) -> float:
