@@ -12,9 +12,9 @@ TROUBLES = "hangs", "spins", "raises", "fails", "misses its memory", "crashes", 
 
 
 class FewOwners(Balancer):
-    def propose(self, now_s, chain, workers, current):
+    def propose(self, now_s, chain, workers, *rest):
         owners = [worker for worker in workers if worker.machine in OWNERS]
-        return super().propose(now_s, chain, owners, current) if owners else None
+        return super().propose(now_s, chain, owners, *rest) if owners else None
 
     def useful_threads(self, chain):
         super().useful_threads(chain)

@@ -8,6 +8,7 @@
 
     balancer.py    when a run's cuts should move
     options.py     the layouts that it chooses from
+    spares.py      the layout for a restart after a loss
     lenders.py     which nodes lend their cores to large gates
     partition.py   dividing a chain among unequal nodes
     memory.py      what a node has room for

@@ -5,6 +5,7 @@ controller.py says what the leader asks of it at each tick.
 
 import math
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -77,7 +78,9 @@ class RunController(Controller):
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._checkpoints.interval.recall(run.loss_times)
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
+        self._fallback_workers: set[str] = set()  # Those from which it was chosen.
         self._lost_s = -math.inf  # When the last attempt was given up.
+        self._was_suspended = False  # That is how the last attempt ended.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
         self._max_bond = run.spec.inputs.truncation.max_bond
         dense_bytes = most_state_bytes(program.site_count, self._max_bond)
@@ -293,7 +296,7 @@ class RunController(Controller):
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
         self._prepare_for_notice(workers, self.progress.chain().footprint)  # Now, as the horizon never falls.
 
-        move = self._propose(run, workers, None)
+        move = self._propose(run, workers, None, () if self._was_suspended else start.shards)
         assert move is not None
         plan = AttemptPlan(
             attempt,
@@ -400,9 +403,11 @@ class RunController(Controller):
             return
         if roster.is_term_young or self.state is RunState.LOADING:
             return  # The nodes may only have had no time to answer, and the sites' sizes are not known.
-        if self._fallback is None or not self._fallback.by_node.keys() <= names:
-            move = self._propose(draft.run, workers, plan.layout)
+        has_new_choice = not names <= self._fallback_workers  # A spare may be granted only now.
+        if self._fallback is None or has_new_choice or not self._fallback.by_node.keys() <= names:
+            move = self._propose(draft.run, workers, plan.layout, restart_point(draft.saved).shards)
             assert move is not None
+            self._fallback_workers = names | self._fallback_workers if self._fallback else names
             self._fallback = move.layout
         shards = starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ()
         for shard in shards + draft.run.bra_shards:
@@ -481,9 +486,13 @@ class RunController(Controller):
             draft.replan(epoch=draft.run.epoch, layout=move.layout, participants=joined)
             _record_layout(draft, move)
 
-    def _propose(self, run: Run, workers: list[Worker], layout: Layout | None) -> Move | None:
-        self.balancer.is_spread = run.failure_history.has_run_out_of_memory
-        return self.balancer.propose(self._roster.clock.now_s, self.progress.chain(), workers, layout)
+    def _propose(
+        self, run: Run, workers: list[Worker], layout: Layout | None, to_load: Sequence[Shard] = ()
+    ) -> Move | None:
+        """`to_load` is the checkpoint from which the run is to go on after a loss."""
+        self.balancer.is_spread, roster = run.failure_history.has_run_out_of_memory, self._roster
+        saved_bytes = partial(participants.saved_bytes, to_load, roster) if to_load else None
+        return self.balancer.propose(roster.clock.now_s, self.progress.chain(), workers, layout, saved_bytes)
 
     def _note_times(self, draft: Draft, reports: Reports) -> None:
         if self.progress.computed_s - draft.run.computed_s >= work_clock_step_s(draft.run):
@@ -505,6 +514,7 @@ class RunController(Controller):
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
         self.balancer.previous_layout, self._fallback = self._fallback or draft.plan.layout, None
+        self._was_suspended = event is RunEvent.SUSPENDED
         self._end_loans(draft)
         super()._end_attempt(draft, event, restart_reason)
 

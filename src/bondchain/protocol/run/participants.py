@@ -4,12 +4,14 @@ A participant is one life of one node. It joins when a layout first gives it sit
 it none it is *leaving*, but it stays in the plan until nothing of the run is on it or on its way to it.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Participant, Run, Saved
 from bondchain.protocol.messages import CheckpointReport, RunReport
@@ -57,6 +59,14 @@ class ShardsToLoad:
         sites = (site for site in range(*participant.loads) if site in self._index_by_site)
         own = tuple(self._shards[index] for index in sorted({self._index_by_site[site] for site in sites}))
         return (self._shards[0], *own) if own and not self._shards[0].sites else own
+
+
+def saved_bytes(shards: Sequence[Shard], roster: Roster, sites: range) -> Counter[str]:
+    """By machine: the bytes that it has of the shards which hold any of these sites."""
+    found = Counter[str]()
+    for shard in (each for each in shards if any(site in sites for site in each.sites)):
+        found.update({copy.machine: size_of(shard.file) for copy in roster.machines.places(shard.file)})
+    return found
 
 
 def at_start(layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
