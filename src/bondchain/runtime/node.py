@@ -408,7 +408,7 @@ class NodeProcess:
     def _perform(self, task: Task) -> object:
         """Computing and loading first reserve their memory. The flight recorder notes a task's place."""
         if isinstance(task, FetchFile):
-            self._fetch_streams.use_watch(task.watch)
+            self._fetch_streams.use_watch(task.watch, bool(task.transfer.gives_way))
         if task.place is None and not isinstance(task, ComputeTask):
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)

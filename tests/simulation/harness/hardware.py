@@ -1,7 +1,7 @@
 """Links, disks and cores that take the time of their bytes, for the huge sites of large_bonds.py.
 
 Each machine has one link, which carries so much in each direction, and one disk. Whatever uses one of these
-at the same time shares it evenly, as TCP streams do:
+at the same time shares it evenly, as TCP streams do, unless it is a copy that gives way to sites:
 
     a site                  the sender's link and the receiver's
     a shard                 is encoded and hashed by one thread, and then goes to the disk
@@ -21,6 +21,7 @@ from unittest.mock import patch
 from bondchain.protocol import files
 from bondchain.protocol.messages import Envelope, sites_in
 from bondchain.protocol.tasks import FetchFile, Loaded, LoadSites, TaskDone, WriteShard
+from bondchain.runtime.net.precedence import COPY_BYTES_PER_S_BESIDE_SITES
 from tests.simulation.harness.large_bonds import STEP_S, LongTaskNode, weight_bytes
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.network import Network
@@ -28,7 +29,6 @@ from tests.simulation.harness.processes import NodeProcess
 
 FLOW_STEP_S = 0.1
 THREAD_BYTES_PER_S = 1e9  # What one thread encodes and hashes, or sends, or receives.
-COPY_BYTES_PER_S_BESIDE_SITES = float("inf")  # Of all the copies on one link.
 # A wide site really has up to 512 bytes. Each is a shard, and gates wait once two are held only for the disk.
 LIMITS_OF_SAVING = {"SHARD_BYTES": 256, "LEAST_UNWRITTEN_BYTES": 512, "UNWRITTEN_SHARE": 0}
 
@@ -41,6 +41,7 @@ class Flow:
     is_alive: object
     watch: object = None  # It counts the bytes.
     is_copy: bool = False
+    gives_way: bool = False
     computes_on: tuple = ()  # The machines on which it takes CPU time.
     moved_bytes: float = 0.0
 
@@ -104,7 +105,7 @@ class Hardware(Network):
         uses = {}
         for flow in self._flows:
             given_way = [(f"copies {kind}", name) for kind, name in with_sites.intersection(flow.parts)]
-            uses[flow] = [*flow.parts, *sorted(given_way) * flow.is_copy]
+            uses[flow] = [*flow.parts, *sorted(given_way) * flow.gives_way]
             uses[flow] += [("thread", id(flow))] * bool(flow.computes_on)
         left = {
             part: self._capacities.get(part[0], THREAD_BYTES_PER_S) for own in uses.values() for part in own
@@ -144,8 +145,9 @@ class NodeOnHardware(LongTaskNode):
             else:
                 source = self._hardware.listeners[task.transfer.address].machine.name
                 ends = ("out", source), ("in", own)
+                copying = {"is_copy": True, "gives_way": bool(task.transfer.gives_way)}
                 self._begin(
-                    task, size_bytes, ends, to_disk, watch=task.watch, is_copy=True, computes_on=(source, own)
+                    task, size_bytes, ends, to_disk, watch=task.watch, computes_on=(source, own), **copying
                 )
                 self.wait_for_source(size_bytes / THREAD_BYTES_PER_S)
 

@@ -340,6 +340,10 @@ class RunController(Controller):
         reports = reports_on(draft.run, roster)
         self._note_times(draft, reports)
         lacks_disks = self._checkpoints.commit_points(draft, reports, progress)
+        is_suspending = self.state is RunState.SUSPENDING
+        self._checkpoints.is_awaited = (
+            is_suspending or draft.saved.is_read or haste.is_any_leaving(plan, roster)
+        )
         just_saved = self._checkpoints.commit_if_safe(draft, reports, progress)
         must_save = self._owes_final_state(draft)
         is_done = draft.saved.is_read and not must_save
@@ -360,7 +364,6 @@ class RunController(Controller):
         unwritten = why_reading_must_wait(reports, workers, roster)
         link_wait = why_last_copies_are_awaited(self._checkpoints.reserved_links(reports))
         load_wait = self._why_load_must_wait(draft, reports)
-        is_suspending = self.state is RunState.SUSPENDING
         is_saving = must_save or (
             is_suspending and (just_saved or self._checkpoints.is_being_saved(draft.plan))
         )

@@ -49,7 +49,6 @@ from bondchain.protocol.ledger import (
 )
 from bondchain.protocol.messages import CheckpointReport
 from bondchain.protocol.run.disk_room import has_room_for_both
-from bondchain.protocol.run.haste import hurried_leavers
 from bondchain.protocol.run.interval import LONGEST_INTERVAL_SHARE, Interval
 from bondchain.protocol.run.participants import Reports, Savings
 from bondchain.protocol.run.progress import Progress
@@ -105,6 +104,7 @@ class Checkpoints:
         self._headways: dict[PendingCheckpoint, _Headway] = {}
         self.interval = Interval(roster.clock)
         self.is_urgent = False  # The next checkpoint is due at once, whatever the interval.
+        self.is_awaited = False  # A suspension, a result or a machine that leaves may wait for the next.
         self._problem = ""  # Why the last checkpoint failed, if it did.
         self._told_serial = 0  # The history has told of no failed checkpoint with a higher serial than this.
         self._misses = 0  # Each doubles how far ahead the next is named.
@@ -137,7 +137,7 @@ class Checkpoints:
                 return
             above_layer = pending.layer
         if draft.plan.pending_checkpoints:
-            is_due = not at_once and self._is_second_due(draft, progress)
+            is_due = not (at_once or self.is_awaited) and self._is_second_due(draft, progress)
         else:
             is_due = self._is_due(draft, progress, at_once)
         if is_due:
@@ -311,7 +311,7 @@ class Checkpoints:
         return waited_s >= self.interval.seconds(tuning.max_unsaved_s)
 
     def _is_second_due(self, draft: Draft, progress: Progress) -> bool:
-        """It would only add to any trouble of the first, and take the links from a machine that leaves."""
+        """It would only add to any trouble that the first one has."""
         plan, roster, run_ahead = draft.plan, self._roster, self._run_ahead
         if len(plan.pending_checkpoints) >= MOST_PENDING or self._problem or not run_ahead.has_large_sites:
             return False
@@ -319,8 +319,6 @@ class Checkpoints:
             self._is_due(draft, progress, at_once=False)
             and run_ahead.is_near(plan.pending_checkpoints[-1].layer, progress, draft.saved.newest_layer)
             and not draft.run.failure_history.has_run_out_of_memory
-            and not any(machine.is_leaving for machine in roster.machines.values())
-            and not hurried_leavers(plan, roster)
             and has_room_for_both(progress.state_bytes, plan.layout.by_node, roster)
         )
 
@@ -378,7 +376,10 @@ class Checkpoints:
             for name, saving in savings.items()
             for shard in saving.shards
         }
-        return self._replicator.secure_all(originals, turn)
+        copies = self._replicator.secure_all(originals, turn)
+        if not self.is_awaited:
+            self._replicator.let_sites_pass(originals)
+        return copies
 
     def _is_overdue(self, headway: _Headway, written: Collection[str], bytes_per_node: float) -> bool:
         """Has the checkpoint stood still for too long, although every site has passed its layer?

@@ -30,6 +30,11 @@ def hurried_leavers(plan: AttemptPlan, roster: Roster) -> tuple[str, ...]:
     return tuple(node.identity.name for node in leavers if node and roster.is_leaving(node))
 
 
+def is_any_leaving(plan: AttemptPlan, roster: Roster) -> bool:
+    """Any machine that has been given notice, or a participant that is being drained."""
+    return any(each.is_leaving for each in roster.machines.values()) or bool(hurried_leavers(plan, roster))
+
+
 def held_up_leavers(plan: AttemptPlan, serial: int, reports: Reports, roster: Roster) -> list[str]:
     """Those that have handed on all their sites, but stay for the values they gave this checkpoint."""
     return [

@@ -3,7 +3,7 @@
     stream.py        a connection of mutual TLS, helped by _records.c
     encoding.py      a message as bytes
     peers.py         sending and receiving orders, reports and sites
-    precedence.py    which of a node's large messages for lenders and borrowers goes first
+    precedence.py    which of a node's large messages and copies goes first
     guests.py        how much of a node's memory the messages of guests may take
     copying.py       copying a file to another machine
     link_meter.py    measuring a node's link

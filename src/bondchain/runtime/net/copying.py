@@ -1,4 +1,7 @@
-"""Copying files between machines. Copies have streams of their own, so sites never queue behind one."""
+"""Copying files between machines. Copies have streams of their own, so sites never queue behind one.
+
+They still share the links, on which some of them give way: see precedence.py.
+"""
 
 import hmac
 import socket
@@ -13,6 +16,7 @@ from bondchain.protocol.files import WHOLE_NAME, size_of
 from bondchain.protocol.permits import permit_for
 from bondchain.protocol.tasks import HeldFile
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, Fetch, FileSystem
+from bondchain.runtime.net.precedence import INWARD, OUTWARD
 from bondchain.runtime.net.slow_link import Wire
 from bondchain.runtime.net.stream import (
     RECORD_BYTES,
@@ -27,6 +31,7 @@ from bondchain.runtime.net.stream import (
 from bondchain.schemas.shards import content_of, digest_like
 
 SERVICE = b"file"
+GIVES_WAY = " in no hurry"  # The end of a request for such a copy.
 PATIENCE_S = 5.0
 SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, but it may also be paused.
 MOST_GUEST_STREAMS = 32  # Of one certificate. Each holds two chunks.
@@ -45,6 +50,8 @@ def file_service(
 
     def serve(stream: Stream) -> None:
         def send(chunk: bytes) -> None:
+            if request.endswith(GIVES_WAY):
+                OUTWARD.give_way(len(chunk))
             if wire:
                 wire.wait_for_copy(len(chunk))
             stream.send(chunk)
@@ -53,7 +60,8 @@ def file_service(
         # Our own machines are answered whatever they ask. Guests could fill the memory with long names.
         most_bytes = RECORD_BYTES if stream.peer.role == "guest" else CHUNK_BYTES
         while True:  # Until the fetcher hangs up, which is an OSError.
-            name, _, permit = bytes(stream.receive(most_bytes)).decode(errors="replace").partition(" ")
+            request = bytes(stream.receive(most_bytes)).decode(errors="replace")
+            name, _, permit = request.removesuffix(GIVES_WAY).partition(" ")
             if _may_fetch(stream, name, permit):
                 if held := find_held(name):
                     held.pour(send)
@@ -110,9 +118,9 @@ class FetchStreams:
         self._lock, self._of_thread = threading.Lock(), threading.local()
         self._open: dict[socket.socket, tuple[Watch, int]] = {}  # With the bytes of each one's handshake.
 
-    def use_watch(self, watch: Watch) -> None:
+    def use_watch(self, watch: Watch, gives_way: bool = False) -> None:
         """For this thread's next fetch."""
-        self._of_thread.watch = watch
+        self._of_thread.watch, self._of_thread.gives_way = watch, gives_way
 
     def fetch(self, address: str, name: str, permit: str) -> Iterator[bytes]:
         stream = call(self._trust, address, SERVICE, PATIENCE_S)
@@ -120,7 +128,10 @@ class FetchStreams:
             with self._lock:
                 self._open[connection] = self._of_thread.watch, received_bytes(connection)
             try:
-                for chunk in _ask_for(stream, address, name, permit):
+                gives_way = self._of_thread.gives_way
+                for chunk in _ask_for(stream, address, name, permit + GIVES_WAY * gives_way):
+                    if gives_way:  # TCP then holds the source back.
+                        INWARD.give_way(len(chunk))
                     if self._wire:
                         self._wire.wait_for_copy(len(chunk))
                     yield chunk

@@ -12,6 +12,7 @@ import numpy as np
 
 from bondchain.protocol.loans import Cargo
 from bondchain.protocol.messages import Envelope, Message
+from bondchain.runtime.net.precedence import INWARD
 from bondchain.runtime.net.stream import Charge, Stream, frame
 from bondchain.system.shortage import packed
 
@@ -102,10 +103,12 @@ class FrameReader:
         array = np.empty(shape, _NUMBER_TYPES[dtype])
         if inline is not None:
             _bytes_of(array)[:] = inline
-        elif self._receive_array:
-            self._receive_array(self.stream, _bytes_of(array), kind is Cargo)
         else:
-            self.stream.receive_into(_bytes_of(array))
+            with INWARD.crossing():
+                if self._receive_array:
+                    self._receive_array(self.stream, _bytes_of(array), kind is Cargo)
+                else:
+                    self.stream.receive_into(_bytes_of(array))
         return Cargo((array,)) if kind is Cargo else array
 
     def _take(self, size_bytes: int) -> None:

@@ -21,7 +21,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import chain
 
@@ -32,7 +32,7 @@ from bondchain.protocol.loans import LoanAnswer, LoanList, LoanMessage, LoanOffe
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import INLINE_BYTES, FrameReader, FrameWriter, ReceiveArray, portions
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
-from bondchain.runtime.net.precedence import Precedence
+from bondchain.runtime.net.precedence import OUTWARD, Precedence
 from bondchain.runtime.net.slow_link import AHEAD_S, Booking, Wire
 from bondchain.runtime.net.stream import (
     HandshakeError,
@@ -300,7 +300,8 @@ class Peer:
             try:
                 self._stream = stream = self._stream or self._connect()
                 stream.set_patience(None)
-                self._send_queue(stream, may_wait=True)
+                with OUTWARD.crossing() if self._for_packets else nullcontext():
+                    self._send_queue(stream, may_wait=True)
                 stream.set_patience(0)
             except (OSError, MemoryError) as error:
                 if isinstance(error, HandshakeError) and not self._has_warned:

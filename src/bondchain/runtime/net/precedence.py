@@ -1,7 +1,10 @@
-"""In which order the cargoes that a node sends to different peers use its one link.
+"""In which order sites, cargoes and the copies of checkpoints use a node's one link.
 
-TCP would share the link evenly, so all would arrive late, and the largest last. But that one has the most
-work waiting for it. So each cargo gives way to any larger one, for as long as that keeps moving.
+TCP would share the link evenly, so all cargoes would arrive late, and the largest last. But that one has the
+most work waiting for it. So each cargo gives way to any larger one, for as long as that keeps moving.
+
+A gate waits for each site and cargo, and nothing waits for a checkpoint. So its copies give way to both. They
+never stand still, or a link that is always busy would keep the run from being saved.
 """
 
 import math
@@ -11,6 +14,9 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 STUCK_AFTER_S = 0.02  # A cargo whose last portion was taken so long ago holds up no other.
+# Of all the copies that give way in one direction. The leader calls a copy late at a tenth of this.
+COPY_BYTES_PER_S_BESIDE_SITES = 25e6
+LONGEST_WAIT_S = 1.0  # Of one chunk, however many copies there are. A fetcher gives up after five.
 
 
 class Precedence:
@@ -38,3 +44,37 @@ class Precedence:
 
     def _larger_moved_s(self, key: tuple[int, int]) -> float:
         return max((moved_s for other, moved_s in self._moved_s.items() if other > key), default=-math.inf)
+
+
+class RightOfWay:
+    """One direction of the link. Any thread may use it."""
+
+    def __init__(self) -> None:
+        self._has_ended = threading.Condition()
+        self._crossing_count, self._next_chunk_s = 0, -math.inf
+
+    @contextmanager
+    def crossing(self) -> Iterator[None]:
+        """For as long as a site or a cargo waits for the link."""
+        with self._has_ended:
+            self._crossing_count += 1
+        try:
+            yield
+        finally:
+            with self._has_ended:
+                self._crossing_count -= 1
+                if not self._crossing_count:
+                    self._next_chunk_s = -math.inf
+                    self._has_ended.notify_all()
+
+    def give_way(self, size_bytes: int) -> None:
+        """Call it for each chunk of a copy. It waits until no site crosses, or until the chunk's turn."""
+        with self._has_ended:
+            if self._crossing_count:
+                now_s, takes_s = time.monotonic(), size_bytes / COPY_BYTES_PER_S_BESIDE_SITES
+                self._next_chunk_s = max(now_s, self._next_chunk_s) + takes_s
+                wait_s = min(self._next_chunk_s - now_s, LONGEST_WAIT_S)
+                self._has_ended.wait_for(lambda: not self._crossing_count, wait_s)
+
+
+OUTWARD, INWARD = RightOfWay(), RightOfWay()  # A process has one link.
