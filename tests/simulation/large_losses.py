@@ -53,7 +53,8 @@ def large_job(machine_count, layer_count, tuning, gbit_per_s=10.0, disk_mb_per_s
         ):
             yield
 
-    shape = {"threads": (8,), "memory_bytes": 2**35, "grace_s": 10.0, "tick_s": 0.45} | shape
+    # With any longer tick, the leader would take itself for paused, and so wait beyond the grace period.
+    shape = {"threads": (8,), "memory_bytes": 2**35, "grace_s": 10.0, "tick_s": 0.38} | shape
     with scene(beside=substitutes(), machine_count=machine_count, **shape) as cluster:
         cluster.world.trace = None
         cluster.world.run_for(3)

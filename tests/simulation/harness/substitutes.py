@@ -132,7 +132,7 @@ class RestlessBalancer(Balancer):
     def useful_threads(self, chain):
         return len(self._sites)
 
-    def propose(self, now_s, chain, workers, current, saved_bytes=None):
+    def propose(self, now_s, chain, workers, current, checkpoint=None):
         names, random = [worker.name for worker in workers], self._world.random
         may_stay = current and current.by_node.keys() <= set(names)
         if may_stay and now_s < self._next_s:

@@ -27,7 +27,7 @@ from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecast
 from bondchain.protocol.placement.lenders import LoanPlan, choose_lenders, plan_loans
 from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
-from bondchain.protocol.placement.spares import SavedBytes, with_spares
+from bondchain.protocol.placement.spares import Whereabouts, with_spares
 from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
 from bondchain.schemas.link_speed import LinkSpeed
 
@@ -136,12 +136,12 @@ class Balancer:
         chain: ChainState,
         workers: Sequence[Worker],
         current: Layout | None,
-        saved_bytes: SavedBytes | None = None,
+        checkpoint: Whereabouts | None = None,
     ) -> Move | None:
         """A better layout over some or all of the workers, or None to stay. Called many times a second.
 
         Never None if there is no current layout, or if it uses a node that is not among the workers.
-        `saved_bytes` is given for a restart from a checkpoint after a loss: see spares.py.
+        `checkpoint` is given for a restart after a loss: see spares.py.
         """
         if current is None:
             current, forced_by = self.previous_layout, _FIRST_LAYOUT
@@ -161,7 +161,7 @@ class Balancer:
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
         self._shortages, self._has_stood_still = Shortages(self._site_count), False
-        kept = current and saved_bytes and with_spares(current, workers, chain, saved_bytes)
+        kept = checkpoint and with_spares(checkpoint, workers, chain)
         if kept and (self._balance or len(kept.ranges) == len(workers)):
             return Move(kept, forced_by)
         if self._balance:

@@ -1,11 +1,13 @@
 """The layout for a restart after a loss: the cuts stay, and a spare node takes each range that was lost.
 
-All other nodes then find their sites on their own disks. Any other layout would have them fetch sites first,
-and would be planned from little more than the sizes of files. The balancer may move the cuts later.
+They are the cuts under which the checkpoint was written, so all other nodes find their sites on their own
+disks. Any other layout would have them fetch sites first, and would be planned from little more than the
+sizes of files. The balancer may move the cuts later.
 """
 
 from collections.abc import Callable, Mapping, Sequence
 from statistics import median
+from typing import NamedTuple
 
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import is_far_worse, typical_link
@@ -16,13 +18,17 @@ from bondchain.protocol.placement.speeds import Worker
 
 LEAST_THREADS_SHARE = 0.5  # Of a typical owner's. A smaller spare would hold up the whole chain.
 
-SavedBytes = Callable[[range], Mapping[str, int]]  # By machine: how much of these sites it has on its disk.
+
+class Whereabouts(NamedTuple):
+    """Of the checkpoint from which a run is to go on."""
+
+    layout: Layout  # Under which it was written. A new leader knows only the last layout.
+    saved_bytes: Callable[[range], Mapping[str, int]]  # By machine: how much of these sites its disk has.
 
 
-def with_spares(
-    old: Layout, workers: Sequence[Worker], chain: ChainState, saved_bytes: SavedBytes
-) -> Layout | None:
-    """None if the workers that are left, and those that `old` does not use, cannot take its ranges."""
+def with_spares(checkpoint: Whereabouts, workers: Sequence[Worker], chain: ChainState) -> Layout | None:
+    """None if the workers that are left, and those that had no range, cannot take all the ranges."""
+    old, saved_bytes = checkpoint
     sizes, link = chain.sizes_bytes, typical_link(worker.link for worker in workers)
     rooms = OVERFULL * rooms_bytes(workers, sizes, chain.footprint)
     room_of = {worker.name: room for worker, room in zip(workers, rooms, strict=True)}

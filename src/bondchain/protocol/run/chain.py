@@ -5,7 +5,6 @@ controller.py says what the leader asks of it at each tick.
 
 import math
 from collections.abc import Mapping, Sequence
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -28,6 +27,7 @@ from bondchain.protocol.placement.memory import (
     why_too_large,
 )
 from bondchain.protocol.placement.shares import Claim
+from bondchain.protocol.placement.spares import Whereabouts
 from bondchain.protocol.placement.speeds import STATE_SHARE, Worker
 from bondchain.protocol.run import disk_room, haste, participants
 from bondchain.protocol.run.arithmetic import note_start
@@ -296,7 +296,8 @@ class RunController(Controller):
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
         self._prepare_for_notice(workers, self.progress.chain().footprint)  # Now, as the horizon never falls.
 
-        move = self._propose(run, workers, None, () if self._was_suspended else start.shards)
+        checkpoint = self._checkpoints.whereabouts(draft.saved, self.balancer.previous_layout)
+        move = self._propose(run, workers, None, None if self._was_suspended else checkpoint)
         assert move is not None
         plan = AttemptPlan(
             attempt,
@@ -408,7 +409,8 @@ class RunController(Controller):
             return  # The nodes may only have had no time to answer, and the sites' sizes are not known.
         has_new_choice = not names <= self._fallback_workers  # A spare may be granted only now.
         if self._fallback is None or has_new_choice or not self._fallback.by_node.keys() <= names:
-            move = self._propose(draft.run, workers, plan.layout, restart_point(draft.saved).shards)
+            checkpoint = self._checkpoints.whereabouts(draft.saved, plan.layout)
+            move = self._propose(draft.run, workers, plan.layout, checkpoint)
             assert move is not None
             self._fallback_workers = names | self._fallback_workers if self._fallback else names
             self._fallback = move.layout
@@ -490,12 +492,11 @@ class RunController(Controller):
             _record_layout(draft, move)
 
     def _propose(
-        self, run: Run, workers: list[Worker], layout: Layout | None, to_load: Sequence[Shard] = ()
+        self, run: Run, workers: list[Worker], layout: Layout | None, checkpoint: Whereabouts | None = None
     ) -> Move | None:
-        """`to_load` is the checkpoint from which the run is to go on after a loss."""
-        self.balancer.is_spread, roster = run.failure_history.has_run_out_of_memory, self._roster
-        saved_bytes = partial(participants.saved_bytes, to_load, roster) if to_load else None
-        return self.balancer.propose(roster.clock.now_s, self.progress.chain(), workers, layout, saved_bytes)
+        self.balancer.is_spread = run.failure_history.has_run_out_of_memory
+        now_s = self._roster.clock.now_s
+        return self.balancer.propose(now_s, self.progress.chain(), workers, layout, checkpoint)
 
     def _note_times(self, draft: Draft, reports: Reports) -> None:
         if self.progress.computed_s - draft.run.computed_s >= work_clock_step_s(draft.run):

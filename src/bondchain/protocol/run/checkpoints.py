@@ -24,6 +24,7 @@ a higher layer meanwhile. Each takes the four steps by itself. If the second is 
 import math
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Sequence
+from functools import partial
 
 from msgspec import Struct
 
@@ -37,6 +38,7 @@ from bondchain.protocol.cluster.saving_elsewhere import saves_elsewhere
 from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import CheckpointName, folder_of
+from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import (
     KEPT_MANIFESTS,
     MOST_PENDING,
@@ -48,9 +50,10 @@ from bondchain.protocol.ledger import (
     Saved,
 )
 from bondchain.protocol.messages import CheckpointReport
+from bondchain.protocol.placement.spares import Whereabouts
 from bondchain.protocol.run.disk_room import has_room_for_both
 from bondchain.protocol.run.interval import LONGEST_INTERVAL_SHARE, Interval
-from bondchain.protocol.run.participants import Reports, Savings
+from bondchain.protocol.run.participants import Reports, Savings, saved_bytes
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import Stall, name_some, sick_machines_of, why_disks_are_awaited
@@ -89,6 +92,7 @@ class _Headway(Struct):
 
     passed_s: float | None = None  # When the slowest site got to its layer,
     passed_computed_s: float = 0.0  # and how long the run had computed by then.
+    layout: Layout | None = None  # The attempt's at that time.
     below_computed_s: float = math.inf  # How long the run had computed when that site was last seen below it.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
@@ -102,6 +106,7 @@ class Checkpoints:
         self._replicator, self._run_ahead = replicator, run_ahead
         self._named_s = roster.clock.now_s  # When the last checkpoint was named.
         self._headways: dict[PendingCheckpoint, _Headway] = {}
+        self._saved_layouts: dict[int, Layout] = {}  # Only the newest checkpoint's, by its serial.
         self.interval = Interval(roster.clock)
         self.is_urgent = False  # The next checkpoint is due at once, whatever the interval.
         self.is_awaited = False  # A suspension, a result or a machine that leaves may wait for the next.
@@ -165,7 +170,7 @@ class Checkpoints:
         if progress.slowest < pending.layer:
             headway.below_computed_s = progress.computed_s
         elif headway.passed_s is None:  # It may have passed as soon as the leader stopped looking.
-            headway.passed_s = now_s
+            headway.passed_s, headway.layout = now_s, plan.layout
             headway.passed_computed_s = min(headway.below_computed_s, progress.computed_s)
         savings = _savings_for(pending, reports)
         if self._drop_if_hopeless(draft, pending, savings, progress):
@@ -201,6 +206,7 @@ class Checkpoints:
         self._commit(draft, pending, shards, copies, passed_s)
         self.interval.see_checkpoint(max(saving.write_s for saving in savings.values()))
         self._learn_from_success(headway)
+        self._saved_layouts = {pending.serial: headway.layout or plan.layout}
 
     def commit_points(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
         """Commit points in order as they become safe. Say whether one is held up for want of disks."""
@@ -234,6 +240,13 @@ class Checkpoints:
     def unsaved_readings(self, saved: Saved) -> Sequence[int]:
         """The layers at which the state has yet to be read, or whose points are not yet safe."""
         return self._readings[bisect_right(self._readings, saved.read_through) :]
+
+    def whereabouts(self, saved: Saved, last_layout: Layout | None) -> Whereabouts | None:
+        """Of the newest checkpoint. None if there is none, or if nothing tells how the chain was cut."""
+        newest = restart_point(saved)
+        if not (newest.shards and (layout := self._saved_layouts.get(newest.serial, last_layout))):
+            return None
+        return Whereabouts(layout, partial(saved_bytes, newest.shards, self._roster))
 
     def written_share(self, plan: AttemptPlan, reports: Reports) -> float:
         """The share of all sites that have been written for the next checkpoint."""

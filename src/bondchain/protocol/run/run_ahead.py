@@ -82,6 +82,10 @@ class RunAhead:
         if self.has_large_sites:
             catch_up_s = min(catch_up_s, self._asked_every_s)
         self._catch_up_layers = max(1, int(min(layers_per_s * catch_up_s, MOST_LAYERS)))
+        if self.has_large_sites and self.notice_left_s == math.inf:
+            # Until the slowest site has had a gate, as while a spare loads, its pace is only a hope.
+            has_pace = progress.slowest > plan.start_layer
+            self._catch_up_layers = max(LEAST_LARGE_LEAD_LAYERS, self._catch_up_layers * has_pace)
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
         threads = max(1, sum(node.threads for node in nodes))
         slowest_layer_s = self._dearest_gate_s * max(1.0, self._site_count / 2 / threads)
