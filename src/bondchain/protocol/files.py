@@ -210,7 +210,6 @@ class Transfer(Struct, frozen=True):
     must_read: bool | UnsetType = UNSET  # Even if it is there: see `Replicator.check`.
     permit: str = ""  # To show to the file server: see permits.py.
     must_summarise: bool | UnsetType = UNSET  # A file that the ledger does not name: see leader/adoption.py.
-    gives_way: bool | UnsetType = UNSET  # To sites, on both links. Nobody waits for this copy.
 
 
 class Listing:

@@ -114,7 +114,8 @@ class NodeProcess:
         self._wire_out = slow_link.outward if slow_link else None
         self._peers = peers.Peers(trust, self._is_due, wire=self._wire_out)
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
-        self._fetch_streams = copying.FetchStreams(trust, slow_link.inward if slow_link else None)
+        wire_in = slow_link.inward if slow_link else None
+        self._fetch_streams = copying.FetchStreams(trust, wire_in, lambda file: self._node.gives_way(file))
         self._fetches = copying.WatchedFetches(self._fetch_streams.fetch)
         self._disk = Disk(
             self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name, machine.data_dir)
@@ -171,7 +172,7 @@ class NodeProcess:
                 peers.receive_messages, self._deliver, guests=guests, receive_array=receive_array
             ),
             copying.SERVICE: copying.file_service(
-                self._file_system, self._node.held_files.find, self._wire_out
+                self._file_system, self._node.held_files.find, self._wire_out, self._node.gives_way
             ),
             revocations.SERVICE: self._revocations.serve,
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
@@ -408,7 +409,7 @@ class NodeProcess:
     def _perform(self, task: Task) -> object:
         """Computing and loading first reserve their memory. The flight recorder notes a task's place."""
         if isinstance(task, FetchFile):
-            self._fetch_streams.use_watch(task.watch, bool(task.transfer.gives_way))
+            self._fetch_streams.use_watch(task.watch)
         if task.place is None and not isinstance(task, ComputeTask):
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)

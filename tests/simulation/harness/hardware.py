@@ -6,19 +6,21 @@ at the same time shares it evenly, as TCP streams do, unless it is a copy that g
     a site                  the sender's link and the receiver's
     a shard                 is encoded and hashed by one thread, and then goes to the disk
     a copy of a shard       both links, and then the receiver's disk. Its source has it in the page cache
-    a load                  the disk, since after a loss the page cache may have anything
+    a load                  one thread, and the disk if the page cache has had to let go of its shards
 
 Saving also takes CPU time, which is taken from the gate that runs on that machine, as if that kept all cores
 busy. To the leader, a shard has the size of the sites that it stands for.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import accumulate
 from unittest.mock import patch
 
 from bondchain.protocol import files
+from bondchain.protocol.files import FetchError
 from bondchain.protocol.messages import Envelope, sites_in
 from bondchain.protocol.tasks import FetchFile, Loaded, LoadSites, TaskDone, WriteShard
 from bondchain.runtime.net.precedence import COPY_BYTES_PER_S_BESIDE_SITES
@@ -29,6 +31,7 @@ from tests.simulation.harness.processes import NodeProcess
 
 FLOW_STEP_S = 0.1
 THREAD_BYTES_PER_S = 1e9  # What one thread encodes and hashes, or sends, or receives.
+PAGE_CACHE_BYTES = 2**34  # Half of a machine's memory. It has what was last written.
 # A wide site really has up to 512 bytes. Each is a shard, and gates wait once two are held only for the disk.
 LIMITS_OF_SAVING = {"SHARD_BYTES": 256, "LEAST_UNWRITTEN_BYTES": 512, "UNWRITTEN_SHARE": 0}
 
@@ -41,7 +44,7 @@ class Flow:
     is_alive: object
     watch: object = None  # It counts the bytes.
     is_copy: bool = False
-    gives_way: bool = False
+    yields_on: object = tuple  # Gives those of its parts on which it gives way to sites just now.
     computes_on: tuple = ()  # The machines on which it takes CPU time.
     moved_bytes: float = 0.0
 
@@ -52,6 +55,7 @@ class Hardware(Network):
         self._capacities = {"out": link_bytes_per_s, "in": link_bytes_per_s, "disk": disk_bytes_per_s}
         self._capacities |= dict.fromkeys(("copies out", "copies in"), COPY_BYTES_PER_S_BESIDE_SITES)
         self.weights = weights  # Of the shards, by their names.
+        self.written = defaultdict(list)  # By machine: the names of files, in order.
         self.cpu_s = Counter()  # By machine: what saving has taken.
         self._flows, self._rates = [], None
         self._packets = {}  # Those that cross or wait, by run, attempt, sender and receiver.
@@ -67,6 +71,11 @@ class Hardware(Network):
         key = message.run, message.attempt, message.sender, message.receiver
         self._packets.setdefault(key, []).append((source, address, message))
         return self._send_next(key) if len(self._packets[key]) == 1 else None
+
+    def cached_files(self, machine):
+        newest_first = self.written[machine][::-1]
+        sums = accumulate(self.weights.get(name, 0) for name in newest_first)
+        return {name for name, so_far in zip(newest_first, sums, strict=True) if so_far <= PAGE_CACHE_BYTES}
 
     def receivers_from(self, name):
         return [key[3] for key, waiting in self._packets.items() if key[2] == name and waiting]
@@ -104,8 +113,8 @@ class Hardware(Network):
         with_sites = {part for flow in self._flows if not flow.is_copy for part in flow.parts}
         uses = {}
         for flow in self._flows:
-            given_way = [(f"copies {kind}", name) for kind, name in with_sites.intersection(flow.parts)]
-            uses[flow] = [*flow.parts, *sorted(given_way) * flow.gives_way]
+            given_way = [(f"copies {kind}", name) for kind, name in with_sites.intersection(flow.yields_on())]
+            uses[flow] = [*flow.parts, *sorted(given_way)]
             uses[flow] += [("thread", id(flow))] * bool(flow.computes_on)
         left = {
             part: self._capacities.get(part[0], THREAD_BYTES_PER_S) for own in uses.values() for part in own
@@ -143,12 +152,14 @@ class NodeOnHardware(LongTaskNode):
             if isinstance(task, WriteShard):
                 self._begin(task, size_bytes, (), to_disk, watch=task.watch, computes_on=(own,))
             else:
-                source = self._hardware.listeners[task.transfer.address].machine.name
-                ends = ("out", source), ("in", own)
-                copying = {"is_copy": True, "gives_way": bool(task.transfer.gives_way)}
-                self._begin(
-                    task, size_bytes, ends, to_disk, watch=task.watch, computes_on=(source, own), **copying
-                )
+                server = self._hardware.listeners[task.transfer.address]
+                ends = {("out", server.machine.name): server.core, ("in", own): self.core}
+                copying = {
+                    "is_copy": True,
+                    "yields_on": lambda: [end for end in ends if ends[end].gives_way(task.transfer.name)],
+                    "computes_on": (server.machine.name, own),
+                }
+                self._begin(task, size_bytes, tuple(ends), to_disk, watch=task.watch, **copying)
                 self.wait_for_source(size_bytes / THREAD_BYTES_PER_S)
 
     def _weight_of(self, task):
@@ -177,16 +188,24 @@ class NodeOnHardware(LongTaskNode):
         self._do_task(task)
 
     def _perform(self, task):
+        if isinstance(task, FetchFile) and task.watch.is_stopped:
+            return FetchError("it was called off")
         size_bytes = isinstance(task, WriteShard) and weight_bytes(task.sites)
         result = super()._perform(task)
         if size_bytes and isinstance(result, str):
             self._hardware.weights[result] = size_bytes
+            self._hardware.written[self.machine.name].append(result)
+        elif isinstance(task, FetchFile) and task.transfer.address and not isinstance(result, Exception):
+            self._hardware.written[self.machine.name].append(task.transfer.name)
         return result
 
     def feed(self, event):
         is_load = isinstance(event, TaskDone) and isinstance(event.task, LoadSites)
         if is_load and isinstance(event.result, Loaded) and (size_bytes := weight_bytes(event.result.sites)):
-            self._use_disk(event.task, size_bytes, super().feed, event)
+            own, task = self.machine.name, event.task
+            is_cached = self._hardware.cached_files(own) >= {shard.file for shard in task.shards}
+            parts, then = () if is_cached else (("disk", own),), partial(super().feed, event)
+            self._begin(task, size_bytes, parts, then, watch=task.watch, computes_on=(own,))
         else:
             super().feed(event)
 

@@ -7,12 +7,10 @@ afresh in each pass, from what is needed and what is listed, so none has to be r
 A new file is not in any inventory yet. So whoever asks for it to be copied also names its *original*.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
 from zlib import crc32
-
-from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
@@ -139,12 +137,6 @@ class Replicator:
         copies = {name: self.secure(name, turn, original, ring) for name, original in originals.items()}
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
-
-    def let_sites_pass(self, names: Collection[str]) -> None:
-        """The copies of these files that this pass has ordered are in no hurry."""
-        for (machine, name), transfer in self.transfers.items():
-            if name in names and transfer.address:
-                self.transfers[machine, name] = replace(transfer, gives_way=True)
 
     def check(self, copies: Copies) -> bool:
         """Have these files read, and say whether all were intact. That a file is listed does not show it.

@@ -29,6 +29,7 @@ from bondchain.protocol.files import (
     folder_of,
     is_sound,
     points_folder,
+    run_of,
 )
 from bondchain.protocol.ledger import Ledger, Run, Saved
 from bondchain.protocol.names import job_number, job_of, tag_of
@@ -80,6 +81,12 @@ def find_unneeded(
     return Unneeded(tuple(sorted(dead)), tuple(sorted(leftovers - dead)))
 
 
+def is_of_dead_checkpoint(ledger: Ledger, own_tag: str, file: str, machine: str) -> bool:
+    """Would this machine have to erase the file, if it had it?"""
+    is_shard = CheckpointName.parse(folder_of(file)) is not None
+    return is_shard and folder_of(file) in find_unneeded(ledger, own_tag, run_of(file), [file], machine).dead
+
+
 def _without_saved_points(ledger: Ledger, run_id: str, files: Collection[str]) -> set[str]:
     """Those are needed. A series has thousands, and its files are sorted again at each new one."""
     points = ledger.saved[run_id].points if run_id in ledger.saved else ()
@@ -109,9 +116,7 @@ def _is_pending(run: Run, folder: CheckpointName) -> bool:
     if folder.kind == "begun":
         named = ((each.checkpoint_serial, each.checkpoint_tag) for each in run.plan.participants.values())
         return (folder.serial, folder.tag) in named
-    return any(
-        (each.serial, each.tag) == (folder.serial, folder.tag) for each in run.plan.pending_checkpoints
-    )
+    return run.plan.is_pending(folder.serial, folder.tag)
 
 
 def _is_needed(saved: Saved, given_up: set[str], listed: str) -> bool:

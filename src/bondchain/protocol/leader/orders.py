@@ -17,6 +17,7 @@ from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
+from bondchain.protocol.cluster.unneeded import is_of_dead_checkpoint
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import Transfer
 from bondchain.protocol.leader.containment import Containment
@@ -163,8 +164,16 @@ class Dispatcher:
             fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
-            called_off=machine.called_off,
+            called_off=machine.called_off + self._needless_fetches(node, transfers),
         )
+
+    def _needless_fetches(self, keeper: Identity, transfers: Sequence[Transfer]) -> tuple[str, ...]:
+        """The copies of a checkpoint that was dropped with its attempt would hold up the restart."""
+        if not (fetches := self._roster.nodes[keeper.name].report.fetches):
+            return ()
+        unordered = sorted({each.name for each in fetches}.difference(each.name for each in transfers))
+        ledger, tag = self._ledger, self._roster.tag
+        return tuple(name for name in unordered if is_of_dead_checkpoint(ledger, tag, name, keeper.machine))
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):

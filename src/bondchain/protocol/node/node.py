@@ -10,6 +10,7 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, NodeEffect, Quit, Send, Tick
 from bondchain.protocol.failures import Death
+from bondchain.protocol.files import CheckpointName, folder_of, run_of
 from bondchain.protocol.loans import LoanAnswer, LoanList, LoanOffer, LoanRequest
 from bondchain.protocol.messages import (
     Assignment,
@@ -150,6 +151,13 @@ class Node:
         is_abandoned = now_s - self._coordinator_heard_s >= ABANDONED_AFTER_S
         may_go = self.is_relieved or (is_abandoned and (is_turned_away or not self.run_shares))
         return may_go and now_s - self._leaving_since_s >= LINGER_S
+
+    def gives_way(self, file: str) -> bool:
+        """Should a copy of this file leave the link to sites, as nobody waits for it? Any thread may ask."""
+        share, folder = self.run_shares.get(run_of(file)), CheckpointName.parse(folder_of(file))
+        if share is None or folder is None or share.assignment.is_checkpoint_awaited:
+            return False
+        return share.attempt.plan.is_pending(folder.serial, folder.tag)
 
     def shares_with(self, is_peer: Callable[[str], bool]) -> list[RunShare]:
         """The runs here that have not failed, and in which any such node takes part."""

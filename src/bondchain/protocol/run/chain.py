@@ -45,7 +45,7 @@ from bondchain.protocol.run.eligibility import (
 )
 from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
-from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
+from bondchain.protocol.run.participants import Reports, ShardsToLoad, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.protocol.run.run_ahead import RunAhead
@@ -175,6 +175,7 @@ class RunController(Controller):
             saved_layer=restart_point(saved).layer,
             must_rest=self._must_rest(run),
             held_senders=self._held_senders(run),
+            is_checkpoint_awaited=self._checkpoints.is_awaited,
         )
 
     def _held_senders(self, run: Run) -> tuple[str, ...]:
@@ -307,7 +308,7 @@ class RunController(Controller):
             read_after=draft.saved.read_through,
             epoch=epoch,
             layout=move.layout,
-            participants=participants.at_start(move.layout, version, roster),
+            participants=participants.at_start(self._load_ranges(run, move.layout, start), version, roster),
             suspect_layers=suspect_layers(run.failure_history),
             has_control=run.failure_history.calls_for_control,
             has_memory_control=run.failure_history.calls_for_memory_control,
@@ -414,11 +415,17 @@ class RunController(Controller):
             assert move is not None
             self._fallback_workers = names | self._fallback_workers if self._fallback else names
             self._fallback = move.layout
-        shards = starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ()
-        for shard in shards + draft.run.bra_shards:
-            for owner in dict.fromkeys(map(self._fallback.owner, shard.sites)):
-                machine = roster.machine_of(owner)
+        start = restart_point(draft.saved)
+        to_load = ShardsToLoad(starting_shards(draft.run, draft.saved, start.serial) or ())
+        of_bra = ShardsToLoad(draft.run.bra_shards)
+        for name, sites in self._load_ranges(draft.run, self._fallback, start).items():
+            machine = roster.machine_of(name)
+            for shard in to_load.with_any_of(sites) + of_bra.with_any_of(sites):
                 self.replicator.bring(self._name_on(machine, shard), machine)
+
+    def _load_ranges(self, run: Run, layout: Layout, start: Manifest) -> dict[str, range]:
+        """A bra is loaded with the same sites, and must be where they belong."""
+        return participants.load_ranges(layout, () if run.bra_shards else start.shards, self._roster)
 
     def _steer(
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool

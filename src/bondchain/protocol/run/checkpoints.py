@@ -389,10 +389,7 @@ class Checkpoints:
             for name, saving in savings.items()
             for shard in saving.shards
         }
-        copies = self._replicator.secure_all(originals, turn)
-        if not self.is_awaited:
-            self._replicator.let_sites_pass(originals)
-        return copies
+        return self._replicator.secure_all(originals, turn)
 
     def _is_overdue(self, headway: _Headway, written: Collection[str], bytes_per_node: float) -> bool:
         """Has the checkpoint stood still for too long, although every site has passed its layer?

@@ -7,6 +7,7 @@ it none it is *leaving*, but it stays in the plan until nothing of the run is on
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -55,8 +56,11 @@ class ShardsToLoad:
         return {site: index for index, shard in enumerate(self._shards) for site in shard.sites}
 
     def of(self, participant: Participant) -> tuple[Shard, ...]:
-        """Those that hold any of the sites that it loads, after any note on them (reference/start.py)."""
-        sites = (site for site in range(*participant.loads) if site in self._index_by_site)
+        return self.with_any_of(range(*participant.loads))
+
+    def with_any_of(self, wanted: range) -> tuple[Shard, ...]:
+        """Those that hold any of these sites, after any note on them (reference/start.py)."""
+        sites = (site for site in wanted if site in self._index_by_site)
         own = tuple(self._shards[index] for index in sorted({self._index_by_site[site] for site in sites}))
         return (self._shards[0], *own) if own and not self._shards[0].sites else own
 
@@ -69,9 +73,31 @@ def saved_bytes(shards: Sequence[Shard], roster: Roster, sites: range) -> Counte
     return found
 
 
-def at_start(layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
-    """The first participants of an attempt. Each loads the sites of its own range."""
-    return {each.node: joining(each.node, version, roster, (each.start, each.stop)) for each in layout.ranges}
+def load_ranges(layout: Layout, shards: Sequence[Shard], roster: Roster) -> dict[str, range]:
+    """The sites that each node is to load: those of its own range, but for a few at its cuts.
+
+    A site near a cut may have been saved by the neighbour, which had just run its gate. It is then loaded
+    there and sent on, which is quicker than fetching its shard first.
+    """
+    file_of = {site: shard.file for shard in shards for site in shard.sites}
+
+    def has(node: str, site: int) -> bool:
+        return site in file_of and bool(roster.machines.has(roster.machine_of(node), file_of[site]))
+
+    ends = [0]
+    for (left, right), cut in zip(pairwise(layout.ranges), layout.cuts, strict=True):
+        end, lowest, highest = left.stop, max(cut.lowest, ends[-1] + 1), min(cut.highest + 1, right.stop - 1)
+        while end < highest and has(left.node, end) and not has(right.node, end):
+            end += 1
+        while lowest < end <= left.stop and has(right.node, end - 1) and not has(left.node, end - 1):
+            end -= 1
+        ends.append(end)
+    return dict(zip(layout.by_node, map(range, ends, [*ends[1:], layout.ranges[-1].stop]), strict=True))
+
+
+def at_start(loads: dict[str, range], version: int, roster: Roster) -> dict[str, Participant]:
+    """The first participants of an attempt."""
+    return {name: joining(name, version, roster, (own.start, own.stop)) for name, own in loads.items()}
 
 
 def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:

@@ -1,6 +1,6 @@
 """Copying files between machines. Copies have streams of their own, so sites never queue behind one.
 
-They still share the links, on which some of them give way: see precedence.py.
+They still share the links, on which those that nobody waits for give way: see precedence.py.
 """
 
 import hmac
@@ -31,16 +31,18 @@ from bondchain.runtime.net.stream import (
 from bondchain.schemas.shards import content_of, digest_like
 
 SERVICE = b"file"
-GIVES_WAY = " in no hurry"  # The end of a request for such a copy.
 PATIENCE_S = 5.0
 SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, but it may also be paused.
 MOST_GUEST_STREAMS = 32  # Of one certificate. Each holds two chunks.
+
+GivesWay = Callable[[str], bool]  # Of a file. It is asked for each chunk, since somebody may begin to wait.
 
 
 def file_service(
     system: FileSystem,
     find_held: Callable[[str], HeldFile | None] = lambda _: None,
     wire: Wire | None = None,
+    gives_way: GivesWay = lambda _: False,
 ) -> Service:
     """Answer each name with the file's bytes, and then an empty frame. If there are none, just with that.
 
@@ -50,7 +52,7 @@ def file_service(
 
     def serve(stream: Stream) -> None:
         def send(chunk: bytes) -> None:
-            if request.endswith(GIVES_WAY):
+            if gives_way(name):
                 OUTWARD.give_way(len(chunk))
             if wire:
                 wire.wait_for_copy(len(chunk))
@@ -60,8 +62,7 @@ def file_service(
         # Our own machines are answered whatever they ask. Guests could fill the memory with long names.
         most_bytes = RECORD_BYTES if stream.peer.role == "guest" else CHUNK_BYTES
         while True:  # Until the fetcher hangs up, which is an OSError.
-            request = bytes(stream.receive(most_bytes)).decode(errors="replace")
-            name, _, permit = request.removesuffix(GIVES_WAY).partition(" ")
+            name, _, permit = bytes(stream.receive(most_bytes)).decode(errors="replace").partition(" ")
             if _may_fetch(stream, name, permit):
                 if held := find_held(name):
                     held.pour(send)
@@ -112,15 +113,15 @@ class FetchStreams:
     On a slow link one frame may take minutes, so both are done at the socket, by another thread.
     """
 
-    def __init__(self, trust: Trust, wire: Wire | None = None) -> None:
+    def __init__(self, trust: Trust, wire: Wire | None = None, gives_way: GivesWay = lambda _: False) -> None:
         """`wire` is the way in of a pretended link."""
-        self._trust, self._wire = trust, wire
+        self._trust, self._wire, self._gives_way = trust, wire, gives_way
         self._lock, self._of_thread = threading.Lock(), threading.local()
         self._open: dict[socket.socket, tuple[Watch, int]] = {}  # With the bytes of each one's handshake.
 
-    def use_watch(self, watch: Watch, gives_way: bool = False) -> None:
+    def use_watch(self, watch: Watch) -> None:
         """For this thread's next fetch."""
-        self._of_thread.watch, self._of_thread.gives_way = watch, gives_way
+        self._of_thread.watch = watch
 
     def fetch(self, address: str, name: str, permit: str) -> Iterator[bytes]:
         stream = call(self._trust, address, SERVICE, PATIENCE_S)
@@ -128,9 +129,8 @@ class FetchStreams:
             with self._lock:
                 self._open[connection] = self._of_thread.watch, received_bytes(connection)
             try:
-                gives_way = self._of_thread.gives_way
-                for chunk in _ask_for(stream, address, name, permit + GIVES_WAY * gives_way):
-                    if gives_way:  # TCP then holds the source back.
+                for chunk in _ask_for(stream, address, name, permit):
+                    if self._gives_way(name):  # TCP then holds the source back.
                         INWARD.give_way(len(chunk))
                     if self._wire:
                         self._wire.wait_for_copy(len(chunk))
