@@ -24,6 +24,7 @@ from bondchain.protocol.files import FetchError
 from bondchain.protocol.messages import Envelope, sites_in
 from bondchain.protocol.tasks import FetchFile, Loaded, LoadSites, TaskDone, WriteShard
 from bondchain.runtime.net.precedence import COPY_BYTES_PER_S_BESIDE_SITES
+from bondchain.schemas.link_speed import LinkSpeed
 from tests.simulation.harness.large_bonds import STEP_S, LongTaskNode, weight_bytes
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.network import Network
@@ -54,6 +55,7 @@ class Hardware(Network):
         super().__init__(world)
         self._capacities = {"out": link_bytes_per_s, "in": link_bytes_per_s, "disk": disk_bytes_per_s}
         self._capacities |= dict.fromkeys(("copies out", "copies in"), COPY_BYTES_PER_S_BESIDE_SITES)
+        self.link = LinkSpeed(self.latency_s, link_bytes_per_s)
         self.weights = weights  # Of the shards, by their names.
         self.written = defaultdict(list)  # By machine: the names of files, in order.
         self.cpu_s = Counter()  # By machine: what saving has taken.
@@ -135,7 +137,7 @@ class NodeOnHardware(LongTaskNode):
     def __init__(self, *arguments, **keywords):
         super().__init__(*arguments, **keywords)
         self._hardware, self._has_crossed = self.cluster.network, set()
-        self._paid_cpu_s = 0.0
+        self._paid_cpu_s, self._link = 0.0, self._hardware.link
 
     def _take_step(self, task, unwanted_s):
         owed_s = (self._hardware.cpu_s[self.machine.name] - self._paid_cpu_s) / self.core.identity.threads

@@ -9,6 +9,7 @@ A new file is not in any inventory yet. So whoever asks for it to be copied also
 
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
+from itertools import chain
 from typing import Any
 from zlib import crc32
 
@@ -43,6 +44,9 @@ class Replicator:
         self._since_s: dict[tuple[str, str], float] = {}
         self._backlog_s: dict[tuple[str, str], float] = {}  # The longest that the machine has had meanwhile.
         self._raced: dict[str, list[str]] = {}  # By file: the machines so slow that another was asked too.
+        self._asked: dict[
+            str, list[str]
+        ] = {}  # By large file: the machines that the last pass asked to fetch it.
         self._checks: set[tuple[str, str]] = set()  # The copies that `check` has asked about.
 
     def begin(self) -> None:
@@ -53,6 +57,10 @@ class Replicator:
         self._raced = {name: machines for name, machines in self._raced.items() if (ANYWHERE, name) in needed}
         # A copy that is listed again after an absence may be another file, and must be read again.
         self._checks = {key for key in self._checks if self._roster.machines.has(*key)}
+        self._asked = {}
+        for machine, name in self.transfers:
+            if size_of(name) > SMALL_FILE_BYTES:
+                self._asked.setdefault(name, []).append(machine)
         self.room.begin(self.transfers)
         self.transfers = {}
 
@@ -218,6 +226,7 @@ class Replicator:
         """The machine for the next copy: the first of the anchor's partners with the least against it.
 
         If that one is short of room, one with no more against it may stand in.
+        A machine that joins or falls silent changes everybody's partners, so a copy under way comes first.
         """
         roster, machines = self._roster, self._roster.machines
         has_rack = bool(chosen and machines.rack(chosen[0]))
@@ -233,13 +242,16 @@ class Replicator:
 
         # No later partner can beat one whose only drawback is that it lacks the file, unless it has the file.
         spares = [each for each in holders if machines.counts(each) and machines.is_apart(each, chosen)]
-        for machine in ring.partners(anchor, turn):
+        asked = [
+            each for each in self._asked.get(name, ()) if machines.is_listed(each) and machines.counts(each)
+        ]
+        for machine in chain(asked, ring.partners(anchor, turn)):
             if machines.is_apart(machine, chosen):
                 spares.append(machine)
                 if not any(drawbacks(machine)[:-1]):
                     break
         best = spares[0] if len(spares) == 1 else min(spares, key=drawbacks, default=None)
-        if best is None or best in holders:
+        if best is None or best in holders or best in asked:
             return best
 
         def will_do(machine: str) -> bool:

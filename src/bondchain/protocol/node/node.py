@@ -157,7 +157,8 @@ class Node:
         share, folder = self.run_shares.get(run_of(file)), CheckpointName.parse(folder_of(file))
         if share is None or folder is None or share.assignment.is_checkpoint_awaited:
             return False
-        return share.attempt.plan.is_pending(folder.serial, folder.tag)
+        is_overtaken = folder.layer is not None and folder.layer < share.assignment.saved_layer
+        return is_overtaken or share.attempt.plan.is_pending(folder.serial, folder.tag)
 
     def shares_with(self, is_peer: Callable[[str], bool]) -> list[RunShare]:
         """The runs here that have not failed, and in which any such node takes part."""
