@@ -96,6 +96,11 @@ def store_mark_folder(store_id: str) -> str:
     return f"{MARKS}/store-{store_id}"
 
 
+def unsynced_name(name: str) -> str:
+    """What a large shard is called from when its digest is known until it is durable. It is served by then."""
+    return f"{folder_of(name)}/{content_of(name).partition('-')[0]}{PARTIAL}"
+
+
 def size_of(name: str) -> int:
     return int(name.rpartition("-")[2].partition(".")[0])
 

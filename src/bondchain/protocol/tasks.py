@@ -243,6 +243,8 @@ class WriteShard(WriteWork):
     is_raw: bool = False  # See `write_sites`.
     tag: str = ""  # This and the layer are the checkpoint's. They go into the name of its folder.
     layer: int = 0
+    # If this is a list, the file's name is put into it as soon as the file can be served, before it is durable.
+    early_names: list[str] | None = None
 
 
 class WritePoint(WriteWork):

@@ -32,6 +32,7 @@ from bondchain.protocol.files import (
     folder_of,
     run_of,
     size_of,
+    unsynced_name,
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
@@ -318,8 +319,18 @@ class Disk:
         except OSError:
             self._unmovable.add(name)
 
-    def write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object], expected: str = "") -> str:
-        """Make a file, and return its name. If that is not the `expected` one, the file is not kept."""
+    def write(
+        self,
+        folder: str,
+        suffix: str,
+        fill: Callable[[IO[bytes]], object],
+        expected: str = "",
+        early_names: list[str] | None = None,
+    ) -> str:
+        """Make a file, and return its name. If that is not the `expected` one, the file is not kept.
+
+        `early_names` gets the name before the wait for the disk. Until then the file has its `unsynced_name`.
+        """
         assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
         partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
@@ -328,6 +339,10 @@ class Disk:
                 name = f"{folder}/{content_name(file, suffix, like=expected)}"
                 if expected not in ("", name):
                     raise FetchError(f"the copy of {expected} arrived damaged")
+                if early_names is not None:
+                    self._system.rename(partial, unsynced_name(name))
+                    partial = unsynced_name(name)
+                    early_names.append(name)
                 self._system.sync(file)
                 self._system.rename(partial, name)
         except BaseException:

@@ -111,6 +111,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             pass
         case tasks.LoadSites():
             return _load_sites(task, disk)
+        case tasks.WriteShard(early_names=list() as early_names):
+            return disk.write(*_file_of(task), early_names=early_names)
         case tasks.WriteWork():
             return disk.write(*_file_of(task))
         case tasks.HoldWork(write):

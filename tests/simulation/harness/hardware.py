@@ -4,7 +4,7 @@ Each machine has one link, which carries so much in each direction, and one disk
 at the same time shares it evenly, as TCP streams do, unless it is a copy that gives way to sites:
 
     a site                  the sender's link and the receiver's
-    a shard                 is encoded and hashed by one thread, and then goes to the disk
+    a shard                 is encoded and hashed by one thread, and then goes to the disk. Meanwhile it is served
     a copy of a shard       both links, and then the receiver's disk. Its source has it in the page cache
     a load                  one thread, and the disk if the page cache has had to let go of its shards
 
@@ -19,11 +19,15 @@ from functools import partial
 from itertools import accumulate
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
+from bondchain.mps.watch import Watch
 from bondchain.protocol import files
 from bondchain.protocol.files import FetchError
 from bondchain.protocol.messages import Envelope, sites_in
-from bondchain.protocol.tasks import FetchFile, Loaded, LoadSites, TaskDone, WriteShard
+from bondchain.protocol.tasks import FetchFile, HoldWork, Loaded, LoadSites, TaskDone, WriteShard
 from bondchain.runtime.net.precedence import COPY_BYTES_PER_S_BESIDE_SITES
+from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
 from tests.simulation.harness.large_bonds import STEP_S, LongTaskNode, weight_bytes
 from tests.simulation.harness.limits import constants_set_to
@@ -34,7 +38,8 @@ FLOW_STEP_S = 0.1
 THREAD_BYTES_PER_S = 1e9  # What one thread encodes and hashes, or sends, or receives.
 PAGE_CACHE_BYTES = 2**34  # Half of a machine's memory. It has what was last written.
 # A wide site really has up to 512 bytes. Each is a shard, and gates wait once two are held only for the disk.
-LIMITS_OF_SAVING = {"SHARD_BYTES": 256, "LEAST_UNWRITTEN_BYTES": 512, "UNWRITTEN_SHARE": 0}
+LIMITS_OF_SAVING = {"SHARD_BYTES": 256, "EARLY_COPY_BYTES": 256}
+LIMITS_OF_SAVING |= {"LEAST_UNWRITTEN_BYTES": 512, "UNWRITTEN_SHARE": 0}
 
 
 @dataclass(eq=False)
@@ -137,6 +142,7 @@ class NodeOnHardware(LongTaskNode):
     def __init__(self, *arguments, **keywords):
         super().__init__(*arguments, **keywords)
         self._hardware, self._has_crossed = self.cluster.network, set()
+        self.unsynced = {}  # The bytes of the shards that wait for its disk, by name.
         self._paid_cpu_s, self._link = 0.0, self._hardware.link
 
     def _take_step(self, task, unwanted_s):
@@ -152,7 +158,8 @@ class NodeOnHardware(LongTaskNode):
         elif self.machine.tasks.pop(task, None):
             own, to_disk = self.machine.name, partial(self._use_disk, task, size_bytes, self._end, task)
             if isinstance(task, WriteShard):
-                self._begin(task, size_bytes, (), to_disk, watch=task.watch, computes_on=(own,))
+                then = partial(self._name_early, task, size_bytes, to_disk)
+                self._begin(task, size_bytes, (), then, watch=task.watch, computes_on=(own,))
             else:
                 server = self._hardware.listeners[task.transfer.address]
                 ends = {("out", server.machine.name): server.core, ("in", own): self.core}
@@ -163,6 +170,24 @@ class NodeOnHardware(LongTaskNode):
                 }
                 self._begin(task, size_bytes, tuple(ends), to_disk, watch=task.watch, **copying)
                 self.wait_for_source(size_bytes / THREAD_BYTES_PER_S)
+
+    def _name_early(self, task, size_bytes, then):
+        """The simulated disk gets a file at one moment, so until then its bytes are kept here."""
+        if task.early_names is not None and task.sites and not task.watch.is_stopped:
+            held = perform(HoldWork(replace(task, watch=Watch())), self.disk)
+            held.pour((chunks := []).append)
+            self.unsynced[held.name], self._hardware.weights[held.name] = chunks, size_bytes
+            task.early_names.append(held.name)
+        then()
+
+    def _fetch(self, address, name, permit):
+        server = self._hardware.listeners.get(address)
+        is_in_reach = (
+            server and server.alive and self._hardware.connects(self.machine.name, server.machine.name)
+        )
+        if is_in_reach and name in server.unsynced:
+            return iter(server.unsynced[name])
+        return super()._fetch(address, name, permit)
 
     def _weight_of(self, task):
         if isinstance(task, WriteShard):
@@ -194,6 +219,8 @@ class NodeOnHardware(LongTaskNode):
             return FetchError("it was called off")
         size_bytes = isinstance(task, WriteShard) and weight_bytes(task.sites)
         result = super()._perform(task)
+        for name in (size_bytes and task.early_names) or ():
+            self.unsynced.pop(name, None)
         if size_bytes and isinstance(result, str):
             self._hardware.weights[result] = size_bytes
             self._hardware.written[self.machine.name].append(result)

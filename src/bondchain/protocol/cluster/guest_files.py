@@ -93,7 +93,7 @@ class FileAllowance:
             for pending in plan.pending_checkpoints:
                 shards = _Work("shards", pending.serial, None, self._shards_bytes, 2 * self._site_count)
                 written = report and report.about(pending.serial)
-                yield shards, (shard.file for shard in (written.shards if written else ()))
+                yield shards, written.files if written else ()
         for batch in own.batches:
             results_bytes, begun_bytes = self._bytes_of(batch, len(plan.shots_apart))
             results = _Work("results", plan.attempt, batch, MOST_TRIES * results_bytes, MOST_TRIES)

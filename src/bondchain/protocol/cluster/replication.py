@@ -146,6 +146,14 @@ class Replicator:
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
 
+    def copy_early(self, original: FileCopy, turn: int, ring: Ring) -> None:
+        """Begin the copy that `secure` will ask for, while the original still waits for its disk."""
+        (maker, name), machines = original, self._roster.machines
+        if machines.copy_count > 1 and machines.counts(maker) and not machines.places(name):
+            prefers_other_rack = self._prefers_other_rack(name)
+            if spare := self._best_spare(name, ring, maker, turn, [], prefers_other_rack, [maker]):
+                self.bring(name, spare, original)
+
     def check(self, copies: Copies) -> bool:
         """Have these files read, and say whether all were intact. That a file is listed does not show it.
 

@@ -32,6 +32,7 @@ from bondchain.readout.point import Point
 from bondchain.schemas.shards import Shard
 
 SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large enough for few fsyncs.
+EARLY_COPY_BYTES = 2**24  # A larger shard is copied while it waits for its own disk.
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.
 # Of a node's memory. Once values that only wait for the disk take more, wide gates wait for it too.
 UNWRITTEN_SHARE, LEAST_UNWRITTEN_BYTES = 1 / 16, 2**28
@@ -195,8 +196,10 @@ class Snapshot:
         return self._writing_since_s.keys()
 
     def report(self) -> CheckpointReport:
-        serial = self.checkpoint.serial
-        return CheckpointReport(serial, tuple(self.shards), self.given_count, self.missed, self.write_s)
+        unsynced = tuple(name for write in self.writes for name in (write.early_names or ())[:1])
+        return CheckpointReport(
+            self.checkpoint.serial, tuple(self.shards), self.given_count, self.missed, self.write_s, unsynced
+        )
 
     def awaits(self, tracked: TrackedSite) -> bool:
         return tracked.checkpoint_serial < self.checkpoint.serial
@@ -238,11 +241,12 @@ class Snapshot:
 
     def _write(self) -> None:
         sites = sorted(self._gathered, key=lambda site: site.index)
-        self._gathered, self._gathered_bytes = [], 0
         named = self.checkpoint
         write = WriteShard(
             named.serial, sites, self._is_raw, named.tag, named.layer, run=self._run, lineage=self._lineage
         )
+        write.early_names = [] if self._gathered_bytes >= EARLY_COPY_BYTES else None
+        self._gathered, self._gathered_bytes = [], 0
         self._writing_since_s[write] = self._node.clock.now_s
         self._node.effects.append(write)
 

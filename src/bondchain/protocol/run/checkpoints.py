@@ -31,6 +31,7 @@ from msgspec import Struct
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
+from bondchain.protocol.cluster.racks import Ring
 from bondchain.protocol.cluster.receivers import fetch_of
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
 from bondchain.protocol.cluster.roster import DISK_TROUBLE_S, Roster
@@ -389,7 +390,11 @@ class Checkpoints:
             for name, saving in savings.items()
             for shard in saving.shards
         }
-        return self._replicator.secure_all(originals, turn)
+        copies, ring = self._replicator.secure_all(originals, turn), Ring(self._roster)
+        for name, saving in savings.items():
+            for file in saving.unsynced:
+                self._replicator.copy_early(FileCopy(self._roster.machine_of(name), file), turn, ring)
+        return copies
 
     def _is_overdue(self, headway: _Headway, written: Collection[str], bytes_per_node: float) -> bool:
         """Has the checkpoint stood still for too long, although every site has passed its layer?
@@ -478,7 +483,7 @@ def _savings_for(pending: PendingCheckpoint, reports: Reports) -> Savings:
     """
 
     def is_in_place(saving: CheckpointReport) -> bool:
-        folders = map(CheckpointName.parse, {folder_of(shard.file) for shard in saving.shards})
+        folders = map(CheckpointName.parse, set(map(folder_of, saving.files)))
         return all(each and (each.tag, each.layer) == (pending.tag, pending.layer) for each in folders)
 
     savings = ((name, report.about(pending.serial)) for name, report in reports.items())

@@ -10,9 +10,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from typing import IO
 
 from bondchain.mps.watch import Watch
-from bondchain.protocol.files import WHOLE_NAME, size_of
+from bondchain.protocol.files import WHOLE_NAME, size_of, unsynced_name
 from bondchain.protocol.permits import permit_for
 from bondchain.protocol.tasks import HeldFile
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, Fetch, FileSystem
@@ -87,7 +88,7 @@ def _checked_frames(system: FileSystem, name: str) -> Iterator[bytes]:
     if not WHOLE_NAME.fullmatch(name):
         return
     digest, lacking_bytes = digest_like(name), size_of(name)
-    with suppress(OSError), system.open(name) as file:
+    with suppress(OSError), _open(system, name) as file:
         while chunk := file.read(CHUNK_BYTES):
             digest.update(chunk)
             lacking_bytes -= len(chunk)
@@ -99,6 +100,14 @@ def _checked_frames(system: FileSystem, name: str) -> Iterator[bytes]:
             return
     with suppress(OSError):
         Disk(system).open(name).close()
+
+
+def _open(system: FileSystem, name: str) -> IO[bytes]:
+    """A shard that waits for the disk is read from the page cache. It may get its name at any moment."""
+    for each in name, unsynced_name(name):
+        with suppress(FileNotFoundError):
+            return system.open(each)
+    return system.open(name)
 
 
 def fetch_file(trust: Trust, address: str, name: str, permit: str = "") -> Iterator[bytes]:
