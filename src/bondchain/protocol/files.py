@@ -97,7 +97,7 @@ def store_mark_folder(store_id: str) -> str:
 
 
 def unsynced_name(name: str) -> str:
-    """What a large shard is called from when its digest is known until it is durable. It is served by then."""
+    """What a large shard is called while it waits for its disk. It is served meanwhile."""
     return f"{folder_of(name)}/{content_of(name).partition('-')[0]}{PARTIAL}"
 
 

@@ -243,7 +243,7 @@ class WriteShard(WriteWork):
     is_raw: bool = False  # See `write_sites`.
     tag: str = ""  # This and the layer are the checkpoint's. They go into the name of its folder.
     layer: int = 0
-    # If this is a list, the file's name is put into it as soon as the file can be served, before it is durable.
+    # If this is a list, it gets the file's name as soon as the page cache has the file. `sites` may then go.
     early_names: list[str] | None = None
 
 

@@ -199,7 +199,7 @@ def _file_of(task: tasks.WriteWork) -> tuple[str, str, Callable[[IO[bytes]], obj
 
 def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
     if not (sites := task.sites):
-        raise FileNotFoundError("the shard has been saved on other machines meanwhile")
+        raise FileNotFoundError("the shard waited so long for the disk that its sites were let go")
     write_sites(watched(file, task.watch), sites, is_raw=task.is_raw)
 
 

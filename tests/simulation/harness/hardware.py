@@ -4,7 +4,7 @@ Each machine has one link, which carries so much in each direction, and one disk
 at the same time shares it evenly, as TCP streams do, unless it is a copy that gives way to sites:
 
     a site                  the sender's link and the receiver's
-    a shard                 is encoded and hashed by one thread, and then goes to the disk. Meanwhile it is served
+    a shard                 is encoded and hashed by one thread, and is then served as it goes to the disk
     a copy of a shard       both links, and then the receiver's disk. Its source has it in the page cache
     a load                  one thread, and the disk if the page cache has had to let go of its shards
 
@@ -143,6 +143,7 @@ class NodeOnHardware(LongTaskNode):
         super().__init__(*arguments, **keywords)
         self._hardware, self._has_crossed = self.cluster.network, set()
         self.unsynced = {}  # The bytes of the shards that wait for its disk, by name.
+        self._encoded = {}  # Their sites, by task.
         self._paid_cpu_s, self._link = 0.0, self._hardware.link
 
     def _take_step(self, task, unwanted_s):
@@ -178,6 +179,7 @@ class NodeOnHardware(LongTaskNode):
             held.pour((chunks := []).append)
             self.unsynced[held.name], self._hardware.weights[held.name] = chunks, size_bytes
             task.early_names.append(held.name)
+            self._encoded[task] = task.sites
         then()
 
     def _fetch(self, address, name, permit):
@@ -217,6 +219,8 @@ class NodeOnHardware(LongTaskNode):
     def _perform(self, task):
         if isinstance(task, FetchFile) and task.watch.is_stopped:
             return FetchError("it was called off")
+        if task in self._encoded:
+            task = replace(task, sites=self._encoded.pop(task), watch=Watch())
         size_bytes = isinstance(task, WriteShard) and weight_bytes(task.sites)
         result = super()._perform(task)
         for name in (size_bytes and task.early_names) or ():

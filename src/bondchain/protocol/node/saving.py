@@ -12,7 +12,7 @@ in the order of their serials, and one mark is enough.
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from itertools import groupby
 
 from msgspec import Struct
@@ -63,13 +63,20 @@ class Saver:
         return not any(each.given_count for each in self.snapshots)
 
     def is_disk_behind(self, sites_here: Iterable[TrackedSite]) -> bool:
-        """A value takes memory of its own once a gate has replaced it. A slow disk must not pile those up."""
+        """A value takes memory of its own once a gate has replaced it. A slow disk must not pile those up.
+
+        Values that the page cache has already are let go instead. If that disk then hangs, their shard cannot
+        be saved elsewhere, so this is done only when gates would have to wait.
+        """
         held = (write for write in self._node.held_shards if write.run == self._attempt.run)
-        writes = [*self._left_over, *held, *(write for each in self.snapshots for write in each.writes)]
-        values = {id(site): site for write in writes for site in write.sites}
-        for tracked in sites_here if values else ():
-            values.pop(id(tracked.site), None)
-        self.pinned_bytes = sum(site.tensor.nbytes for site in values.values())
+        own = [*self._left_over, *(write for each in self.snapshots for write in each.writes)]
+        writes = [*own, *held]
+        present = {id(tracked.site) for tracked in sites_here} if writes else set()
+        self.pinned_bytes = _replaced_bytes(writes, present)
+        if self._are_too_many_pinned:
+            for write in (each for each in own if each.early_names and _replaced_bytes([each], present)):
+                write.sites = []
+            self.pinned_bytes = _replaced_bytes(writes, present)
         return self._are_too_many_pinned
 
     @property
@@ -177,6 +184,12 @@ class Saver:
         snapshot.add(site)
 
 
+def _replaced_bytes(writes: Iterable[WriteShard], present: Collection[int]) -> int:
+    """`present` has the ids of the node's sites as they are now. Two checkpoints may share a value."""
+    values = {id(site): site for write in writes for site in write.sites if id(site) not in present}
+    return sum(site.tensor.nbytes for site in values.values())
+
+
 class Snapshot:
     """The values that this node has for one checkpoint. It gathers them into shards, and writes those."""
 
@@ -188,12 +201,12 @@ class Snapshot:
         self.given_count, self.write_s = 0, 0.0  # The sites so far, and the longest that a write took.
         self._gathered: list[Site] = []  # For the next shard.
         self._gathered_bytes, self._gathering_since_s = 0, 0.0
-        self._writing_since_s: dict[WriteShard, float] = {}
+        self._writing: dict[WriteShard, tuple[float, tuple[int, ...]]] = {}  # Since when, and which sites.
 
     @property
     def writes(self) -> Iterable[WriteShard]:
         """Those under way."""
-        return self._writing_since_s.keys()
+        return self._writing.keys()
 
     def report(self) -> CheckpointReport:
         unsynced = tuple(name for write in self.writes for name in (write.early_names or ())[:1])
@@ -230,14 +243,14 @@ class Snapshot:
             self._write()
 
     def finish(self, write: WriteShard, result: str | Exception) -> None:
-        if write not in self._writing_since_s:
+        if write not in self._writing:
             return  # It was for another checkpoint.
-        took_s = self._node.clock.now_s - self._writing_since_s.pop(write)
+        since_s, indices = self._writing.pop(write)
         if isinstance(result, Exception):
             self.miss()
             return
-        self.shards.append(Shard(result, tuple(site.index for site in write.sites)))
-        self.write_s = max(self.write_s, took_s)
+        self.shards.append(Shard(result, indices))
+        self.write_s = max(self.write_s, self._node.clock.now_s - since_s)
 
     def _write(self) -> None:
         sites = sorted(self._gathered, key=lambda site: site.index)
@@ -247,7 +260,7 @@ class Snapshot:
         )
         write.early_names = [] if self._gathered_bytes >= EARLY_COPY_BYTES else None
         self._gathered, self._gathered_bytes = [], 0
-        self._writing_since_s[write] = self._node.clock.now_s
+        self._writing[write] = self._node.clock.now_s, tuple(site.index for site in sites)
         self._node.effects.append(write)
 
 
