@@ -48,6 +48,7 @@ CHUNK_BYTES = 2**20
 SYNC_ALL_FROM_FOLDERS = 256
 SYNCFS_REPORTS_ERRORS = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [5, 8]
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
+WRITE_OUT_CHUNKS, SYNC_FILE_RANGE_WRITE = 32, 2  # A copy is handed to the disk after so many, with this flag.
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 CREATE_RETRIES = 8
 PROBE_BYTES = 2**16  # A full disk may still take a file that fits in its inode.
@@ -173,6 +174,13 @@ class FileSystem:
         with self.syncs.timing(size_bytes), self.changes.timing(size_bytes):
             os.fsync(file.fileno())
         self.changes.see_synced_file()
+
+    def begin_sync(self, file: IO[bytes]) -> None:
+        """Have the disk begin on what the file has so far. This makes nothing durable, but shortens `sync`."""
+        file.flush()
+        with self.changes.timing(WRITE_OUT_CHUNKS * CHUNK_BYTES):
+            whole = ctypes.c_int64(0), ctypes.c_int64(0)  # An offset and a length. `sync` reports any error.
+            ctypes.CDLL(None).sync_file_range(file.fileno(), *whole, SYNC_FILE_RANGE_WRITE)
 
     def sync_folder(self, folder: str) -> None:
         """Make the folder's entries durable, and the way to it."""
@@ -408,10 +416,17 @@ class Disk:
         try:
             self.open(name).close()
         except (FileNotFoundError, Corrupt):
-            self.write(folder, suffix_of(name), lambda file: file.writelines(self.read(transfer)), name)
+            self.write(folder, suffix_of(name), lambda file: self._copy_into(file, transfer), name)
         else:
             if not is_listed:
                 self._system.sync_folder(folder)  # Its writer may have died before it did.
+
+    def _copy_into(self, file: IO[bytes], transfer: Transfer) -> None:
+        """The disk works while the link does."""
+        for count, chunk in enumerate(self.read(transfer), start=1):
+            file.write(chunk)
+            if count % WRITE_OUT_CHUNKS == 0:
+                self._system.begin_sync(file)
 
     def load(self, sources: Sequence[Transfer]) -> bytes:
         """A file's bytes, from the first source that has them intact. It needs no room on this disk."""

@@ -5,7 +5,7 @@ at the same time shares it evenly, as TCP streams do, unless it is a copy that g
 
     a site                  the sender's link and the receiver's
     a shard                 is encoded and hashed by one thread, and is then served as it goes to the disk
-    a copy of a shard       both links, and then the receiver's disk. Its source has it in the page cache
+    a copy of a shard       both links and the receiver's disk. Its source has it in the page cache
     a load                  one thread, and the disk if the page cache has had to let go of its shards
 
 Saving also takes CPU time, which is taken from the gate that runs on that machine, as if that kept all cores
@@ -157,9 +157,9 @@ class NodeOnHardware(LongTaskNode):
             self._has_crossed.discard(task)
             NodeProcess._do_task(self, task)
         elif self.machine.tasks.pop(task, None):
-            own, to_disk = self.machine.name, partial(self._use_disk, task, size_bytes, self._end, task)
+            own = self.machine.name
             if isinstance(task, WriteShard):
-                then = partial(self._name_early, task, size_bytes, to_disk)
+                then = partial(self._hand_to_disk, task, size_bytes)
                 self._begin(task, size_bytes, (), then, watch=task.watch, computes_on=(own,))
             else:
                 server = self._hardware.listeners[task.transfer.address]
@@ -169,10 +169,11 @@ class NodeOnHardware(LongTaskNode):
                     "yields_on": lambda: [end for end in ends if ends[end].gives_way(task.transfer.name)],
                     "computes_on": (server.machine.name, own),
                 }
-                self._begin(task, size_bytes, tuple(ends), to_disk, watch=task.watch, **copying)
+                parts, then = (*ends, ("disk", own)), partial(self._end, task)
+                self._begin(task, size_bytes, parts, then, watch=task.watch, **copying)
                 self.wait_for_source(size_bytes / THREAD_BYTES_PER_S)
 
-    def _name_early(self, task, size_bytes, then):
+    def _hand_to_disk(self, task, size_bytes):
         """The simulated disk gets a file at one moment, so until then its bytes are kept here."""
         if task.early_names is not None and task.sites and not task.watch.is_stopped:
             held = perform(HoldWork(replace(task, watch=Watch())), self.disk)
@@ -180,7 +181,9 @@ class NodeOnHardware(LongTaskNode):
             self.unsynced[held.name], self._hardware.weights[held.name] = chunks, size_bytes
             task.early_names.append(held.name)
             self._encoded[task] = task.sites
-        then()
+        self._begin(
+            task, size_bytes, (("disk", self.machine.name),), partial(self._end, task), watch=task.watch
+        )
 
     def _fetch(self, address, name, permit):
         server = self._hardware.listeners.get(address)
@@ -206,10 +209,6 @@ class NodeOnHardware(LongTaskNode):
             return self.alive and not task.watch.is_stopped
 
         self._hardware.begin(Flow(size_bytes, parts, partial(self.act, then), is_alive, **rest))
-
-    def _use_disk(self, task, size_bytes, then, *arguments):
-        watch = None if isinstance(task, FetchFile) else task.watch
-        self._begin(task, size_bytes, (("disk", self.machine.name),), partial(then, *arguments), watch=watch)
 
     def _end(self, task):
         self._has_crossed.add(task)
