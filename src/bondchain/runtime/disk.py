@@ -176,7 +176,7 @@ class FileSystem:
         self.changes.see_synced_file()
 
     def begin_sync(self, file: IO[bytes]) -> None:
-        """Have the disk begin on what the file has so far. This makes nothing durable, but shortens `sync`."""
+        """Have the disk begin on what the file has so far. That makes nothing durable. It shortens `sync`."""
         file.flush()
         with self.changes.timing(WRITE_OUT_CHUNKS * CHUNK_BYTES):
             whole = ctypes.c_int64(0), ctypes.c_int64(0)  # An offset and a length. `sync` reports any error.
