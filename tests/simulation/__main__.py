@@ -18,6 +18,7 @@ python -m tests.simulation 9550000000000000000 2000    disks hang or fill at one
 python -m tests.simulation 9700000000000000000 2000    jobs start from the states that others have kept
 python -m tests.simulation 10000000000001000000 2000   10**19 more than any of these: the same, with loans
 python -m tests.simulation 100000000000000000000 2000  10**20 more: the same, with bras
+python -m tests.simulation 10000000000000000000000 2000  10**22 more: the same, with two pending checkpoints
 python -m tests.simulation 4711
 """
 

@@ -21,12 +21,12 @@ from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.hardware import NodeOnHardware, hardware
 from tests.simulation.harness.large_bonds import STEP_S, large_bonds
+from tests.simulation.harness.large_sites import WIDE_SITES_ARE_NOT_RETAINED
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
 
 GATE_S = 25.0  # Gates vary, and wait for each other, so that a layer takes longer.
-WIDE_SITES_ARE_NOT_RETAINED = {"ALWAYS_RETAINED_BYTES": 128, "LARGEST_RETAINED_SHARE": 0}
 
 
 class UnevenNode(NodeOnHardware):

@@ -11,6 +11,7 @@ from bondchain.protocol.node.retained import RetainedSites
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.large_bonds import large_bonds
+from tests.simulation.harness.large_sites import WIDE_SITES_ARE_NOT_RETAINED
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.processes import NodeProcess
@@ -18,7 +19,7 @@ from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LONG_GATES_FROM, simulate
 from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import Breach
-from tests.simulation.large_losses import WIDE_SITES_ARE_NOT_RETAINED, large_job
+from tests.simulation.large_losses import large_job
 
 GATE_S = 120.0
 AGES_S = 20_000.0

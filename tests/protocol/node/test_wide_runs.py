@@ -31,9 +31,7 @@ def loaded_node(folder, program_bytes, memory_bytes=2**30):
     request = disk.write("r1/work", ".request", lambda file: file.write(work.request_bytes))
     inputs = Inputs(program.split("/")[2], request.split("/")[2], work.truncation)
     layout, participants = Layout((Range("n0", 0, SITES),)), {"n0": Participant(1, "n0", 1, (0, SITES))}
-    assignment = Assignment(
-        "r1", 0, -1, 100.0, AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants, None), inputs
-    )
+    assignment = Assignment("r1", 0, -1, 100.0, AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants), inputs)
     node = Node(Identity("n0", 1, "n0", "n0", "", 1, memory_bytes, ""), ["c0"])
     [load] = [
         e for e in node.handle(Orders((1, 1), "n0", "c0", 0.1, (assignment,), None)) if type(e) is LoadSites

@@ -19,17 +19,14 @@ from functools import partial
 from itertools import accumulate
 from unittest.mock import patch
 
-from msgspec.structs import replace
-
-from bondchain.mps.watch import Watch
 from bondchain.protocol import files
 from bondchain.protocol.files import FetchError
 from bondchain.protocol.messages import Envelope, sites_in
-from bondchain.protocol.tasks import FetchFile, HoldWork, Loaded, LoadSites, TaskDone, WriteShard
+from bondchain.protocol.tasks import FetchFile, Loaded, LoadSites, TaskDone, WriteShard
 from bondchain.runtime.net.precedence import COPY_BYTES_PER_S_BESIDE_SITES
-from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
 from tests.simulation.harness.large_bonds import STEP_S, LongTaskNode, weight_bytes
+from tests.simulation.harness.large_sites import EarlyServingNode
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.network import Network
 from tests.simulation.harness.processes import NodeProcess
@@ -138,12 +135,10 @@ class Hardware(Network):
         return rates
 
 
-class NodeOnHardware(LongTaskNode):
+class NodeOnHardware(LongTaskNode, EarlyServingNode):
     def __init__(self, *arguments, **keywords):
         super().__init__(*arguments, **keywords)
         self._hardware, self._has_crossed = self.cluster.network, set()
-        self.unsynced = {}  # The bytes of the shards that wait for its disk, by name.
-        self._encoded = {}  # Their sites, by task.
         self._paid_cpu_s, self._link = 0.0, self._hardware.link
 
     def _take_step(self, task, unwanted_s):
@@ -174,25 +169,11 @@ class NodeOnHardware(LongTaskNode):
                 self.wait_for_source(size_bytes / THREAD_BYTES_PER_S)
 
     def _hand_to_disk(self, task, size_bytes):
-        """The simulated disk gets a file at one moment, so until then its bytes are kept here."""
-        if task.early_names is not None and task.sites and not task.watch.is_stopped:
-            held = perform(HoldWork(replace(task, watch=Watch())), self.disk)
-            held.pour((chunks := []).append)
-            self.unsynced[held.name], self._hardware.weights[held.name] = chunks, size_bytes
-            task.early_names.append(held.name)
-            self._encoded[task] = task.sites
+        if name := self.encode(task):
+            self._hardware.weights[name] = size_bytes
         self._begin(
             task, size_bytes, (("disk", self.machine.name),), partial(self._end, task), watch=task.watch
         )
-
-    def _fetch(self, address, name, permit):
-        server = self._hardware.listeners.get(address)
-        is_in_reach = (
-            server and server.alive and self._hardware.connects(self.machine.name, server.machine.name)
-        )
-        if is_in_reach and name in server.unsynced:
-            return iter(server.unsynced[name])
-        return super()._fetch(address, name, permit)
 
     def _weight_of(self, task):
         if isinstance(task, WriteShard):
@@ -218,12 +199,8 @@ class NodeOnHardware(LongTaskNode):
     def _perform(self, task):
         if isinstance(task, FetchFile) and task.watch.is_stopped:
             return FetchError("it was called off")
-        if task in self._encoded:
-            task = replace(task, sites=self._encoded.pop(task), watch=Watch())
-        size_bytes = isinstance(task, WriteShard) and weight_bytes(task.sites)
+        size_bytes = isinstance(task, WriteShard) and weight_bytes(self._encoded.get(task, task.sites))
         result = super()._perform(task)
-        for name in (size_bytes and task.early_names) or ():
-            self.unsynced.pop(name, None)
         if size_bytes and isinstance(result, str):
             self._hardware.weights[result] = size_bytes
             self._hardware.written[self.machine.name].append(result)

@@ -25,6 +25,7 @@ from tests.simulation.harness.bras import draw_workload_with_bra
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.heirs import Ancestor
 from tests.simulation.harness.large_bonds import large_bonds
+from tests.simulation.harness.large_sites import large_sites
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
     FIXED,
@@ -79,6 +80,9 @@ LENDERS_FROM = BACKUPS_FROM + 3 * 10**17  # Gates are lent, and only lenders are
 WITH_LOANS = 10**19  # Added to any of those, it gives another seed of that kind, in which gates are lent.
 HEIRS = range(97 * 10**17, 98 * 10**17)  # In these, jobs start from the kept states of others: see heirs.py.
 WITH_BRAS = 10**20  # Added to a seed below FULL_NODES_FROM, it gives one whose runs have a bra: see bras.py.
+WITH_LARGE_SITES = 10**22  # Added to any seed, it gives one that is saved as in large_sites.py.
+    10**22
+)  # Added to any seed, it gives one that is saved as large sites are: see large_sites.py.
 
 
 def node_count_of(seed):
@@ -99,6 +103,10 @@ def simulate(seed, trace=None, as_first_release=False):
 
 def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
+    if world.seed >= WITH_LARGE_SITES:
+        world.seed -= WITH_LARGE_SITES
+        with large_sites(world):
+            return play(world, as_first_release)
     world.has_bras, world.seed = divmod(world.seed, WITH_BRAS)
     if world.seed >= WITH_LOANS:
         world.seed, world.has_loans = world.seed - WITH_LOANS, True

@@ -170,6 +170,8 @@ class Observer:
                 before, saved_before = runs.get(name), saved.get(name, Saved())
                 self._check_run(before, run)
                 self._check_saved(run, saved_before, ledger.saved[name], events[name])
+                if before and before.plan and len(before.plan.pending_checkpoints) == 2:
+                    self._tally_trouble_of_two_pending(before, run)
                 self._check_pending_checkpoint(run, ledger.saved[name])
                 if run.plan and (name, run.plan.version) not in self._plans:
                     self._check_plan(before, run)
@@ -348,12 +350,23 @@ class Observer:
                 f"site {site.index} is not as the reference has it at gate index {manifest.gate_index}",
             )
 
+    def _tally_trouble_of_two_pending(self, before, run):
+        tally, (_, second) = self._world.tally, before.plan.pending_checkpoints
+        tally["attempts that ended with two checkpoints pending"] += not run.plan
+        leader = self._cluster.leader()
+        is_inherited = bool(leader and leader.core.roster.tag != second.tag)
+        tally["commits of a leader that inherited two pending checkpoints"] += is_inherited
+
     def _tally_pending(self, before, run, saved):
         tally, all_pending = self._world.tally, run.plan.pending_checkpoints
         for pending in (each for each in all_pending if each.serial > before.checkpoint_serial):
             tally["checkpoints named at a layer of retained values"] += pending.from_retained
             tally["checkpoints named while another was pending"] += pending != all_pending[0]
-        if before.plan and len(earlier := before.plan.pending_checkpoints) == 2:
+        if (
+            before.plan
+            and before.attempt == run.attempt
+            and len(earlier := before.plan.pending_checkpoints) == 2
+        ):
             kept = [manifest.serial for manifest in saved.manifests]
             is_overtaken = earlier[1].serial in kept and earlier[0].serial not in kept
             tally["pending checkpoints that the next overtook"] += is_overtaken
