@@ -45,7 +45,8 @@ Release 0.3 added these:
 | [vain-tries.md](gate/vain-tries.md) | What failed tries in single precision cost, and why no forecast replaces them |
 | [mixed-precision.md](gate/mixed-precision.md) | Only the light rows, and the light corner of the eigenproblem, in single precision |
 | [compensated-truncation.md](gate/compensated-truncation.md) | Give each state back the weight that a cut took from it, but not by default |
-| [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [no longer the default](bugs/gates/warm-gate-drops-heavy-states.md) |
+| [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [gone](gate/no-warm-gates.md) |
+| [no-warm-gates.md](gate/no-warm-gates.md) | Why warm gates were deleted, and what is left for the states that had them |
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
@@ -150,6 +151,7 @@ Release 0.3 added these:
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [trash.md](saving/trash.md) | A deletion only moves files aside, and any store that has the job takes them back |
 | [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
 | [progress-notes.md](saving/progress-notes.md) | Each machine notes the store's last commit, so that a deletion can tell a crash from a restore |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |

@@ -176,7 +176,7 @@ class Counts(Struct, frozen=True):
     layout_epochs: int = 1
     block_gates: int = 0  # Gates that a symmetry split into smaller problems.
     single_precision_gates: int = 0
-    warm_gates: int = 0  # Gates that started from their bond's old basis.
+    warm_gates: int = 0  # Gates that started from their bond's old basis, which only those up to 0.3 could.
     lent_tasks: int = 0  # Parts of large gates that other nodes computed.
 
 
@@ -187,7 +187,7 @@ class Settings(Struct, frozen=True):
     cutoff: float
     request: Request
     precision: str = "double"  # Release 0.1 knew no other precision,
-    update: str = "full"  # no other update,
+    update: str = "full"  # no warm gates ("auto", which only 0.2 and 0.3 had),
     truncation: str = "plain"  # and, like 0.2, no other truncation.
 
 
@@ -435,6 +435,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     timing: Timing
     counts: Counts
     ladder: "tuple[ResultFields, ...]" = ()  # One for each bond cap, smallest first, if there are several.
+    # A partial ladder is as of its slowest cap. These are the newest results of the caps that are further on.
+    ahead: "tuple[ResultFields, ...]" = ()
     rungs: tuple[Rung, ...] = ()  # How each ended, with those that were given up and so have no result.
     members: "tuple[ResultFields, ...]" = ()  # Of a list of circuits.
     origin: Origin = Origin()
@@ -571,7 +573,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
         ladder = tuple(
             rung.with_origin(origin if rung is self.ladder[-1] else of_smaller) for rung in self.ladder
         )
-        return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
+        ahead = tuple(rung.with_origin(of_smaller) for rung in self.ahead)
+        return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder, ahead=ahead)
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         return _errors_in_order(self.settings.request, self.observables, by_name)

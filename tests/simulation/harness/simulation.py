@@ -81,8 +81,6 @@ WITH_LOANS = 10**19  # Added to any of those, it gives another seed of that kind
 HEIRS = range(97 * 10**17, 98 * 10**17)  # In these, jobs start from the kept states of others: see heirs.py.
 WITH_BRAS = 10**20  # Added to a seed below FULL_NODES_FROM, it gives one whose runs have a bra: see bras.py.
 WITH_LARGE_SITES = 10**22  # Added to any seed, it gives one that is saved as in large_sites.py.
-    10**22
-)  # Added to any seed, it gives one that is saved as large sites are: see large_sites.py.
 
 
 def node_count_of(seed):
