@@ -32,6 +32,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.writer import write_program
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.leader.orders import SHORTEST_REPORT_S
+from bondchain.protocol.ledger import Manifest
 from bondchain.protocol.placement.balancer import Balancer
 from bondchain.protocol.placement.crossing import SWINGS, UNMEASURED_LINK
 from bondchain.protocol.placement.speeds import Worker
@@ -88,6 +89,7 @@ CASES = {
     "front": Case("front", 800, 128, 1e-4, fill=0.25),
     "idle": Case("idle", 1200, 64, 2e-4),
     "staircase": Case("staircase", 400, 64, 2e-4),
+    "narrow": Case("quench", 44, 32000, 0.05, fill=0.04, qubits=120),  # Its largest sites have 1.3 GB.
 }
 
 
@@ -97,6 +99,8 @@ def gates_of(case: Case) -> np.ndarray:
         layers, bonds = np.nonzero(np.add.outer(range(case.layers), range(case.qubits - 1)) % 2 == 0)
         if case.workload == "front":
             sizes = 1.2 ** np.clip(0.45 * layers - abs(bonds - 0.4 * case.qubits), 0, 50)
+        elif case.workload == "quench":  # All bonds grow alike, as far as the chain's ends let them.
+            sizes = 2 ** np.minimum(1 + 0.45 * layers, np.minimum(bonds + 1, case.qubits - 1 - bonds))
         else:  # As measured on `disordered`: stretches of 10 to 30 sites, with bonds from 10 to the cap.
             noise = np.random.default_rng(case.seed).normal(size=case.qubits + 29)
             profile = np.exp(3.5 + 0.22 * np.convolve(noise, np.hanning(30), "valid"))
@@ -170,6 +174,7 @@ class Cluster:
         self.untimed: list[tuple[np.ndarray, ...]] = []  # Finished gates that no stopwatch has had yet.
         self.balancer = Balancer(self.sites.program, Truncation(case.max_bond), case.balance)
         self.progress = Progress(case.qubits, 0, (), 0.0)
+        self.progress._was_reported[:] = True
         self.orders: deque[tuple[float, Layout | None, int]] = deque()  # When due, and the horizon.
         self.layout: Layout | None = None
         self.now_s, self.horizon, self.layout_count, self.moved_sites = 0.0, 0, 0, 0
@@ -203,7 +208,7 @@ class Cluster:
         pushes = self.rng.normal(0, case.spread * math.sqrt(1 - keep**2), case.machines)
         self.log_speeds = keep * self.log_speeds + pushes
         self.time_gates()
-        progress.advance_clock(self.now_s, is_computing=True)
+        progress.advance_clock(self.now_s, is_computing=True, newest=Manifest(0, 0, 0, ()))
         progress.measure_pace()
         progress.advance_horizon(None, [self.sites.program.depth], case.machines, 10**6)
         workers = [

@@ -14,6 +14,7 @@
     memory.py      what a node has room for
     forecast.py    where the work will be
     outlook.py     how large the bonds will be for the rest of the run
+    coming_bonds.py  which of those bonds a layout should be made for
     speeds.py      how fast each node is
     crossing.py    what a cut costs
 

@@ -22,6 +22,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.placement.coming_bonds import ComingBonds
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
 from bondchain.protocol.placement.lenders import LoanPlan, choose_lenders, plan_loans
@@ -70,6 +71,7 @@ class Balancer:
         self._speeds_by_name: dict[str, float] = {}
         self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
+        self._coming = ComingBonds(self._forecaster.gate_counts, truncation.max_bond)
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
         self._first_plan_s, self._last_plan_s = math.inf, -math.inf
         self._last_size = 0.0  # See `_size`.
@@ -98,7 +100,7 @@ class Balancer:
     def useful_threads(self, chain: ChainState) -> int:
         """How many cores would help the run now: those that it would keep busy if it had any number."""
         unlimited = self._forecaster.forecast(
-            chain, chain.bonds, 1e9, self._threads, self._link, self.may_borrow
+            chain, self._coming_dimensions(chain), 1e9, self._threads, self._link, self.may_borrow
         )
         self._loans = unlimited.loans
         busy_cores = unlimited.work_s.sum() / unlimited.span_s
@@ -235,6 +237,7 @@ class Balancer:
         One slow link sets the pace of the whole chain, so its node is worth having only for large gates.
         """
         dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
+        dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
         # A guest neither lends nor borrows, so ranges that may go to one are cut as if nobody did.
         may_borrow = self.may_borrow and len(workers) > 1 and not any(each.is_guest for each in workers)
         forecast = partial(
@@ -255,6 +258,9 @@ class Balancer:
         if needs_their_memory or with_all.span_s < patience * without.span_s:
             return everyone, with_all
         return is_well_linked, without
+
+    def _coming_dimensions(self, chain: ChainState) -> Array:
+        return self._coming.dimensions(chain, self._forecaster.gates_done(chain), self._threads, self._link)
 
     @property
     def _commit_s(self) -> float:

@@ -154,11 +154,11 @@ class Forecaster:
         layers, counts = program.census()
         self._offsets = np.arange(len(counts)) * (layers[-1] + 1.0)
         self._curves = (layers + self._offsets[:, None]).ravel(), counts.astype(float).ravel()
-        self._gate_counts = counts[:, -1].astype(float)  # By bond, in the whole circuit.
+        self.gate_counts = counts[:, -1].astype(float)  # By bond, in the whole circuit.
 
         # A dimension at most doubles with each site from the chain's end, and quadruples with each gate.
         positions = np.arange(program.site_count + 1)
-        doublings = np.minimum(np.minimum(positions, positions[::-1]), 2 * np.pad(self._gate_counts, 1))
+        doublings = np.minimum(np.minimum(positions, positions[::-1]), 2 * np.pad(self.gate_counts, 1))
         self._largest_dimensions = np.minimum(max_bond, 2 ** np.minimum(doublings, 32))
 
     def forecast(
@@ -229,11 +229,11 @@ class Forecaster:
         return Forecast(
             gates=gates,
             work_s=gates * cost_s,
-            work_at_cap_s=np.minimum(self._gate_counts - done, layer_count / 2) * cost_at_cap_s,
+            work_at_cap_s=np.minimum(self.gate_counts - done, layer_count / 2) * cost_at_cap_s,
             work_left_s=self._work_left_by_bond_s(chain),
             layers=layer_count,
             gates_abreast=gates_abreast,
-            usual_gates_abreast=self._gate_counts.sum() / max(1, self._depth),
+            usual_gates_abreast=self.gate_counts.sum() / max(1, self._depth),
             path_s=path_s,
             span_s=max(span_s, path_s),
             left_s=to_aim_s * max(1.0, (self._depth - slowest) / lead),
@@ -241,22 +241,26 @@ class Forecaster:
             loans=loans,
         )
 
+    def gates_done(self, chain: ChainState) -> Array:
+        """By bond."""
+        return self._gates_below(chain.bond_layers)
+
     def work_left_s(self, chain: ChainState) -> float:
         """The core time of all the gates that are left."""
         return float(self._work_left_by_bond_s(chain).sum())
 
     def _work_left_by_bond_s(self, chain: ChainState) -> Array:
         """A bond that has had no gate yet is expected to cost no less than the mean of those that have."""
-        done = self._gates_below(chain.bond_layers)
+        done = self.gates_done(chain)
         cost_s = self._real_s(chain.gate_costs_s(self._likely_dimensions(chain, chain.bonds, done)))
         if (has_begun := done >= 1).any():
             cost_s = np.where(has_begun, cost_s, np.maximum(cost_s, cost_s[has_begun].mean()))
-        return np.asarray((self._gate_counts - done) * cost_s)
+        return np.asarray((self.gate_counts - done) * cost_s)
 
     def _likely_dimensions(self, chain: ChainState, expected: Array, done: Array) -> Array:
         """Allow for bonds that have yet to grow. `done` counts each bond's gates so far."""
         dimensions: Array = np.maximum(chain.bonds, np.minimum(expected, self._largest_dimensions))
-        has_just_begun = done.sum() < np.count_nonzero(self._gate_counts)
+        has_just_begun = done.sum() < np.count_nonzero(self.gate_counts)
         if has_just_begun:  # Little is known, and bonds usually grow fast.
             return np.asarray(np.maximum(dimensions, self._largest_dimensions))
         return dimensions
