@@ -24,11 +24,15 @@ def layouts_of_a_quench(largest_bond, cap=CAP, gbit_per_s=0.8):
     return layouts
 
 
-def test_the_nodes_that_the_largest_bonds_need_are_taken_before_the_sites_are_large():
-    layouts = layouts_of_a_quench(CAP)
-    when_small, when_large = layouts[24], layouts[-1]  # A site has 16 MB, and then 1.3 GB.
-    assert len(when_large.ranges) > 35
-    assert sum(when_small.owner(site) != when_large.owner(site) for site in range(SITES)) < SITES // 10
+def test_the_nodes_that_the_largest_bonds_need_are_taken_before_the_sites_are_large(monkeypatch):
+    def late_moves():
+        layouts = layouts_of_a_quench(CAP)
+        when_small, when_large = layouts[24], layouts[-1]  # A site has 16 MB, and then 1.3 GB.
+        return sum(when_small.owner(site) != when_large.owner(site) for site in range(SITES))
+
+    assert late_moves() < SITES // 10
+    monkeypatch.setattr("bondchain.protocol.placement.coming_bonds.DEAR_CROSSING_S", np.inf)
+    assert late_moves() > SITES // 3
 
 
 @pytest.mark.parametrize("largest_bond", [64, 512])

@@ -15,6 +15,7 @@ from bondchain.protocol.permits import permit_for
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
 from bondchain.runtime.net import copying
 from bondchain.runtime.net.copying import Fetcher, WatchedFetches, fetch_file, file_service
+from bondchain.runtime.net.precedence import COPY_BYTES_PER_S_BESIDE_SITES, INWARD, OUTWARD
 from bondchain.runtime.net.slow_link import AHEAD_S, Wire
 from bondchain.runtime.net.stream import Stream, StreamListener, frame
 from bondchain.runtime.poured_file import poured_file
@@ -63,6 +64,45 @@ def test_a_pretended_link_slows_copies_and_they_delay_the_sites_that_cross_it(tm
     assert b"".join(streams.fetch(listener.address, name, "")) == DATA
     assert time.monotonic() - began_s > 2 * chunk_count * chunk_s - AHEAD_S  # It has half of the link.
     assert wire.crossed_s(site) - site.crossed_s == pytest.approx(len(DATA) / CHUNK_BYTES * chunk_s)
+
+
+def test_a_large_shard_is_served_while_it_waits_for_the_disk_but_is_not_listed(tmp_path, monkeypatch):
+    def sync(_):
+        (name,) = early_names
+        assert name not in Disk(there).scan(())
+        fetched.append(b"".join(fetch_file(TRUST, listener.address, name)))
+
+    listener, there, early_names, fetched = StreamListener(TRUST, HOST, HOST, 0), FileSystem(tmp_path), [], []
+    listener.start({copying.SERVICE: file_service(there)})
+    monkeypatch.setattr(there, "sync", sync)
+    name = Disk(there).write("r1/checkpoint-1", ".npz", lambda file: file.write(DATA), "", early_names)
+    assert fetched == [DATA] and early_names == [name] and Disk(there).scan(()) == {name}
+
+
+def test_the_disk_begins_on_a_long_copy_before_its_end(tmp_path, monkeypatch):
+    def begin_sync(system, file):
+        real_begin_sync(system, file)
+        positions.append(file.tell())
+
+    real_begin_sync, positions = FileSystem.begin_sync, []
+    monkeypatch.setattr("bondchain.runtime.disk.WRITE_OUT_CHUNKS", 4)
+    monkeypatch.setattr(FileSystem, "begin_sync", begin_sync)
+    transfer, here = serve(tmp_path)
+    here.obtain(transfer)
+    assert positions == [4 * CHUNK_BYTES, 8 * CHUNK_BYTES]
+    assert (tmp_path / "here" / transfer.name).read_bytes() == DATA
+
+
+@pytest.mark.parametrize("way", [OUTWARD, INWARD], ids=["source", "receiver"])
+def test_a_copy_gives_way_to_a_site_that_never_ends_and_still_arrives(tmp_path, way):
+    listener, there = StreamListener(TRUST, HOST, HOST, 0), FileSystem(tmp_path)
+    name = Disk(there).write("r1/checkpoint-1", ".npz", lambda file: file.write(DATA))
+    listener.start({copying.SERVICE: file_service(there, gives_way=name.__eq__)})
+    streams, began_s = copying.FetchStreams(TRUST, gives_way=name.__eq__), time.monotonic()
+    streams.use_watch(Watch())
+    with way.crossing():
+        assert b"".join(streams.fetch(listener.address, name, "")) == DATA
+    assert time.monotonic() - began_s > 0.9 * len(DATA) / COPY_BYTES_PER_S_BESIDE_SITES
 
 
 def test_a_fetch_can_be_followed_and_called_off_in_the_middle_of_a_frame(monkeypatch):

@@ -158,6 +158,8 @@ class NodeOnHardware(LongTaskNode, EarlyServingNode):
                 self._begin(task, size_bytes, (), then, watch=task.watch, computes_on=(own,))
             else:
                 server = self._hardware.listeners[task.transfer.address]
+                is_early = task.transfer.name in server.unsynced
+                self.world.tally["copies that began before their shard was durable"] += is_early
                 ends = {("out", server.machine.name): server.core, ("in", own): self.core}
                 copying = {
                     "is_copy": True,
