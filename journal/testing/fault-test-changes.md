@@ -1167,6 +1167,8 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 |---|---|---|---|
 | The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | Not yet |
 | `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | Not yet |
+| All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | Not yet |
+| The simulator's observer, "pauses are reported" | At each look it makes a job's status once, not once for each of its runs. Of the 700 kept copies that are at rest, it makes a twentieth, in turn | [That took 80% of the longest seeds](quicker-ci.md). Nothing was asserted of those statuses but that they can be made. Every run with a plan is checked at every look, as before | Not yet |
 
 ## Tests that failed by chance
 
@@ -1253,6 +1255,12 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_member_that_is_down_counts_although_a_node_of_its_machine_answers`, and the two scripts that wiped a drained coordinator | The test tells the roster that the member is down, where it crashed a node. The scripts are gone | [Drains go by the member's state](../../journal/bugs/operating/a-coordinator-without-its-etcd-counts-as-sound.md) | **Weaker.** The test's assertions are the same, and it fails if the roster ignores a member that is down, or never forgets one. But no test is left of the call in `CoordinatorProcess._tick` that tells the roster, which the scripts covered. It and the new unit test also pass if the time of a member's absence starts anew at each tick, which would make `--wait` hang. Both scripts and their controls pass on this code, and one should come back as a test. Read by a model that did not write the change |
 | `test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit` | The collector is off while it notes calls | [It noted other tests' finalisers](tests-that-fail-by-chance.md#another-tests-garbage) | As strict: the jobs and assertions are the same, and what the run frees by counting references is still noted. Only finalisers of garbage in cycles are not, and the run does not call those. Read by a model that did not write the change, which did not run it |
 | `test_each_tick_tells_the_roster_which_members_are_down_and_their_time_runs_on` | It is new | The reader of the change to drains found no test of that call, or of the time | It fails with either of those two bugs planted. Not read by a second model |
+| The simulator's machines, and the clusters of `tests/faults/`, `tests/audit/`, `tests/service/clusters.py`, `tests/cli/test_machines.py` and `tests/open_bugs/` | Each disk is formatted before its first start. The simulator's operators format a disk that they have drained and wiped. The campaign and the audit format an emptied disk only after that fault is over, so the cluster must still get well with an unformatted one. No seed, limit or workload changed, but the new file shifts the simulator's draws | [Disks are formatted](../saving/formatted-disks.md) | Not yet checked |
+| Nine tests of mount points in `test_draining.py`, and `say_that_the_disk_is_new` in `test_renamed_machines.py` | The operator's word is `format`, where it was `machine serve`, and the refusal must name that command. The expected failure must pass. A folder that has served for long must now stay out of the ledger, also after `machine serve`. The case of a note that cannot be written keeps only its lost notes | The same. The notes of folders and the day are gone | Not yet checked |
+| `test_a_damaged_mark_is_written_again_and_then_removed` | It counts six marks, for four | Each folder has a third, which is damaged too | Not yet checked |
+| `host_put_back` and its tests in `test_old_store_and_revocations.py`, and `bare_mount_points_vouch_for_an_old_store.py` | The scene always hides the stamp, and has two finished runs. Every call of the API must get 503 but the list and the status of one's own runs, where three calls had to. The late disk is one of three. The script became a test, also for machines that the store has never seen | The same. P61 names the exception | Not yet checked |
+| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain`, and the audit's lone machine of another release | The expected failure must pass. That machine's wiped disk is formatted when it returns | The same. A formatted disk is not taken for an unmounted one | Not yet checked |
+| Three tests in `tests/runtime/test_folder_note.py` | They are deleted | So is the note of a folder. `tests/simulation/files/test_formatting.py` holds what it was for | Not yet checked |
 
 ## The trash
 
@@ -1267,3 +1275,5 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `partial_results_are_beginnings` in the audit | It also checks the results in `ahead` | [A partial `ladder` is now cut to one time](../bugs/results/a-partial-ladder-mixed-times-in-a-row.md) | As strict: each point that it checked is now in one of the two. Not yet read by a second model |
 | `old_job_keeps_its_misread_program.py`, and the tests of waiting and begun jobs in `test_jobs_of_every_kind.py` | The script became `test_outdated_programs.py`. Jobs of 24e3b521 must now pause for a new program first | [It is fixed](../bugs/upgrades/an-old-job-keeps-its-misread-program.md) | Stricter: every earlier assertion stays, after a new submission or `--keep-program`. Not yet read by a second model |
 | `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |
+| `test_deleting_frees_the_disks_while_the_store_is_full` | Its researcher submits the same job, and does not await the result | The test deletes the job behind that researcher's back, who called it lost if a poll fell before the files had gone. Other draws showed it. The assertions and the observer are the same | Not yet checked |
+| `Job` in `tests/faults/jobs.py`, and `caller.py` | A job may have a threshold. Only the new scene in `test_threshold.py` gives one, and all other jobs are submitted as before | [Thresholds](../gate/threshold.md) are new | Not yet checked |

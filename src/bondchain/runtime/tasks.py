@@ -124,7 +124,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            noted = disk.note.after_scan(task.note_id, task.expected_mark, found) if task.note_id else ""
             progress = disk.note.progress(task.store_id, keeper_epoch) if task.store_id else None
             return tasks.Scanned(
                 new,
@@ -133,7 +132,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
                 disk.drain_id(),
                 disk.is_nearly_full(),
                 disk.free_bytes(),
-                noted,
                 progress,
                 trashed_jobs,
             )
@@ -150,8 +148,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.FetchFile(transfer, is_listed):
             disk.obtain(transfer, is_listed)
             return _summary_of(transfer.name, disk) if transfer.must_summarise else None
-        case tasks.WriteMark(folder):
-            return disk.mark(folder)
+        case tasks.WriteMark(folder, beside):
+            return disk.mark(folder, beside)
         case tasks.DeleteFolder(run, to_trash=True):
             disk.trash.put(run)
         case tasks.DeleteFolder(folder):

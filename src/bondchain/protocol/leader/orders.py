@@ -12,7 +12,7 @@ from itertools import chain, islice, zip_longest
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import accepted_mark, fresh_mark_to_write, marks_to_write, note_id
+from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write, proof_of_folder
 from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
@@ -119,12 +119,8 @@ class Dispatcher:
                 continue
             self._sent[name] = now_s, content
             if file_orders:  # These can wait for a heartbeat, as they are only for the machine's notes.
-                mark = accepted_mark(identity.machine, self._ledger.cluster)
-                note = note_id(identity.machine, self._ledger)
                 store_id, progress = self._ledger.store_id, self._notes.to_write(identity.machine)
-                file_orders = replace(
-                    file_orders, note_id=note, expected_mark=mark, store_id=store_id, progress=progress
-                )
+                file_orders = replace(file_orders, store_id=store_id, progress=progress)
             orders = Orders(
                 sequence_number,
                 name,
@@ -166,6 +162,7 @@ class Dispatcher:
             fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
+            marks_beside=proof_of_folder(machine) if marks else "",
             called_off=machine.called_off + self._needless_fetches(node, transfers),
             to_trash=() if machine.guest else tuple(filter(self._is_deleted_run, to_delete)),
             from_trash=tuple(sorted(machine.to_take_back)[:JOBS_FROM_TRASH_PER_ORDER]),

@@ -14,7 +14,8 @@ new leader gets the whole list a page at a time. Only the scan, which is seldom,
 """
 
 from collections import OrderedDict
-from itertools import islice
+from collections.abc import Collection
+from itertools import chain, islice
 from typing import NamedTuple
 
 from bondchain.protocol.bounds import MOST_BYTES
@@ -32,6 +33,7 @@ from bondchain.protocol.files import (
     Listing,
     Transfer,
     folder_of,
+    is_formatted,
     is_sound,
     run_of,
     size_of,
@@ -102,7 +104,7 @@ class FileKeeper:
         self._trashed = frozenset[str]()  # The jobs in the trash. In `_unheard`, each is `trash/JOB`.
         self._has_trash = False  # Even while that is hidden.
         self._drain_id = ""  # From the file DRAINED.
-        self._fresh_mark, self._noted_mark = FreshMark(), ""
+        self._fresh_mark = FreshMark()
         self._noted_progress: ProgressNote | None = None
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
@@ -128,7 +130,7 @@ class FileKeeper:
         if is_appointed_anew:
             self._unheard, self._is_current, self._long_on_its_way = {}, False, None
             if self._serial:
-                self._list_afresh()
+                self._list_in_pages(self._files.runs())
         else:
             seen = file_orders.inventory_seen
             self._unheard = {name: serial for name, serial in self._unheard.items() if serial > seen}
@@ -165,7 +167,6 @@ class FileKeeper:
             fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
             summaries=dict(self._summaries),
-            noted_mark=self._noted_mark,
             noted_progress=self._noted_progress,
             trashed={job: job in self._trashed for job in jobs},
         )
@@ -221,7 +222,8 @@ class FileKeeper:
             return  # No copy may arrive meanwhile.
         for folder in self._orders.marks:
             if self._may(folder) and self._lacks_mark(folder):
-                self._start(WriteMark(folder), folder, MARK_AGAIN_S)
+                beside = self._orders.marks_beside if is_formatted([folder]) else ""
+                self._start(WriteMark(folder, beside), folder, MARK_AGAIN_S)
         self._renew_fresh_mark()
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
@@ -395,10 +397,10 @@ class FileKeeper:
         self._serial += 1
         self._node.has_news = True
 
-    def _list_afresh(self) -> None:
+    def _list_in_pages(self, runs: Collection[str]) -> None:
         """The marks come first, then the newest job, and last the jobs that are only in the trash."""
-        self._jobs_to_list = {job: [] for job in sorted(self._trashed) if not self._files.of_run(job)}
-        for run in sorted(self._files.runs(), key=lambda run: (run == MARKS, job_number(run), run)):
+        self._jobs_to_list = {job: [] for job in sorted(self._trashed.difference(map(job_of, runs)))}
+        for run in sorted(runs, key=lambda run: (run == MARKS, job_number(run), run)):
             self._jobs_to_list.setdefault(job_of(run), []).append(run)
         self._list_next_page()
 
@@ -446,7 +448,7 @@ class FileKeeper:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
         self._fresh_mark.note_scan_start()
         orders = self._orders
-        task = ScanFiles(known, orders.keeper_epoch, orders.note_id, orders.expected_mark, orders.store_id)
+        task = ScanFiles(known, orders.keeper_epoch, orders.store_id)
         self._start_scan(task, SCAN_EVERY_S + len(known) / 1000)
 
     def _start_scan(self, task: Task, rest_s: float) -> None:
@@ -460,9 +462,7 @@ class FileKeeper:
         gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
-        if scanned.noted_mark != self._noted_mark and was_vouched_for:
-            self._announce()
-        self._noted_mark, self._noted_progress = scanned.noted_mark, scanned.noted_progress
+        self._noted_progress = scanned.noted_progress
         self._take_drain_id(scanned.drain_id)
         for name in gone:
             self._remove(name)
@@ -482,7 +482,8 @@ class FileKeeper:
         self._unheard |= dict.fromkeys(untrashed, self._serial + 1)
         new, gone = new + trashed, gone + untrashed
         if len(new) > PAGE_FILES:
-            self._list_afresh()
+            unlisted = chain(map(run_of, new), *self._jobs_to_list.values())
+            self._list_in_pages(self._files.runs() if scanned.first_listing else set(unlisted) - {TRASH})
         elif new or gone or has_new_mark or not was_vouched_for:
             self._unheard |= dict.fromkeys(new, self._serial + 1)
             self._announce()

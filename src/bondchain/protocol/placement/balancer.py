@@ -18,6 +18,7 @@ from itertools import compress
 import numpy as np
 from msgspec import Struct
 
+from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
@@ -70,8 +71,8 @@ class Balancer:
         self._loans: LoanPlan | None = None  # With any number of nodes, as `useful_threads` last found.
         self._speeds_by_name: dict[str, float] = {}
         self._speeds, self._fronts = Speeds(), Fronts()
-        self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
-        self._coming = ComingBonds(self._forecaster.gate_counts, truncation.max_bond)
+        self._forecaster = Forecaster(program, truncation, self._speeds.real_s)
+        self._coming = ComingBonds(self._forecaster.gate_counts, saturated_bond(truncation))
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
         self._first_plan_s, self._last_plan_s = math.inf, -math.inf
         self._last_size = 0.0  # See `_size`.

@@ -15,6 +15,7 @@ from collections import Counter
 import numpy as np
 
 from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.protocol.bounds import MOST_LAYERS
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, Spec
@@ -42,7 +43,7 @@ class RunAhead:
         every_s = spec.tuning.checkpoint_every_s
         self._asked_every_s = math.inf if every_s is None else every_s
         self.has_large_sites = False  # Some are too large to be retained.
-        cap = min(spec.inputs.truncation.max_bond, 2 ** min(spec.site_count, 30))
+        cap = min(saturated_bond(spec.inputs.truncation), 2 ** min(spec.site_count, 30))
         self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap), spec.fill))
         self._catch_up_layers = 1  # How many the slowest site can make up in time, at its present pace.
         self._just_named: PendingCheckpoint | None = None  # Until it is seen to be committed.
@@ -95,6 +96,8 @@ class RunAhead:
             return
         # A notice may come at any time. Nodes that lack room widen the spacing, at most to the safe one.
         notice_layers = NOTICE_CATCH_UP_S * min(1 / slowest_layer_s, layers_per_s)
+        if not progress.layers_per_s:  # Cheap sites reach the first horizon before a hot spot's pace shows.
+            notice_layers = min(notice_layers, LEAST_LEAD_LAYERS)
         least_every = max(2 * layers_per_s / MOST_RETAINED_PER_S, 1)
         every = _power_of_two_below(max(min(safe_layers, notice_layers), least_every))
         safe_every = _power_of_two_below(max(safe_layers, least_every))
