@@ -15,7 +15,6 @@ from bondchain.schemas.link_speed import LinkSpeed
 
 DEAR_CROSSING_S = 1.0  # Of one site. Smaller sites are moved when they need to be.
 CROSSINGS_AHEAD = 10  # Bonds are near if the gates until then take no longer than so many crossings would.
-MOST_GROWTH = 1024  # Of a site. Smaller ones cost nothing to move, and their growth says little.
 MOST_GATES_AHEAD = 32  # On each bond.
 
 
@@ -34,8 +33,6 @@ class ComingBonds:
             self._growth = Growth()
         self._done_count = float(done.sum())
         self._growth.see(done, chain.bonds)
-        if MOST_GROWTH * chain.sizes_bytes.max() < dear_bytes:
-            return chain.bonds
         outlook = self._growth.outlook(chain, np.minimum(self._gate_counts, done + MOST_GATES_AHEAD), cap)
 
         # These go by band. A bond's gates alternate with its neighbours'.
