@@ -1277,3 +1277,13 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |
 | `test_deleting_frees_the_disks_while_the_store_is_full` | Its researcher submits the same job, and does not await the result | The test deletes the job behind that researcher's back, who called it lost if a poll fell before the files had gone. Other draws showed it. The assertions and the observer are the same | Not yet checked |
 | `Job` in `tests/faults/jobs.py`, and `caller.py` | A job may have a threshold. Only the new scene in `test_threshold.py` gives one, and all other jobs are submitted as before | [Thresholds](../gate/threshold.md) are new | Not yet checked |
+
+## Two pending checkpoints
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| Three tests of forged names in `test_guests_files.py` and `test_bad_files.py` | They rename a report's shards through `harm/forging.py` | A report now lists shards under each pending checkpoint. The names, scenes and assertions are the same | Not yet |
+| `LyingGuest.report` in `tests/faults/harm/extremes.py`, `say` in `test_extreme_shares.py`, and the reports out of bounds in `test_peers.py` | The same shard and the same lies are put into `checkpoints`. One lie is added: three pending checkpoints | The same | Not yet |
+| The observer's `_check_pending_checkpoint` | It checks every pending checkpoint, and also that there are at most two, in order | A plan may have two | Not yet |
+| `RestlessBalancer.propose` and `FewOwners.propose` | They take one more argument. The first ignores it, and the second passes it on | A restart tells the balancer where its checkpoint is | Not yet |
+| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Not yet |

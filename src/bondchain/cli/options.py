@@ -185,7 +185,7 @@ def _make_job(job_for: JobForCluster) -> JobDescription:
 
 def _make_tuning(
     checkpoint_every: Annotated[
-        float | None, _speed(min=0, metavar="SECONDS", help="Default: as often as costs 3% of the time.")
+        float | None, _speed(min=0, metavar="SECONDS", help="Default: by what it costs, and a loss would.")
     ] = None,
     balance: Annotated[bool, _speed(help="Move the cuts as the load shifts.")] = True,
     run_ahead: Annotated[

@@ -1,0 +1,3 @@
+# Large sites are saved every layer or two
+
+## The model
