@@ -59,19 +59,6 @@ def test_a_run_that_the_ledger_lacks_is_a_stray_unless_this_store_can_speak_for_
     assert found == (Unneeded(dead=(run,)) if is_dead else Unneeded(strays=(f"{run}/input",)))
 
 
-def test_however_often_leaders_change_a_run_has_at_most_six_checkpoints_left_over():
-    with scene(coordinator_count=3, grace_s=10.0) as cluster:
-        cluster.submit(depth=2000)
-        for _ in range(6):
-            count = cluster.until(lambda: cluster.run).checkpoint_count
-            cluster.until(lambda count=count: cluster.run.checkpoint_count >= count + 3)
-            cluster.crash(cluster.until(cluster.leader))
-        cluster.world.run_for(10)
-        own_tag = cluster.leader().core.roster.tag
-        left_over = [each for each in folders(cluster, "/checkpoint-") if own_tag not in each]
-        assert 2 <= len(left_over) <= 6 and cluster.run.attempt == 1
-
-
 @pytest.mark.parametrize("how", ["full", "nearly_full"])
 def test_a_full_disk_loses_only_the_leftovers_that_the_run_has_overtaken(how):
     with scene(machine_count=2) as cluster:

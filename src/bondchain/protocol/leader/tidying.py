@@ -8,7 +8,6 @@ it goes only if it is a checkpoint that this store has made up for, with work th
 the other store could adopt (cluster/leftovers.py). Even then it stays until
 
     - this leader has seen its job done or cancelled for a day;
-    - or its run has four later ones that it has made up for, as after several changes of leader;
     - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py).
 
 Strays go only at `store prune --strays`. The files of a deleted job are strays too if another store has got
@@ -35,13 +34,12 @@ from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
 from bondchain.protocol.leader.deletions import Deletions
-from bondchain.protocol.ledger import KEPT_MANIFESTS, MOST_PENDING, Ledger, files_of
+from bondchain.protocol.ledger import Ledger, files_of
 from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import SignsOfNewerStore
 
 LEFTOVERS_STAY_S = 24 * 3600.0
 SWEEP_EVERY_S = 2.0
-MOST_MADE_UP_FOR = KEPT_MANIFESTS + MOST_PENDING  # Of one run: all that one earlier leader can have left.
 
 
 class _Kept(Struct):
@@ -217,11 +215,10 @@ class Tidier:
         nodes = self._roster.nodes.values()
         short_of_room = {node.identity.machine for node in nodes if node.report.is_short_of_room}
         short_of_room |= self.thinning.find_tight_disks(under_way)
-        surplus = self._surplus_checkpoints()
         chosen = {
             name: paths
             for name, kept in self._listed()
-            if (paths := tuple(self._due(kept, expired, surplus, name in short_of_room)))
+            if (paths := tuple(self._due(kept, expired, name in short_of_room)))
         }
         self._is_sweeping = bool(chosen)
         return Ask(Prune(chosen), self._end_sweep) if chosen else None
@@ -237,30 +234,11 @@ class Tidier:
         self._over_since_s = {job: self._over_since_s.get(job, now_s) for job in over}
         return {job for job, since_s in self._over_since_s.items() if now_s - since_s >= LEFTOVERS_STAY_S}
 
-    def _surplus_checkpoints(self) -> set[str]:
-        """The leftovers that a run has made up for, but for its latest few."""
-        ledger, by_run, surplus = self._ledger, defaultdict[str, set[str]](set), set[str]()
-        for _, kept in self._listed():
-            for run, paths in kept.leftovers.items():
-                by_run[run].update(paths)
-        for run, all_paths in by_run.items():
-            if len(all_paths) > MOST_MADE_UP_FOR and run in ledger.runs:
-                folders = {path: folder for path in all_paths if (folder := CheckpointName.parse(path))}
-                ranked = sorted((each.layer or 0, path) for path, each in folders.items())
-                surplus.update(
-                    [path for _, path in ranked if is_made_up_for(ledger, path)][:-MOST_MADE_UP_FOR]
-                )
-        return surplus
-
-    def _due(
-        self, kept: _Kept, expired: Collection[str], surplus: set[str], is_short_of_room: bool
-    ) -> Iterator[str]:
+    def _due(self, kept: _Kept, expired: Collection[str], is_short_of_room: bool) -> Iterator[str]:
         for run, paths in kept.leftovers.items():
-            in_question = (
-                set(paths) if is_short_of_room or job_of(run) in expired else surplus.intersection(paths)
-            )
-            if run in self._ledger.runs and in_question:
-                standing = sorted(in_question.difference(kept.condemned.get(run, ())))
+            has_expired = job_of(run) in expired
+            if run in self._ledger.runs and (is_short_of_room or has_expired):
+                standing = sorted(set(paths).difference(kept.condemned.get(run, ())))
                 due = [path for path in standing if is_made_up_for(self._ledger, path)]
                 if due and self._is_on_the_disks(run):
                     yield from due
