@@ -5,7 +5,7 @@
 It runs the job undisturbed, and then with losses for each seed, side by side. All times are simulated: see
 harness/large_bonds.py and harness/hardware.py. A machine has 8 cores. A lost one falls silent and never
 returns, and an empty one joins in its place. Gates in the outer thirds of the chain are four times as quick,
-unless `--outer-speedup` says otherwise.
+unless `--outer-speedup` says otherwise. Lending is not modelled, and so is off.
 """
 
 import argparse
@@ -15,6 +15,8 @@ from contextlib import contextmanager
 from functools import partial
 from itertools import pairwise
 from random import Random
+
+from msgspec.structs import replace
 
 from bondchain.protocol.tasks import RunGate
 from bondchain.readout.request import Request
@@ -60,7 +62,8 @@ def large_job(machine_count, layer_count, tuning, gbit_per_s=10.0, disk_mb_per_s
         cluster.world.run_for(3)
         site_count = 2 * machine_count
         cluster.submit_workload(
-            Workload(site_count, brickwork(site_count, layer_count), Request(), 4), tuning
+            Workload(site_count, brickwork(site_count, layer_count), Request(), 4),
+            replace(tuning, lend=False),
         )
         cluster.until(lambda: cluster.run and cluster.run.plan)
         yield cluster
