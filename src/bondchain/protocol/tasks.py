@@ -243,6 +243,7 @@ class WriteShard(WriteWork):
     is_raw: bool = False  # See `write_sites`.
     tag: str = ""  # This and the layer are the checkpoint's. They go into the name of its folder.
     layer: int = 0
+    size_bytes: int = 0  # Of its sites.
     # If this is a list, it gets the file's name as soon as the page cache has the file. `sites` may then go.
     early_names: list[str] | None = None
 

@@ -19,7 +19,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
 from bondchain.protocol.cluster.unneeded import is_of_dead_checkpoint
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import Transfer, run_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
@@ -173,7 +173,7 @@ class Dispatcher:
 
     def _needless_fetches(self, keeper: Identity, transfers: Sequence[Transfer]) -> tuple[str, ...]:
         """The copies of a checkpoint that was dropped with its attempt would hold up the restart."""
-        if not (fetches := self._roster.nodes[keeper.name].report.fetches):
+        if not (fetches := self._roster.nodes[keeper.name].report.fetches[:PARALLEL_TRANSFERS]):
             return ()
         unordered = sorted({each.name for each in fetches}.difference(each.name for each in transfers))
         ledger, tag = self._ledger, self._roster.tag

@@ -71,11 +71,14 @@ class Saver:
         held = (write for write in self._node.held_shards if write.run == self._attempt.run)
         own = [*self._left_over, *(write for each in self.snapshots for write in each.writes)]
         writes = [*own, *held]
+        self.pinned_bytes = sum(write.size_bytes for write in writes)
+        if sum(len(write.sites) for write in writes) > SITES_AT_ONCE and not self._are_too_many_pinned:
+            return False  # So many small sites are all replaced at once, and looking at each would take long.
         present = {id(tracked.site) for tracked in sites_here} if writes else set()
         self.pinned_bytes = _replaced_bytes(writes, present)
         if self._are_too_many_pinned:
             for write in (each for each in own if each.early_names and _replaced_bytes([each], present)):
-                write.sites = []
+                write.sites, write.size_bytes = [], 0
             self.pinned_bytes = _replaced_bytes(writes, present)
         return self._are_too_many_pinned
 
@@ -258,6 +261,7 @@ class Snapshot:
         write = WriteShard(
             named.serial, sites, self._is_raw, named.tag, named.layer, run=self._run, lineage=self._lineage
         )
+        write.size_bytes = self._gathered_bytes
         write.early_names = [] if self._gathered_bytes >= EARLY_COPY_BYTES else None
         self._gathered, self._gathered_bytes = [], 0
         self._writing[write] = self._node.clock.now_s, tuple(site.index for site in sites)

@@ -31,8 +31,9 @@ def hurried_leavers(plan: AttemptPlan, roster: Roster) -> tuple[str, ...]:
 
 
 def is_any_leaving(plan: AttemptPlan, roster: Roster) -> bool:
-    """Any machine that has been given notice, or a participant that is being drained."""
-    return any(each.is_leaving for each in roster.machines.values()) or bool(hurried_leavers(plan, roster))
+    """Has a participant been given notice, or is it being drained? Or do other machines hurry to leave?"""
+    nodes = (roster.nodes[name] for name in plan.participants if name in roster.nodes)
+    return roster.machines.are_last_copies_moving or any(map(roster.is_leaving, nodes))
 
 
 def held_up_leavers(plan: AttemptPlan, serial: int, reports: Reports, roster: Roster) -> list[str]:
