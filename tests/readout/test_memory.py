@@ -13,7 +13,7 @@ from bondchain.mps.basis import USERS_AXIS
 from bondchain.mps.contraction import Contractions
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.readout import environment, memory, pauli_strings, stretches
+from bondchain.readout import environment, memory, pauli_strings, traversal
 from bondchain.readout.reading import SMALL_STEP_BYTES, Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import StepQueue, read
@@ -84,7 +84,7 @@ def requests(middle):
 @measuring
 def test_a_large_step_claims_what_it_touches(kind, site_count, is_dense, is_single, threads):
     sites = chain(site_count, is_dense, is_single)
-    reader = Reader(program_of(site_count, []), requests(site_count // 2)[kind])
+    reader = Reader(program_of(site_count, []), replace(requests(site_count // 2)[kind], exact_readout=True))
     queue, most_bytes = StepQueue(reader, range(site_count)), Counter()
     queue.add_bra((site.index, BraSite(site.tensor, USERS_AXIS)) for site in sites)
     queue.add(piece for site in sites for piece in reader.begin(0, site))
@@ -101,6 +101,25 @@ def test_a_large_step_claims_what_it_touches(kind, site_count, is_dense, is_sing
         queue.finish(step, peak.result)
     largest_bytes = max(16 * site.tensor.data.size for site in sites)
     assert len(most_bytes) >= 2 and largest_bytes / 2 < max(most_bytes.values()) < 9 * largest_bytes
+
+
+@pytest.mark.parametrize("kind", ["error bars", "long strings", "a density matrix"])
+@pytest.mark.parametrize(("site_count", "is_dense", "is_single"), [(20, True, False), (24, False, True)])
+@measuring
+def test_a_large_local_step_claims_what_it_touches(kind, site_count, is_dense, is_single):
+    sites = chain(site_count, is_dense, is_single)
+    reader = Reader(program_of(site_count, []), requests(site_count // 2)[kind])
+    queue, most_bytes = StepQueue(reader, range(site_count)), 0
+    queue.add(piece for site in sites for piece in reader.begin(0, site))
+    while not queue.is_empty:
+        step = queue.take()
+        workspace_bytes = reader.reading(step.piece.purpose, 0).workspace_bytes(step)
+        peak = peak_of(partial(reader.run, step, 2), workspace_bytes)
+        assert peak.touched_bytes <= peak.claimed_bytes + UNCOUNTED_BYTES, type(step.piece.body)
+        most_bytes = max(most_bytes, peak.touched_bytes)
+        queue.finish(step, peak.result)
+    largest_bytes = max(16 * site.tensor.data.size for site in sites)
+    assert reader.is_local and largest_bytes / 4 < most_bytes < 9 * largest_bytes
 
 
 def test_sectors_that_an_environment_joins_are_solved_together_and_the_rest_apart():
@@ -154,7 +173,7 @@ def short_strings(count):
 
 
 @pytest.mark.parametrize("shots", [0, 300])
-@pytest.mark.parametrize(("qubit_count", "max_bond"), [(18, 80), (90, 50)], ids=["exact", "in stretches"])
+@pytest.mark.parametrize(("qubit_count", "max_bond"), [(18, 80), (90, 50)], ids=["short", "long"])
 def test_halves_that_are_made_again_give_the_same_point_in_less_memory(
     monkeypatch, qubit_count, max_bond, shots
 ):
@@ -174,11 +193,11 @@ def test_large_sites_keep_about_one_half_each_and_make_none_again_unless_memory_
     monkeypatch, is_memory_short, most_states, halves
 ):
     program, sites = evolved(70, 12, 16)
-    request = Request(short_strings(70))
+    request = Request(short_strings(70), exact_readout=True)
     expected, _ = point_and_most_kept(Reader(program, request), sites)
     monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 0)
-    made, make = [], stretches.Traversal._half
-    monkeypatch.setattr(stretches.Traversal, "_half", lambda *given: made.append(1) or make(*given))
+    made, make = [], traversal.Traversal._half
+    monkeypatch.setattr(traversal.Traversal, "_half", lambda *given: made.append(1) or make(*given))
     reader = Reader(program, request, WalkRoom(2**30, 8192))
     point, kept_bytes = point_and_most_kept(reader, sites, is_memory_short)
     assert point == expected and len(made) == halves * len(sites)
@@ -194,17 +213,6 @@ def test_large_and_small_sites_side_by_side_give_the_same_point(monkeypatch, see
     monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 2 * 12 * 12)
     assert len({memory.is_large(site.tensor) for site in sites}) == 2
     assert read_in_any_order(Reader(program, request, WalkRoom(2**16, 12)), 9, sites, seed) == expected
-
-
-@pytest.mark.parametrize(
-    ("limits", "should_guess"),
-    [({}, False), ({"LONG_CHAIN_ABOVE": 89}, True), ({"HUGE_SITE_ENTRIES": 4000}, True)],
-)
-def test_wide_bonds_are_crossed_once_unless_the_state_needs_many_machines(monkeypatch, limits, should_guess):
-    program, sites = evolved(90, 12, 50)
-    for name, value in (limits | {"WIDE_BOND_ABOVE": 40}).items():
-        monkeypatch.setattr(stretches, name, value)
-    assert bool(read(Reader(program, Request()), 12, sites).readout_mismatch) == should_guess
 
 
 def test_short_walks_do_not_take_turns_as_if_they_were_dense_at_a_wide_cap():
@@ -267,6 +275,6 @@ def test_a_pair_that_cannot_exchange_its_charges_is_not_flipped(monkeypatch):
     monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 0)
     joins, join = [], Contractions.join
     monkeypatch.setattr(Contractions, "join", lambda *a, **named: joins.append(1) or join(*a, **named))
-    reader = Reader(program_of(12, []), Request(("X5 X6",)))
+    reader = Reader(program_of(12, []), Request(("X5 X6",), exact_readout=True))
     assert read(reader, 0, two_charges(12)).observables == {"X5 X6": 0} and len(joins) == 2 + 1
     assert read(reader, 0, chain(12, False, False)).observables["X5 X6"] and len(joins) == 3 + 2 + 5

@@ -362,7 +362,7 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
         **({"warm gates": f"{result.counts.warm_gates:,}"} if result.counts.warm_gates else {}),
         "truncation": result.settings.truncation,
         **({"threshold": f"{result.settings.threshold:g}"} if result.settings.threshold else {}),
-        "readout mismatch": f"{result.readout_mismatch:.1e}",
+        "reading": result.reading,
     }
 
 
