@@ -313,12 +313,12 @@ def use_starved_nodes(*_):
 
 
 @wrap("bondchain.protocol.placement.balancer", "Balancer.propose")
-def shuffle(propose, balancer, now_s, chain, workers, current):
+def shuffle(propose, balancer, now_s, chain, workers, current, *rest):
     from bondchain.protocol.layout import Layout, Range
     from bondchain.protocol.placement.balancer import Move
 
     if setting("shuffle") is None:
-        return propose(balancer, now_s, chain, workers, current)
+        return propose(balancer, now_s, chain, workers, current, *rest)
     names, site_count = [worker.name for worker in workers], len(chain.layers)
     if current and current.by_node.keys() <= set(names) and now_s < getattr(balancer, "next_shuffle_s", 0):
         return None
@@ -362,11 +362,11 @@ def loans_share_all_nodes(usable_workers, run, granted, state_bytes, roster):
 
 
 @wrap("bondchain.protocol.run.chain", "Balancer.propose")
-def loans_leave_few_owners(propose, balancer, now_s, chain, workers, current):
+def loans_leave_few_owners(propose, balancer, now_s, chain, workers, current, *rest):
     if loans := are_small_gates_lent() and setting("loans"):
         type(balancer).lender_threads = 64
         workers = [worker for worker in workers if worker.machine in loans["owners"]] or workers
-    return propose(balancer, now_s, chain, workers, current)
+    return propose(balancer, now_s, chain, workers, current, *rest)
 
 
 @wrap("bondchain.protocol.placement.balancer", "Balancer.lenders")
