@@ -108,6 +108,11 @@ def is_formatted(marks: Iterable[str]) -> bool:
     return any(mark.startswith((FORMATTED, store_mark_folder(""))) for mark in marks)
 
 
+def unsynced_name(name: str) -> str:
+    """What a large shard is called while it waits for its disk. It is served meanwhile."""
+    return f"{folder_of(name)}/{content_of(name).partition('-')[0]}{PARTIAL}"
+
+
 def size_of(name: str) -> int:
     return int(name.rpartition("-")[2].partition(".")[0])
 

@@ -18,15 +18,18 @@ from itertools import compress
 import numpy as np
 from msgspec import Struct
 
+from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.placement.coming_bonds import ComingBonds
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
 from bondchain.protocol.placement.lenders import LoanPlan, choose_lenders, plan_loans
 from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
+from bondchain.protocol.placement.spares import Whereabouts, with_spares
 from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
 from bondchain.schemas.link_speed import LinkSpeed
 
@@ -69,6 +72,7 @@ class Balancer:
         self._speeds_by_name: dict[str, float] = {}
         self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation, self._speeds.real_s)
+        self._coming = ComingBonds(self._forecaster.gate_counts, saturated_bond(truncation))
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
         self._first_plan_s, self._last_plan_s = math.inf, -math.inf
         self._last_size = 0.0  # See `_size`.
@@ -97,7 +101,7 @@ class Balancer:
     def useful_threads(self, chain: ChainState) -> int:
         """How many cores would help the run now: those that it would keep busy if it had any number."""
         unlimited = self._forecaster.forecast(
-            chain, chain.bonds, 1e9, self._threads, self._link, self.may_borrow
+            chain, self._coming_dimensions(chain), 1e9, self._threads, self._link, self.may_borrow
         )
         self._loans = unlimited.loans
         busy_cores = unlimited.work_s.sum() / unlimited.span_s
@@ -130,11 +134,17 @@ class Balancer:
         return self._speeds_by_name.get(node, 1.0)
 
     def propose(
-        self, now_s: float, chain: ChainState, workers: Sequence[Worker], current: Layout | None
+        self,
+        now_s: float,
+        chain: ChainState,
+        workers: Sequence[Worker],
+        current: Layout | None,
+        checkpoint: Whereabouts | None = None,
     ) -> Move | None:
         """A better layout over some or all of the workers, or None to stay. Called many times a second.
 
         Never None if there is no current layout, or if it uses a node that is not among the workers.
+        `checkpoint` is given for a restart after a loss: see spares.py.
         """
         if current is None:
             current, forced_by = self.previous_layout, _FIRST_LAYOUT
@@ -154,6 +164,9 @@ class Balancer:
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
         self._shortages, self._has_stood_still = Shortages(self._site_count), False
+        kept = checkpoint and with_spares(checkpoint, workers, chain)
+        if kept and (self._balance or len(kept.ranges) == len(workers)):
+            return Move(kept, forced_by)
         if self._balance:
             return self._plan(elapsed_s, chain, workers, current, forced_by)
         return self._even_cuts(workers, current, forced_by)
@@ -225,6 +238,7 @@ class Balancer:
         One slow link sets the pace of the whole chain, so its node is worth having only for large gates.
         """
         dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
+        dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
         # A guest neither lends nor borrows, so ranges that may go to one are cut as if nobody did.
         may_borrow = self.may_borrow and len(workers) > 1 and not any(each.is_guest for each in workers)
         forecast = partial(
@@ -245,6 +259,9 @@ class Balancer:
         if needs_their_memory or with_all.span_s < patience * without.span_s:
             return everyone, with_all
         return is_well_linked, without
+
+    def _coming_dimensions(self, chain: ChainState) -> Array:
+        return self._coming.dimensions(chain, self._forecaster.gates_done(chain), self._threads, self._link)
 
     @property
     def _commit_s(self) -> float:

@@ -16,18 +16,20 @@ from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
+from bondchain.protocol.ledger import AttemptPlan, Manifest, PendingCheckpoint, Run, Saved, timeline_key
 from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import (
     PLANNED_SHARE,
     footprint_of,
+    most_bytes_per_thread,
     most_state_bytes,
     walks_bytes,
     why_too_large,
 )
 from bondchain.protocol.placement.shares import Claim
+from bondchain.protocol.placement.spares import Whereabouts
 from bondchain.protocol.placement.speeds import STATE_SHARE, Worker
 from bondchain.protocol.run import disk_room, haste, participants
 from bondchain.protocol.run.arithmetic import note_start
@@ -45,7 +47,7 @@ from bondchain.protocol.run.eligibility import (
 )
 from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
-from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
+from bondchain.protocol.run.participants import Reports, ShardsToLoad, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.protocol.run.run_ahead import RunAhead
@@ -78,7 +80,9 @@ class RunController(Controller):
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._checkpoints.interval.recall(run.loss_times)
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
+        self._fallback_workers: set[str] = set()  # Those from which it was chosen.
         self._lost_s = -math.inf  # When the last attempt was given up.
+        self._was_suspended = False  # That is how the last attempt ended.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
         self._truncation, self._bra_bytes = run.spec.inputs.truncation, run.spec.inputs.bra_bytes
         self._fill, self._dense_bytes = (
@@ -111,6 +115,7 @@ class RunController(Controller):
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
         self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
         owners = self._roster.as_workers(plan.layout.by_node)
+        self._checkpoints.interval.see_sizes(most_bytes_per_thread(progress.sizes_bytes, plan.layout, owners))
         is_interval_fixed = run.spec.tuning.checkpoint_every_s is not None
         hurry_s = math.inf if is_interval_fixed else self._checkpoints.interval.under_losses_s
         is_memory_short = run.failure_history.has_run_out_of_memory
@@ -174,6 +179,7 @@ class RunController(Controller):
             saved_layer=restart_point(saved).layer,
             must_rest=self._must_rest(run),
             held_senders=self._held_senders(run),
+            is_checkpoint_awaited=self._checkpoints.is_awaited,
         )
 
     def _held_senders(self, run: Run) -> tuple[str, ...]:
@@ -204,7 +210,7 @@ class RunController(Controller):
         return self._checkpoints.why_unsaved(run, saved, self.progress)
 
     def room_warnings(self, run: Run, saved: Saved) -> list[str]:
-        kept_or_pending = [each.shards for each in saved.manifests]
+        kept_or_pending: list[Sequence[Shard]] = [each.shards for each in saved.manifests]
         kept_or_pending += [each.shards for each in reports_on(run, self._roster).values()]
         written_bytes = sum(size_of(shard.file) for shards in kept_or_pending for shard in shards)
         if not (chain := self.progress.chain()).is_measured:
@@ -303,7 +309,8 @@ class RunController(Controller):
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
         self._prepare_for_notice(workers, self.progress.chain().footprint)  # Now, as the horizon never falls.
 
-        move = self._propose(run, workers, None)
+        checkpoint = self._checkpoints.whereabouts(draft.saved, self.balancer.previous_layout)
+        move = self._propose(run, workers, None, None if self._was_suspended else checkpoint)
         assert move is not None
         plan = AttemptPlan(
             attempt,
@@ -313,7 +320,7 @@ class RunController(Controller):
             read_after=draft.saved.read_through,
             epoch=epoch,
             layout=move.layout,
-            participants=participants.at_start(move.layout, version, roster),
+            participants=participants.at_start(self._load_ranges(run, move.layout, start), version, roster),
             suspect_layers=suspect_layers(run.failure_history),
             has_control=run.failure_history.calls_for_control,
             has_memory_control=run.failure_history.calls_for_memory_control,
@@ -349,6 +356,10 @@ class RunController(Controller):
         reports = reports_on(draft.run, roster)
         self._note_times(draft, reports)
         lacks_disks = self._checkpoints.commit_points(draft, reports, progress)
+        is_suspending = self.state is RunState.SUSPENDING
+        self._checkpoints.is_awaited = (
+            is_suspending or draft.saved.is_read or haste.is_any_leaving(plan, roster)
+        )
         just_saved = self._checkpoints.commit_if_safe(draft, reports, progress)
         must_save = self._owes_final_state(draft)
         is_done = draft.saved.is_read and not must_save
@@ -369,7 +380,9 @@ class RunController(Controller):
         unwritten = why_reading_must_wait(reports, workers, roster)
         link_wait = why_last_copies_are_awaited(self._checkpoints.reserved_links(reports))
         load_wait = self._why_load_must_wait(draft, reports)
-        is_saving = must_save or (self.state is RunState.SUSPENDING and self._checkpoints.is_being_saved)
+        is_saving = must_save or (
+            is_suspending and (just_saved or self._checkpoints.is_being_saved(draft.plan))
+        )
         excused = bool(lacks_disks or is_saving or unwritten or link_wait)  # Each gives its reason below.
         stall = self.health.check(plan, reports, progress, excused, load_wait)
         stall = self._excuse_loaders(draft, reports, stall)
@@ -409,15 +422,24 @@ class RunController(Controller):
             return
         if roster.is_term_young or self.state is RunState.LOADING:
             return  # The nodes may only have had no time to answer, and the sites' sizes are not known.
-        if self._fallback is None or not self._fallback.by_node.keys() <= names:
-            move = self._propose(draft.run, workers, plan.layout)
+        has_new_choice = not names <= self._fallback_workers  # A spare may be granted only now.
+        if self._fallback is None or has_new_choice or not self._fallback.by_node.keys() <= names:
+            checkpoint = self._checkpoints.whereabouts(draft.saved, plan.layout)
+            move = self._propose(draft.run, workers, plan.layout, checkpoint)
             assert move is not None
+            self._fallback_workers = names | self._fallback_workers if self._fallback else names
             self._fallback = move.layout
-        shards = starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ()
-        for shard in shards + draft.run.bra_shards:
-            for owner in dict.fromkeys(map(self._fallback.owner, shard.sites)):
-                machine = roster.machine_of(owner)
+        start = restart_point(draft.saved)
+        to_load = ShardsToLoad(starting_shards(draft.run, draft.saved, start.serial) or ())
+        of_bra = ShardsToLoad(draft.run.bra_shards)
+        for name, sites in self._load_ranges(draft.run, self._fallback, start).items():
+            machine = roster.machine_of(name)
+            for shard in to_load.with_any_of(sites) + of_bra.with_any_of(sites):
                 self.replicator.bring(self._name_on(machine, shard), machine)
+
+    def _load_ranges(self, run: Run, layout: Layout, start: Manifest) -> dict[str, range]:
+        """A bra is loaded with the same sites, and must be where they belong."""
+        return participants.load_ranges(layout, () if run.bra_shards else start.shards, self._roster)
 
     def _steer(
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool
@@ -441,8 +463,9 @@ class RunController(Controller):
 
         if self.state is RunState.RUNNING:
             self._rebalance(draft, plan, reports, workers)
-            if self._keeps_a_leaver_too_long(draft, reports):
-                self._checkpoints.drop(draft)
+            for pending in draft.plan.pending_checkpoints:
+                if self._keeps_a_leaver_too_long(draft.plan, pending, reports):
+                    self._checkpoints.drop(draft, pending)
             self._checkpoints.name_next(draft, reports, self.progress, at_once=self._owes_final_state(draft))
         elif just_saved or self._may_suspend_without_saving(draft):
             self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
@@ -457,17 +480,17 @@ class RunController(Controller):
         is_bearable = haste.is_bearable_loss(
             run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer
         )
-        return run.held and is_bearable and self._is_checkpoint_far(draft)
+        return run.held and is_bearable and self._is_far_off(draft.plan.pending_checkpoint)
 
-    def _keeps_a_leaver_too_long(self, draft: Draft, reports: Reports) -> bool:
-        pending, roster = draft.plan.pending_checkpoint, self._roster
-        if not (pending and (leavers := haste.held_up_leavers(draft.plan, reports, roster))):
+    def _keeps_a_leaver_too_long(
+        self, plan: AttemptPlan, pending: PendingCheckpoint, reports: Reports
+    ) -> bool:
+        if not (leavers := haste.held_up_leavers(plan, pending.serial, reports, self._roster)):
             return False
-        can_wait = haste.can_leavers_wait(leavers, pending.layer, self.progress, roster)
-        return not can_wait or self._is_checkpoint_far(draft)
+        can_wait = haste.can_leavers_wait(leavers, pending.layer, self.progress, self._roster)
+        return not can_wait or self._is_far_off(pending)
 
-    def _is_checkpoint_far(self, draft: Draft) -> bool:
-        pending = draft.plan.pending_checkpoint
+    def _is_far_off(self, pending: PendingCheckpoint | None) -> bool:
         return pending is not None and haste.is_far_off(pending.layer, self.progress, self._time_left)
 
     def _rebalance(self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker]) -> None:
@@ -489,9 +512,12 @@ class RunController(Controller):
             draft.replan(epoch=draft.run.epoch, layout=move.layout, participants=joined)
             _record_layout(draft, move)
 
-    def _propose(self, run: Run, workers: list[Worker], layout: Layout | None) -> Move | None:
+    def _propose(
+        self, run: Run, workers: list[Worker], layout: Layout | None, checkpoint: Whereabouts | None = None
+    ) -> Move | None:
         self.balancer.is_spread = run.failure_history.has_run_out_of_memory
-        return self.balancer.propose(self._roster.clock.now_s, self.progress.chain(), workers, layout)
+        now_s = self._roster.clock.now_s
+        return self.balancer.propose(now_s, self.progress.chain(), workers, layout, checkpoint)
 
     def _note_times(self, draft: Draft, reports: Reports) -> None:
         if self.progress.computed_s - draft.run.computed_s >= work_clock_step_s(draft.run):
@@ -513,6 +539,7 @@ class RunController(Controller):
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
         self.balancer.previous_layout, self._fallback = self._fallback or draft.plan.layout, None
+        self._was_suspended = event is RunEvent.SUSPENDED
         self._end_loans(draft)
         super()._end_attempt(draft, event, restart_reason)
 
