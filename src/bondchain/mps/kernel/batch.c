@@ -238,12 +238,9 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
         return (Outcome){MISFIT};
     double later_gates = MAX(0, left->bond_gate_count - right->record.bond_gates - 1);
     if (one_site) return apply_to_one(pair, one_site == 1, left->matrices[slot], b, &right->record, later_gates);
-    bool is_large = pair[1].left >= THREADS_FROM;
-    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record, later_gates, is_large);
+    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record, later_gates, true);
     if (out.route >= NO_ROUTE_PASSED) return out;
-    double moved = out.has_reweighting ? out.strayed[0] + out.strayed[1] : reweighting(pair, pair + 1);
-    if (isnan(moved)) return free_data(out.left.data), free_data(out.right.data), (Outcome){OUT_OF_MEMORY};
-    right->record.reweighted += moved;
+    right->record.reweighted += out.reweighting;
     /* Under a threshold, the cap may be far above the bond that has cut. */
     note_exposure(&right->record, left->matrices + slot, out.discarded, b->threshold ? out.right.left : b->max_bond);
     return out;

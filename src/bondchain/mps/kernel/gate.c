@@ -9,7 +9,10 @@
  *
  * Where a symmetry splits the pair into components (blocks.c), each is factorised alone (split.c). They meet
  * only to choose what is kept, and each that keeps something becomes a sector of the new bond. This file has
- * the arithmetic of a component, and turns.c takes them all through it. */
+ * the arithmetic of a component, and turns.c takes them all through it.
+ *
+ * Whatever the gate as a whole must know, it adds up from what its components report. So it reads no entry of a
+ * site, and any machine that has a component's blocks can compute that component (loan.c). */
 #include "kernel.h"
 
 /* The arithmetic is compiled as one piece, once for each precision. Each file builds on those above it. */
@@ -54,6 +57,7 @@ typedef struct {
     Split split;
     Work lasting, passing; /* Its memory: see needs.c. */
     double *uncut_weights; /* The squared norm of each row of its matrix. Only compensation.c needs them. */
+    double *tallies;       /* A number for each row, if the gate has a tally. */
     bool is_to_merge, has_failed;
 } Part; /* The arithmetic of one component. */
 
@@ -69,8 +73,13 @@ typedef struct {
     Size first_of_turn; /* In the plan's order. */
     const char *wanted_rows; /* If a loan merges only some rows of its component: a flag for each. */
     Size tile_rows, tiles_down, tiles_across;
+    const int32_t *probed; /* If a loan probes only some of the old sites' blocks: see reweighting.c. */
+    ExactSum *images;      /* What the old sites make of that probe. */
+    Size kept_count;
     double kept_weight;
-    double seen_loss;    /* The share that its weights say it discards. */
+    double dropped_weight; /* Of the components that keep nothing. */
+    double seen_loss;      /* The share that its weights say it discards. */
+    Tally tally;
     double *row_factors; /* Scratch memory for compensation.c. */
     bool is_loss_unseen; /* Its weights cannot resolve it, so residual.c measures it. */
     Outcome out;
@@ -139,7 +148,7 @@ typedef struct {
 } PairTile;
 
 /* Those of a tile's four products that the `wanted` rows of the gate use. Returns a bit for each that it has. */
-static int multiply_blocks(Work work, const Gate *g, PairTile t, int wanted, Matrix products) {
+INLINE int multiply_blocks(Work work, const Gate *g, PairTile t, int wanted, Matrix products) {
     const Plan *plan = &g->plan;
     int found = 0;
     for (Block *x = plan->left_blocks[t.sector]; g->matrix && x < plan->left_blocks[t.sector + 1]; x++)
@@ -299,6 +308,8 @@ static bool choose_kept(Gate *g) {
         if (kept == 1 || (kept <= most && is_heavy_enough && tail + last > cutoff * total)) break;
         tail += last, c->kept--;
     }
+    g->kept_count = kept, g->dropped_weight = 0;
+    for (Size k = 0; k < g->plan.count; k++) g->dropped_weight += components[k].kept ? 0 : g->parts[k].split.weight;
     double unseen = unseen_weight(g);
     g->is_loss_unseen = unseen > 0 && tail < SEEN_PER_UNSEEN * unseen;
     g->out.discarded = fmax(tail, unseen) / total, g->seen_loss = tail / total, g->kept_weight = total - tail;
@@ -326,17 +337,36 @@ static bool are_weights_resolved(Work work, const Gate *g, const Split *s) {
     return true;
 }
 
+INLINE double tally_of_row(const Gate *g, const Strip *strip, Size a) {
+    return strip->component ? part_of(g, strip->component)->tallies[strip->start + a] : 0;
+}
+
+/* `state` counts through the left bond, and `a` through the sector whose two strips begin at `first`. */
+#define FOR_EACH_LEFT_STATE                                                                                  \
+    for (Size sector = 0, state = 0; sector < g->plan.left->left_count; sector++)                            \
+        for (const Strip *first = g->plan.strips + row_strip(sector, 0); first; first = NULL)                \
+            for (Size a = 0; a < first->size; a++, state++)
+
+#include "compensation.c"
+#include "residual.c"
+
 /* Find a weighed component's *results*: its kept vectors, and its matrix times those. Returns false if they
  * fail a check. */
 static bool find_results(const Gate *g, const Component *c, Part *part) {
     Split *s = &part->split;
     Work work = part->passing;
-    if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
+    bool has_residual = g->tally == LOST_WEIGHTS && MAX(c->kept, s->slice.kept) < MIN(c->rows, c->columns);
+    if (has_residual && s->slice.count ? !tally_residual_of_slice(g, c, part)
+                                       : !find_vectors(&work, s, g->out.route, c->kept))
+        return false;
     work = part->passing,
     take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */
     s->left = take_matrix(&work, c->rows, c->kept);
     multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
     if (IS_SINGLE && !are_weights_resolved(work, g, s)) return false;
+    if (has_residual && !s->slice.count)
+        tally_residual(work, (Residual){s->matrix, s->left, s->vectors, part->tallies});
+    if (g->tally == KEPT_WEIGHTS) tally_kept(work, part);
     if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;
 }
@@ -372,8 +402,6 @@ static void write_right(Work work, const Gate *g, const Component *c, const Spli
     write_schmidt(g, c, s);
 }
 
-#include "compensation.c"
-#include "residual.c"
 #include "turns.c"
 #include "loan.c"
 #include "script.c"

@@ -185,7 +185,7 @@ typedef struct {
     double least_discarded; /* At the cap, a gate in single precision stands if it discards this much. */
     double drift;           /* If this is not 0, it may blur so much wherever the threshold hides that. */
     bool compensates;       /* See compensation.c. */
-    bool finds_reweighting; /* Beside its merge. See reweighting.c. */
+    bool finds_reweighting; /* See reweighting.c. */
     struct Script *script;  /* Only a lent gate has one. See script.c. */
 } Settings;
 
@@ -195,21 +195,30 @@ typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY,
 typedef struct {
     Route route;
     Tensor left, right; /* These are the caller's to free. */
-    double discarded, strayed[2];
+    double discarded, reweighting;
     double blur; /* The amplitude by which rounding to single precision may have moved the state. */
-    bool has_reweighting; /* Then `strayed` has each old site's part of that. */
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
 } Outcome;
+
+/* What a gate's components tally for each of their rows as they write: see residual.c and compensation.c. */
+typedef enum { NO_TALLY, LOST_WEIGHTS, KEPT_WEIGHTS } Tally;
+
+/* These are in reweighting.c, which serves both precisions. */
+typedef struct {
+    double coarse[2], fine[2];
+} ExactSum; /* Of complex numbers. */
+bool probe_site(const Tensor *site, bool is_left_site, const int32_t *wanted, ExactSum *image);
+double reweighting_of(const ExactSum *images, const double *schmidt, Size size);
 
 /* ---- Lent gates: loan.c does a part of one, and script.c does the rest at the gate's owner ---- */
 
 typedef struct {
     Size max_bond;
     double cutoff, threshold;
-    int is_single, route, compensates, slice, slice_count, threads, finds_reweighting, component_count;
-    int32_t first_strips[]; /* The components of the part, each named by its first strip. */
-} Terms;                    /* As loans/steps.py packs them. */
+    int is_single, route, compensates, slice, slice_count, threads, component_count, probed_count;
+    int32_t lists[]; /* The part's components, each named by its first strip. Then what it probes. */
+} Terms;             /* As loans/steps.py packs them. */
 
 typedef enum { MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, WRITE } Action;
 typedef struct {
@@ -229,10 +238,11 @@ typedef struct Loan {
 typedef struct Script {
     Size failed_count, try_count; /* Tries that are known to fail, and those that this call has come to. */
     const double *weights;        /* Of the try after the failed ones, if its parts have been weighed. */
-    void *sites[2];               /* The data of its new sites, if they have been written as well. */
-    double reweighting;
+    void *sites[2];               /* The data of its new sites, if they have been written as well, */
+    double *tallies;              /* and then the sums of its parts' tallies and images. */
+    ExactSum *images;
     /* The rest says what the call has paused for. */
-    int is_single, route;
+    int is_single, route, tally;
     int32_t *labels; /* The component of each strip, or -1. */
     Size *kept;      /* For each component. */
     double kept_weight;
@@ -246,7 +256,6 @@ typedef struct {
     double factor, weights[2][2][2][2];
 } Contraction; /* As environment.py packs it. */
 
-double strayed_weight(const Tensor *site, const double *schmidt, bool is_left_site); /* See reweighting.c. */
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings); /* May fail. */
 Loan *begin_loan_in_single(Tensor left, Tensor right, const void *matrix, const Terms *);
 Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share,

@@ -11,8 +11,8 @@
  *     TAKE_MERGED     the same                               has them, from another slice
  *     SQUARE          a flag for each of the Gram matrix     receives those rows, from the diagonal on
  *     TAKE_SQUARED    the same                               has them
- *     WEIGH                                                  receives a `Weighing` for each component
- *     WRITE           a `Choice`
+ *     WEIGH                                                  receives a `Weighing` for each component, and the images
+ *     WRITE           a `Choice`                             receives each component's tallies, if it asks for any
  *
  * Actions come in this order. The first four may be left out, and the later ones then do all of their work. */
 
@@ -23,7 +23,7 @@ typedef struct {
 
 typedef struct {
     double kept_weight;
-    Size kept[]; /* For each component. */
+    Size tally, kept[]; /* The last is for each component. */
 } Choice;
 
 typedef struct {
@@ -81,7 +81,7 @@ static void square_rows(Work work, const Gate *g, const char *is_wanted) {
 /* ---- The two stages ---- */
 
 static Route weigh_loan(Work gap, Gate *g, Errand e) {
-    Size bytes = 0;
+    Size bytes = 8 * image_doubles(g);
     for (Size k = 0; k < g->plan.count; k++) bytes += weighing_bytes(g, g->plan.components + k);
     if (bytes != e.number_bytes) return MISFIT;
     weigh_components(gap, g);
@@ -95,6 +95,7 @@ static Route weigh_loan(Work gap, Gate *g, Errand e) {
         if (g->settings.compensates) memcpy(w->weights + c->count, part->uncut_weights, 8 * c->rows);
         next += weighing_bytes(g, c);
     }
+    memcpy(next, g->images, 8 * image_doubles(g));
     return SUCCESS;
 }
 
@@ -108,13 +109,20 @@ static void take_slice(Component *c, Split *s, Slice slice) {
 static Route write_loan(Work gap, Gate *g, Slice slice, Errand e) {
     const Choice *choice = e.given;
     if (e.given_bytes != (Size)(sizeof(Choice) + g->plan.count * sizeof(Size))) return MISFIT;
-    g->kept_weight = choice->kept_weight;
+    if (choice->tally < NO_TALLY || choice->tally > (g->settings.compensates ? KEPT_WEIGHTS : LOST_WEIGHTS)) return MISFIT;
+    g->kept_weight = choice->kept_weight, g->tally = choice->tally;
+    Size row_count = 0;
     for (Size k = 0; k < g->plan.count; k++) {
         if (choice->kept[k] < 0 || choice->kept[k] > g->parts[k].split.count) return MISFIT;
-        g->plan.components[k].kept = choice->kept[k];
+        g->plan.components[k].kept = choice->kept[k], row_count += g->plan.components[k].rows;
     }
+    if (e.number_bytes != (g->tally ? 8 * row_count : 0)) return MISFIT;
     if (slice.count) take_slice(g->plan.components, &g->parts->split, slice);
-    return write_components(gap, g);
+    Route found = write_components(gap, g);
+    double *next = e.numbers;
+    for (Size k = 0; g->tally && k < g->plan.count; next += g->plan.components[k++].rows)
+        memcpy(next, g->parts[k].tallies, 8 * g->plan.components[k].rows);
+    return found;
 }
 
 /* ---- Calls ---- */
@@ -163,7 +171,7 @@ static Outcome run_errand(Loan *loan, Errand e) {
 
 /* Leave in the plan only the components that the terms name. Returns false if it lacks one of them. */
 static bool narrow_plan(Plan *plan, const Terms *t) {
-    for (const int32_t *first = t->first_strips; first < t->first_strips + t->component_count; first++)
+    for (const int32_t *first = t->lists; first < t->lists + t->component_count; first++)
         if (*first >= 0 && *first < plan->strip_count && plan->strips[*first].component)
             plan->strips[*first].component->kept = 1;
     for (Strip *strip = plan->strips; strip < plan->strips + plan->strip_count; strip++)
@@ -184,11 +192,13 @@ Loan *begin_loan(Tensor left, Tensor right, const void *matrix, const Terms *t) 
     if (!p) return NULL;
     Gate *g = &p->gate;
     *g = (Gate){left, right, matrix, {t->max_bond, t->cutoff, t->threshold, t->threads}, .out = {t->route, left, right}};
-    g->settings.compensates = t->compensates, g->settings.finds_reweighting = t->finds_reweighting;
+    g->settings.compensates = t->compensates, g->settings.finds_reweighting = true;
+    g->probed = t->lists + t->component_count;
     g->out.left.data = g->out.right.data = NULL;
     if (!make_plan(&g->plan, left.table, right.table, matrix)) return free(p), NULL;
     if (t->slice_count > 1) p->slice = (Slice){t->slice, t->slice_count};
     p->is_sound = narrow_plan(&g->plan, t) && (!p->slice.count || can_be_sliced(&g->plan, t->route));
+    p->is_sound &= t->probed_count == g->plan.row_strip_count + g->plan.strip_count;
     count_and_order(g);
     Demand demand = demand_of(g, t->route);
     g->needs = needs_of_loan(&demand);

@@ -1,112 +1,90 @@
 /* What a cut has really lost, where that is within the rounding of its weights.
  *
  * A Gram matrix finds the loss as a difference of weights, which cannot tell an amplitude of 1e-8 from none, or
- * one of 4e-4 in single precision. The *residual* is a difference of amplitudes: the pair, merged once more from
- * the old sites, less the product of the new ones. It reads only finished sites, so a lent gate's owner finds
- * the same. */
+ * one of 4e-4 in single precision. The *residual* is a difference of amplitudes: a component's matrix, less the
+ * product of its results. Each component tallies the squared norm of each row of that while it still has its
+ * matrix, and the gate adds up the rows in order. */
 
 #define RESIDUAL_ROWS 96 /* Of a tile. The bits depend on both. */
 #define RESIDUAL_COLUMNS 128
 #define LOST_PER_SEEN 2 /* Single precision may lose so many times what its weights say, */
 #define HIDDEN_STATES 4 /* and the weight of so many states at the threshold. */
 
+/* ---- In each component ---- */
+
 typedef struct {
-    Gate *gate;
-    Size tiles_down;
-    double *weights; /* What each task has found. */
+    Matrix matrix, left, vectors; /* As in a Split. The first two may be only some of its rows. */
+    double *tallies;
 } Residual;
-
-/* Do these strips cross in a component that has dropped some of its states? */
-INLINE bool are_cut(const Strip *row, const Strip *column) {
-    return row->component && row->component == column->component && drops_states(row->component);
-}
-
-INLINE const double *schmidt_of_sector(const Gate *g, Size sector) {
-    const double *schmidt = g->left.schmidt;
-    for (Size i = 0; i < sector; i++) schmidt += g->plan.left->lists[i];
-    return schmidt;
-}
-
-/* The residual's weight in one tile between a left and a right sector, in these rows of the gate. */
-static double residual_of_tile(Work work, const Gate *g, PairTile t, int wanted) {
-    Matrix products = take_matrix(&work, 4 * t.height, t.width), rest = take_matrix(&work, t.height, t.width);
-    int found = multiply_blocks(work, g, t, wanted, products);
-    const double *schmidt = schmidt_of_sector(g, t.sector) + t.top;
-    double weight = 0;
-    for (int pq = 0; pq < 4; pq++) {
-        if (!(wanted >> pq & 1)) continue;
-        const Strip *row = g->plan.strips + row_strip(t.sector, pq / 2);
-        const Strip *column = g->plan.strips + column_strip(&g->plan, pq % 2, t.right_sector);
-        const Component *c = row->component;
-        Matrix a = view(g->out.left.data, row->offset + t.top * row->down, t.height, c->kept, row->down);
-        Matrix b = view(g->out.right.data, c->offset + column->start + t.left, c->kept, t.width, c->columns);
-        c->kept ? multiply(work, rest, SET, a, b) : clear(rest.rows * rest.down, rest.first);
-        const Complex *factors = (const Complex *)g->matrix_reals + 4 * pq;
-        double scale = -1 / sqrt(g->kept_weight); /* The new left site has been normalised. */
-        for (Size i = 0; i < t.height; i++) {
-            for (int st = 0; st < 4; st++)
-                if (found >> st & 1)
-                    add_to(t.width, at(rest, i, 0), scaled(factors[st], scale), at(products, st * t.height + i, 0));
-            weight += schmidt[i] * schmidt[i] * squared_norm(t.width, at(rest, i, 0));
-        }
-    }
-    return weight;
-}
 
 /* One row of tiles. */
 static void residual_task(Work work, void *input, Size index) {
     const Residual *r = input;
-    const Plan *plan = &r->gate->plan;
-    PairTile t = {.sector = index / r->tiles_down, .top = index % r->tiles_down * RESIDUAL_ROWS};
-    t.height = MIN(RESIDUAL_ROWS, plan->left->lists[t.sector] - t.top), r->weights[index] = 0;
-    if (t.height <= 0) return;
-    for (; t.right_sector < plan->right->right_count; t.right_sector++) {
-        int wanted = 0;
-        for (int pq = 0; pq < 4; pq++) {
-            const Strip *row = plan->strips + row_strip(t.sector, pq / 2);
-            wanted |= are_cut(row, plan->strips + column_strip(plan, pq % 2, t.right_sector)) << pq;
-        }
-        Size columns = right_sizes(plan->right)[t.right_sector];
-        for (t.left = 0; wanted && t.left < columns; t.left += RESIDUAL_COLUMNS) {
-            t.width = MIN(RESIDUAL_COLUMNS, columns - t.left);
-            r->weights[index] += residual_of_tile(work, r->gate, t, wanted);
-        }
+    Size top = index * RESIDUAL_ROWS, height = MIN(RESIDUAL_ROWS, r->matrix.rows - top), kept = r->left.columns;
+    for (Size left = 0; left < r->matrix.columns; left += RESIDUAL_COLUMNS) {
+        Work room = work;
+        Matrix rest = take_matrix(&room, height, MIN(RESIDUAL_COLUMNS, r->matrix.columns - left));
+        copy(room, rest, 1, block(r->matrix, top, left, height, rest.columns));
+        multiply(room, rest, SUBTRACT, block(r->left, top, 0, height, kept),
+                 transposed(block(r->vectors, left, 0, rest.columns, kept)));
+        for (Size i = 0; i < height; i++) r->tallies[top + i] += squared_norm(rest.columns, at(rest, i, 0));
     }
 }
 
-static void sum_residual(Work work, void *input, Size task_count) {
-    Residual *r = input;
-    Gate *g = r->gate;
-    g->matrix_reals = as_reals(&work, g->matrix, false, 32);
-    g->left_reals = as_reals(&work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
-    g->right_reals = as_reals(&work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
-    r->weights = take_doubles(&work, task_count);
-    share(work, task_count, residual_task, r);
-    double weight = 0, rounding = IS_SINGLE ? g->settings.drift * g->settings.drift : ROUNDING_SHARE * 2 * g->right.right;
-    for (Size i = 0; i < task_count; i++) weight += r->weights[i];
+static void tally_residual(Work work, Residual r) {
+    share(work, DIVIDE_UP(r.matrix.rows, RESIDUAL_ROWS), residual_task, &r);
+}
+
+/* No row's residual can be found from only some of the vectors. So each slice that keeps any finds them all,
+ * tallies its share of the rows, and then goes on with its own vectors. Returns false as `find_vectors` does. */
+static bool tally_residual_of_slice(const Gate *g, const Component *c, Part *part) {
+    Split *s = &part->split, whole = *s;
+    Slice slice = s->slice;
+    Work work = part->passing;
+    whole.slice = (Slice){0, 1, slice.kept};
+    if (!find_vectors(&work, &whole, g->out.route, slice.kept)) return false;
+
+    Size slice_count = MIN(slice.count, DIVIDE_UP(slice.kept, STRIP_COLUMNS));
+    Size tile_count = DIVIDE_UP(c->rows, RESIDUAL_ROWS);
+    Size top = tile_count * slice.index / slice_count * RESIDUAL_ROWS;
+    Size bottom = MIN(c->rows, tile_count * (slice.index + 1) / slice_count * RESIDUAL_ROWS);
+    if (top < bottom) {
+        Work room = work;
+        Matrix rows = block(s->matrix, top, 0, bottom - top, c->columns);
+        Matrix left = take_matrix(&room, rows.rows, slice.kept);
+        multiply(room, left, SET, rows, conjugated(whole.vectors));
+        tally_residual(room, (Residual){rows, left, whole.vectors, part->tallies + top});
+    }
+
+    Work start = part->passing;
+    Matrix own = take_matrix(&work, c->columns, c->kept);
+    for (Size j = 0; j < c->kept; j += STRIP_COLUMNS) {
+        Size width = MIN(STRIP_COLUMNS, c->kept - j);
+        Matrix strip = block(whole.vectors, 0, whole_column(slice, j), c->columns, width);
+        copy(work, block(own, 0, j, c->columns, width), 1, strip);
+    }
+    copy(work, s->vectors = take_matrix(&start, c->columns, c->kept), 1, own);
+    return true;
+}
+
+/* ---- In the gate ---- */
+
+/* A site in single precision is blurred by far more than UNSEEN_SHARE, which is then near enough. */
+INLINE bool needs_residual(const Gate *g) {
+    return g->is_loss_unseen && (IS_SINGLE ? g->settings.drift : !g->left.is_single && !g->right.is_single);
+}
+
+/* Charge the gate its residual. Returns false if that shows that it has overlooked states: single precision
+ * cannot see a light state beside a heavy one with the same support, as a weak gate makes it. */
+static bool charge_residual(Gate *g) {
+    double weight = g->dropped_weight;
+    FOR_EACH_LEFT_STATE {
+        double lost = tally_of_row(g, first, a) + tally_of_row(g, first + 1, a);
+        weight += g->left.schmidt[state] * g->left.schmidt[state] * lost;
+    }
+    weight /= g->kept_weight;
+    double rounding = IS_SINGLE ? g->settings.drift * g->settings.drift : ROUNDING_SHARE * 2 * g->right.right;
     g->out.discarded = weight > rounding ? weight : 0;
-}
-
-/* Single precision cannot see a light state beside a heavy one with the same support, as a weak gate makes it. */
-INLINE bool has_overlooked_states(const Gate *g) {
-    double at_threshold = least_weight(g->settings.threshold, g->out.right.left);
-    return IS_SINGLE && g->out.discarded > LOST_PER_SEEN * MAX(g->seen_loss, 0) + HIDDEN_STATES * at_threshold;
-}
-
-/* Charge the gate its residual, once its other work has ended. Returns its route, unless it fails here. */
-static Route measure_unseen_loss(Gate *g) {
-    /* A site in single precision is blurred by far more than UNSEEN_SHARE, which is then near enough. */
-    bool is_worth_measuring = IS_SINGLE ? g->settings.drift : !g->left.is_single && !g->right.is_single;
-    if (!g->is_loss_unseen || !is_worth_measuring) return g->out.route;
-    Residual r = {g, DIVIDE_UP(largest_sector(bond_of(&g->left, false)), RESIDUAL_ROWS)};
-    Size task_count = g->plan.left->left_count * r.tiles_down, copies = input_doubles(g);
-    Size task_doubles = 5 * matrix_doubles(RESIDUAL_ROWS, RESIDUAL_COLUMNS);
-    /* A whole gate has claimed such copies for its merge. The owner of a lent one has not. */
-    if (g->settings.script && copies && claim(8 * copies, 8 * copies) < 8 * copies) return OUT_OF_MEMORY;
-    Work work;
-    if (!begin_work(&work, copies + task_count + 32 + 4 * FENCE_DOUBLES, task_doubles, thread_count(g) > 1))
-        return OUT_OF_MEMORY;
-    bool is_measured = fits(work, sum_residual, &r, task_count);
-    end_work();
-    return !is_measured ? OUT_OF_MEMORY : has_overlooked_states(g) ? NO_ROUTE_PASSED : g->out.route;
+    double at_threshold = least_weight(g->settings.threshold, g->kept_count);
+    return !IS_SINGLE || g->out.discarded <= LOST_PER_SEEN * MAX(g->seen_loss, 0) + HIDDEN_STATES * at_threshold;
 }

@@ -7,9 +7,15 @@
  *
  * Exact gates on other bonds keep both true. A truncation spoils them wherever it takes weight from, however
  * far away, and the bond's next gate mends them again. So they are measured before each gate. Forming the
- * products would take as long as the gate, so each is only applied to a *probe* of scrambled phases. */
+ * products would take as long as the gate, so each is only applied to a *probe* of scrambled phases.
+ *
+ * The probe's *image* is a sum of terms, each of which needs only a few blocks. The left site has a term for
+ * each tile of MERGE_ROWS rows that share a left sector and a value of the qubit. The right site has one for
+ * each value of the qubit and right sector. The terms are added without rounding, so the parts of a gate can
+ * share them out in any way. A part's `wanted` terms are, for the left site, where the rows of each such strip
+ * start and stop, and for the right site a flag for each. Both are in the order of the strips of blocks.c. */
 
-#define REGISTERS_FROM 12 /* Entries for each state of a site's left bond. Fewer are quicker one at a time. */
+#define REGISTERS_FROM 6 /* Columns of a block. Fewer are quicker one at a time. */
 
 /* The entries of the probe, one after another. Their phases grow with the square of the index. */
 typedef struct {
@@ -23,10 +29,20 @@ INLINE Complex next_phase(Phases *p) {
     return phase;
 }
 
-/* ---- One entry at a time ---- */
+/* A term is cut into a multiple of 2^-24 and a multiple of 2^-64, and what is below that is dropped. Neither sum
+ * then rounds, unless it exceeds 2^29, which no state can make it, or has over 16,000 terms. */
+INLINE void add_exactly(ExactSum *sum, Complex term) {
+    double parts[] = {term.re, term.im};
+    unrolled (int i = 0; i < 2; i++) {
+        double coarse = (parts[i] + 0x3p27) - 0x3p27;
+        sum->coarse[i] += coarse, sum->fine[i] += ((parts[i] - coarse) + 0x3p-13) - 0x3p-13;
+    }
+}
 
-INLINE Complex entry_of(const Tensor *t, Size index) {
-    if (t->is_single) return (Complex){((float *)t->data)[2 * index], ((float *)t->data)[2 * index + 1]};
+/* ---- A row of a block ---- */
+
+INLINE Complex entry_of(const Tensor *t, bool is_single, Size index) {
+    if (is_single) return (Complex){((float *)t->data)[2 * index], ((float *)t->data)[2 * index + 1]};
     return ((Complex *)t->data)[index];
 }
 
@@ -39,53 +55,6 @@ INLINE void add_product(Complex *sum, Complex a, Complex b) {
     sum->re += a.re * b.re - a.im * b.im, sum->im += a.re * b.im + a.im * b.re;
 #endif
 }
-
-/* The site as a matrix M[a, s, b] = Λ'[a] B[a, s, b]. Adds M x to y, or with `is_back` the adjoint times y to
- * x. Entry b of x and entry a of y are at 2b and 2a, and the qubit's value is added to the first if
- * `x_has_qubit`, and else to the second. */
-INLINE void apply_site(const Tensor *t, const Size *starts, Complex *x, Complex *y, bool x_has_qubit,
-                       bool is_back) {
-    const Place *first = places(t->table), *end = first + t->table->block_count, *p = first;
-    for (Size sector = 0, a = 0, at = 0; sector < t->table->left_count; sector++, first = p)
-        for (Size stop = a + t->table->lists[sector]; a < stop; a++)
-            for (p = first; p < end && p->left == sector; p++) {
-                Complex *xs = x + 2 * starts[p->right] + x_has_qubit * p->qubit;
-                Complex *own = y + 2 * a + !x_has_qubit * p->qubit, sum = {0};
-                Complex factor = scaled(*own, t->schmidt[a]);
-                for (Size b = 0, count = right_sizes(t->table)[p->right]; b < count; b++, at++)
-                    if (is_back) add_product(xs + 2 * b, bar(entry_of(t, at)), factor);
-                    else add_product(&sum, entry_of(t, at), xs[2 * b]);
-                add_product(own, sum, (Complex){t->schmidt[a], 0});
-            }
-}
-
-/* Half the sum of the sizes of (product − Λ²) times the probe, for one of the bond's two sites. */
-INLINE double strayed_by_entries(const Tensor *t, const double *schmidt, bool is_left_site) {
-    Size size = is_left_site ? t->right : t->left, other_size = t->left + t->right - size;
-    Complex *probe = calloc(4 * size + 2 * other_size + t->table->right_count, sizeof(Complex));
-    if (!probe) return NAN;
-    Complex *image = probe + 2 * size, *between = image + 2 * size;
-    Size *starts = (Size *)(between + 2 * other_size); /* Of the right bond's sectors. */
-    for (Size i = 1; i < t->table->right_count; i++) starts[i] = starts[i - 1] + right_sizes(t->table)[i - 1];
-    Phases phases = FIRST_PHASES;
-    for (Size k = 0; k < size; k++) probe[2 * k] = next_phase(&phases);
-
-    if (is_left_site) {
-        apply_site(t, starts, probe, between, false, false);
-        apply_site(t, starts, image, between, false, true);
-    } else {
-        apply_site(t, starts, between, probe, true, true);
-        apply_site(t, starts, between, image, true, false);
-    }
-    double sum = 0;
-    for (Size k = 0; k < size; k++) {
-        add_product(image + 2 * k, probe[2 * k], (Complex){-schmidt[k] * schmidt[k], 0});
-        sum += sqrt(squared_size(image[2 * k]));
-    }
-    return free(probe), sum / 2;
-}
-
-/* ---- The same, a register at a time ---- */
 
 /* Up to WIDTH entries of a site, from `index` on, and then zeros. */
 INLINE Pack entries_of(const Tensor *t, bool is_single, Size index, Size count) {
@@ -102,8 +71,16 @@ INLINE Pack entries_of(const Tensor *t, bool is_single, Size index, Size count) 
 
 /* The sum of `count` entries of a site, from `index` on, times those of x. With `is_back`, add their
  * conjugates times `factor` to x instead. */
-INLINE Complex apply_run(const Tensor *t, bool is_single, Size index, Size count, Row x, Pack factor,
+INLINE Complex apply_run(const Tensor *t, bool is_single, Size index, Size count, Row x, Complex factor,
                          bool is_back) {
+    if (count < REGISTERS_FROM) {
+        Complex sum = {0};
+        for (Size i = 0; i < count; i++) {
+            Complex z = entry_of(t, is_single, index + i), own = get(x, i);
+            is_back ? add_product(&own, bar(z), factor), set(x, i, own) : add_product(&sum, z, own);
+        }
+        return sum;
+    }
     Pack sums[PARTS] = {0};
     for (Size start = 0; start < count; start += LANES)
         unrolled (int p = 0; p < PARTS; p++) {
@@ -112,75 +89,123 @@ INLINE Complex apply_run(const Tensor *t, bool is_single, Size index, Size count
             Pack z = i + WIDTH <= count ? entries_of(t, is_single, index + i, WIDTH)
                                         : entries_of(t, is_single, index + i, count - i);
             if (is_back)
-                store(x, i, plus_bar(load(x, i), z, factor));
+                store(x, i, plus_bar(load(x, i), z, spread(factor)));
             else
                 sums[p] = plus(sums[p], z, load(x, i));
         }
     return folded(sums, PARTS);
 }
 
-/* As `apply_site`, but what goes with the qubit's value 1 lies after all that goes with its value 0. */
-INLINE void apply_by_registers(const Tensor *t, bool is_single, const Size *starts, Row x, Row y,
-                               bool x_has_qubit, bool is_back) {
-    const Place *first = places(t->table), *end = first + t->table->block_count, *p = first;
-    for (Size sector = 0, a = 0, at = 0; sector < t->table->left_count; sector++, first = p)
-        for (Size stop = a + t->table->lists[sector]; a < stop; a++)
-            for (p = first; p < end && p->left == sector; p++) {
-                Row xs = from(x, starts[p->right] + x_has_qubit * p->qubit * starts[t->table->right_count]);
-                Size own = a + !x_has_qubit * p->qubit * t->left, count = right_sizes(t->table)[p->right];
-                Pack factor = spread(scaled(get(y, own), t->schmidt[a]));
-                Complex sum = apply_run(t, is_single, at, count, xs, factor, is_back);
-                if (!is_back) y.re[own] += sum.re * t->schmidt[a], y.im[own] += sum.im * t->schmidt[a];
-                at += count;
-            }
-}
+/* ---- The two sites ---- */
 
-/* State k of the probed bond is at place i of the probe. */
-#define FOR_EACH_STATE                                                                                       \
-    for (Size s = 0, k = 0; s < (is_left_site ? sector_count : 1); s++)                                      \
-        for (Size i = starts[s], stop = i + (is_left_site ? sizes[s] : t->left); i < stop; i++, k++)
+/* Two vectors over the site's right bond. A sector that goes by registers has whole cache lines to itself. */
+typedef struct {
+    Row vectors[2];
+    Size *starts, *first_states; /* Of each sector: in those vectors, and in the bond. */
+} Probing;
 
-INLINE double strayed_by_registers(const Tensor *t, bool is_single, const double *schmidt, bool is_left_site) {
+/* The terms of B† Λ'² B. The first vector is the probe, and the second a term. */
+INLINE void probe_left_site(const Tensor *t, bool is_single, Probing v, const int32_t *wanted, ExactSum *image) {
     const int32_t *sizes = right_sizes(t->table);
-    Size sector_count = t->table->right_count, padded = 0; /* Each sector on the right begins a cache line. */
-    for (Size s = 0; s < sector_count; s++) padded += ROUND_UP(sizes[s], LANES);
-    Size length = 2 * MAX(padded, ROUND_UP(t->left, LANES));
-    double *room = calloc(LANES + 6 * length + sector_count + 1, sizeof(double)), sum = 0;
-    if (!room) return NAN;
-    double *aligned = (double *)ROUND_UP((uintptr_t)room, 64);
-    Row probe = {aligned, aligned + length}, image = from(probe, 2 * length), between = from(probe, 4 * length);
-    Size *starts = (Size *)(aligned + 6 * length);
-    for (Size s = 0; s < sector_count; s++) starts[s + 1] = starts[s] + ROUND_UP(sizes[s], LANES);
+    const Place *next = places(t->table), *end = next + t->table->block_count;
     Phases phases = FIRST_PHASES;
-    FOR_EACH_STATE set(probe, i, next_phase(&phases));
+    for (Size s = 0; s < t->table->right_count; s++)
+        for (Size i = 0; i < sizes[s]; i++) set(v.vectors[0], v.starts[s] + i, next_phase(&phases));
 
-    if (is_left_site) {
-        apply_by_registers(t, is_single, starts, probe, between, false, false);
-        apply_by_registers(t, is_single, starts, image, between, false, true);
-    } else {
-        apply_by_registers(t, is_single, starts, between, probe, true, true);
-        apply_by_registers(t, is_single, starts, between, image, true, false);
+    const double *schmidt = t->schmidt;
+    for (Size sector = 0, offset = 0; sector < t->table->left_count; schmidt += t->table->lists[sector++]) {
+        const Place *firsts[3] = {next};
+        Size rows = t->table->lists[sector], widths[2] = {0};
+        for (int qubit = 0; qubit < 2; firsts[++qubit] = next)
+            for (; next < end && next->left == sector && next->qubit == qubit; next++) widths[qubit] += sizes[next->right];
+        Size down = widths[0] + widths[1];
+        for (int qubit = 0; qubit < 2; qubit++) {
+            const Place *first = firsts[qubit], *last = firsts[qubit + 1], *p;
+            const int32_t *range = wanted ? wanted + 2 * row_strip(sector, qubit) : NULL;
+            Size top = range ? MAX(0, range[0]) : 0, stop = range ? MIN(rows, range[1]) : rows;
+            for (; first < last && top < stop; top += MERGE_ROWS) {
+                for (Size a = top; a < MIN(stop, top + MERGE_ROWS); a++) {
+                    Size start = offset + a * down + qubit * widths[0], at;
+                    Complex sum = {0};
+                    for (p = first, at = start; p < last; at += sizes[p++->right]) {
+                        Row probe = from(v.vectors[0], v.starts[p->right]);
+                        Complex own = apply_run(t, is_single, at, sizes[p->right], probe, sum, false);
+                        sum.re += own.re, sum.im += own.im;
+                    }
+                    sum = scaled(sum, schmidt[a] * schmidt[a]);
+                    for (p = first, at = start; p < last; at += sizes[p++->right])
+                        apply_run(t, is_single, at, sizes[p->right], from(v.vectors[1], v.starts[p->right]), sum, true);
+                }
+                for (p = first; p < last; p++) {
+                    Row term = from(v.vectors[1], v.starts[p->right]);
+                    for (Size i = 0; i < sizes[p->right]; i++)
+                        add_exactly(image + v.first_states[p->right] + i, get(term, i)), set(term, i, (Complex){0});
+                }
+            }
+        }
+        offset += rows * down;
     }
-    FOR_EACH_STATE {
-        Complex z = get(image, i);
-        add_product(&z, get(probe, i), (Complex){-schmidt[k] * schmidt[k], 0});
-        sum += sqrt(squared_size(z));
+}
+
+/* The terms of Λ B B† Λ. On the way out, the probe goes into one vector for each value of the qubit. On the way
+ * back, those go into the image. */
+INLINE void probe_right_site(const Tensor *t, bool is_single, Probing v, const int32_t *wanted, ExactSum *image,
+                             bool is_way_out) {
+    const Place *first = places(t->table), *end = first + t->table->block_count, *p = first;
+    Phases phases = FIRST_PHASES;
+    for (Size sector = 0, a = 0, at = 0; sector < t->table->left_count; sector++, first = p)
+        for (Size stop = a + t->table->lists[sector]; a < stop; a++) {
+            Complex factor = is_way_out ? scaled(next_phase(&phases), t->schmidt[a]) : (Complex){0};
+            for (p = first; p < end && p->left == sector; at += right_sizes(t->table)[p++->right]) {
+                if (wanted && !wanted[p->qubit * t->table->right_count + p->right]) continue;
+                Row x = from(v.vectors[p->qubit], v.starts[p->right]);
+                Complex sum = apply_run(t, is_single, at, right_sizes(t->table)[p->right], x, factor, is_way_out);
+                if (!is_way_out) add_exactly(image + a, scaled(sum, t->schmidt[a]));
+            }
+        }
+}
+
+INLINE void probe_either_site(const Tensor *t, bool is_single, bool is_left_site, Probing v, const int32_t *wanted,
+                              ExactSum *image) {
+    if (is_left_site) return probe_left_site(t, is_single, v, wanted, image);
+    probe_right_site(t, is_single, v, wanted, image, true), probe_right_site(t, is_single, v, wanted, image, false);
+}
+
+INLINE Size padded(Size sector_size) { return sector_size < REGISTERS_FROM ? sector_size : ROUND_UP(sector_size, LANES); }
+
+/* Add the wanted terms to the site's image, or all of them if that is NULL. Returns false if memory ran out. */
+bool probe_site(const Tensor *t, bool is_left_site, const int32_t *wanted, ExactSum *image) {
+    const int32_t *sizes = right_sizes(t->table);
+    Size sector_count = t->table->right_count, length = 0;
+    for (Size s = 0; s < sector_count; s++)
+        length = (sizes[s] < REGISTERS_FROM ? length : ROUND_UP(length, LANES)) + padded(sizes[s]);
+    length = ROUND_UP(length, LANES);
+    double *room = calloc(LANES + 4 * length + 2 * sector_count, sizeof(double));
+    if (!room) return false;
+    double *aligned = (double *)ROUND_UP((uintptr_t)room, 64);
+    Row first = {aligned, aligned + length};
+    Probing v = {{first, from(first, 2 * length)}, (Size *)(aligned + 4 * length)};
+    v.first_states = v.starts + sector_count;
+    for (Size s = 0, next = 0, state = 0; s < sector_count; state += sizes[s++]) {
+        v.starts[s] = sizes[s] < REGISTERS_FROM ? next : ROUND_UP(next, LANES), v.first_states[s] = state;
+        next = v.starts[s] + padded(sizes[s]);
     }
-    return free(room), sum / 2;
+    t->is_single ? probe_either_site(t, true, is_left_site, v, wanted, image)
+                 : probe_either_site(t, false, is_left_site, v, wanted, image);
+    return free(room), true;
 }
 
-INLINE double strayed(const Tensor *t, const double *schmidt, bool is_left_site) {
-    if (t->entry_count < REGISTERS_FROM * t->left) return strayed_by_entries(t, schmidt, is_left_site);
-    return t->is_single ? strayed_by_registers(t, true, schmidt, is_left_site)
-                        : strayed_by_registers(t, false, schmidt, is_left_site);
-}
-
-double strayed_weight(const Tensor *site, const double *schmidt, bool is_left_site) {
-    return is_left_site ? strayed(site, schmidt, true) : strayed(site, schmidt, false);
-}
-
-/* Of the bond between two sites. NaN if memory ran out. */
-static double reweighting(const Tensor *left, const Tensor *right) {
-    if (right->left == 1) return 0;
-    return strayed_weight(left, right->schmidt, true) + strayed_weight(right, right->schmidt, false);
+/* Half the sum of the sizes of (product − Λ²) times the probe, over both sites' images. */
+double reweighting_of(const ExactSum *images, const double *schmidt, Size size) {
+    Phases phases = FIRST_PHASES;
+    double sum = 0;
+    for (Size k = 0; k < size; k++) {
+        Complex expected = scaled(next_phase(&phases), schmidt[k] * schmidt[k]);
+        for (const ExactSum *found = images + k; found < images + 2 * size; found += size) {
+            double re = (found->coarse[0] - expected.re) + found->fine[0];
+            double im = (found->coarse[1] - expected.im) + found->fine[1];
+            sum += sqrt(re * re + im * im);
+        }
+    }
+    return sum / 2;
 }

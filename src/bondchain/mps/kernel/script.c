@@ -1,7 +1,8 @@
 /* A lent gate at its owner. It runs as any gate does, from batch.c down, but each try is read from a *script*
  * of what its loans have found (loan.c). Where the script ends, the gate pauses and says what it needs next.
  * It is then run again from its start, with a longer script. So the choice of precision, the order of the
- * routes, what is kept, and the running totals all come from the same code as in a whole gate. */
+ * routes, what is kept, and the running totals all come from the same code as in a whole gate. Of the old
+ * sites it reads only the tables and the Schmidt values. */
 
 static Route pause_to_weigh(const Gate *g, Route route) {
     Script *script = g->settings.script;
@@ -15,12 +16,14 @@ static Route pause_to_weigh(const Gate *g, Route route) {
 }
 
 static void read_weights(Gate *g) {
+    double *tallies = g->settings.script->tallies;
     const char *next = (const char *)g->settings.script->weights;
     for (const Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
         Weighing *w = (Weighing *)next;
         Split s = {.weight = w->weight, .weights = w->weights, .rest = w->rest, .count = w->count};
         s.is_by_gram = w->is_by_gram;
-        *part_of(g, c) = (Part){s, .uncut_weights = w->weights + c->count};
+        *part_of(g, c) = (Part){s, .uncut_weights = w->weights + c->count, .tallies = tallies};
+        if (tallies) tallies += c->rows;
         next += weighing_bytes(g, c);
     }
 }
@@ -33,7 +36,8 @@ static Route pause_to_write(Gate *g, Size sector_count) {
         script->kept[k] = g->plan.components[k].kept;
         write_schmidt(g, g->plan.components + k, &g->parts[k].split);
     }
-    script->kept_weight = g->kept_weight, script->blank[0] = g->out.left, script->blank[1] = g->out.right;
+    script->kept_weight = g->kept_weight, script->tally = g->tally;
+    script->blank[0] = g->out.left, script->blank[1] = g->out.right;
     return PAUSED;
 }
 
@@ -53,8 +57,8 @@ static void script_task(Work work, void *input, Size unused) {
         return;
     }
     for (int side = 0; side < 2; side++) lay_out_site(g, side, sector_count, script->sites[side]);
-    finish_sites(g);
-    g->out.has_reweighting = true, g->out.strayed[0] = g->right.left > 1 ? script->reweighting : 0;
+    g->images = script->images;
+    if (!finish_gate(g)) g->out.route = NO_ROUTE_PASSED;
 }
 
 static Route follow_script(Gate *g, Route route) {
@@ -67,7 +71,6 @@ static Route follow_script(Gate *g, Route route) {
     g->out.route = route;
     route = fits(work, script_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
-    if (route < NO_ROUTE_PASSED) route = measure_unseen_loss(g);
     if (route == NO_ROUTE_PASSED) script->failed_count++, script->weights = NULL;
     return route;
 }

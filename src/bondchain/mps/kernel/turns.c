@@ -154,15 +154,22 @@ static Route write_in_place(Work gap, Gate *g, Size sector_count) {
     return g->out.route;
 }
 
-/* Finding the reweighting is a long task for each old site, which the merge can hide. */
+INLINE Size image_doubles(const Gate *g) { return 2 * g->right.left * sizeof(ExactSum) / sizeof(double); }
+
+/* Probing is a long task for each old site, which the merge can hide. It reads the sites in the gate's
+ * precision, since a part may have been sent no more. */
 static void opening_task(Work work, void *input, Size index) {
     Gate *g = input;
     work.may_share = g->may_share;
-    if (index < 2)
-        g->out.strayed[index] = strayed_weight(index ? &g->right : &g->left, g->right.schmidt, index == 0);
-    else
-        merge(work, g, 0, g->plan.count);
+    if (index == 2) return merge(work, g, 0, g->plan.count);
+    Tensor site = index ? g->right : g->left;
+    site.data = (void *)(index ? g->right_reals : g->left_reals), site.is_single = IS_SINGLE;
+    const int32_t *wanted = g->probed ? g->probed + index * 2 * g->plan.row_strip_count : NULL;
+    if (!probe_site(&site, index == 0, wanted, g->images + index * g->right.left)) overrun();
 }
+
+/* A bond of one state has no weight to move. */
+INLINE bool finds_reweighting(const Gate *g) { return g->settings.finds_reweighting && g->right.left > 1; }
 
 /* Share out the gate's memory, and merge the components that last. Returns the gap. */
 static Work set_out(Work work, Gate *g) {
@@ -176,17 +183,18 @@ static Work set_out(Work work, Gate *g) {
         part->split.row_weights = take_doubles(&front, c->rows),
         part->split.weights = take_doubles(&front, c->rows);
         if (g->settings.compensates) part->uncut_weights = take_doubles(&front, c->rows);
-        part->is_to_merge = false;
+        part->tallies = take_doubles(&front, c->rows), part->is_to_merge = false;
         if (g->needs.manner != TWICE) part->lasting = take_work(&work, c->lasting_doubles);
     }
     if (g->settings.compensates) g->row_factors = take_doubles(&front, g->left.left);
+    g->images = memset(take_doubles(&front, image_doubles(g)), 0, 8 * image_doubles(g));
     weigh_rows(g);
     g->matrix_reals = as_reals(&front, g->matrix, false, 32);
     Work for_merging = gap, *for_inputs = g->needs.manner == TWICE ? &front : &for_merging;
     g->left_reals = as_reals(for_inputs, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     g->right_reals = as_reals(for_inputs, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     bool merges_now = g->needs.manner != TWICE;
-    if ((g->out.has_reweighting = g->settings.finds_reweighting))
+    if (finds_reweighting(g))
         share(for_merging, 2 + merges_now, opening_task, g);
     else if (merges_now)
         merge(for_merging, g, 0, plan->count);
@@ -202,16 +210,23 @@ static bool settle_weights(Gate *g) {
     double weight = 0;
     for (Size k = 0; k < g->plan.count; k++) weight += g->parts[k].split.weight;
     if ((g->out.is_wiped_out = weight < LEAST_WEIGHT)) return false;
-    return !has_any_failed(g, 0, g->plan.count) && isfinite(weight) && choose_kept(g);
+    if (has_any_failed(g, 0, g->plan.count) || !isfinite(weight) || !choose_kept(g)) return false;
+    bool compensates = g->settings.compensates && has_cut_beyond_cutoff(g);
+    g->tally = needs_residual(g) ? LOST_WEIGHTS : compensates ? KEPT_WEIGHTS : NO_TALLY;
+    return true;
 }
 
 static Route write_components(Work gap, Gate *g) {
     Size sector_count = measure_sites(&g->plan, &g->out.left, &g->out.right);
+    for (Size k = 0; g->tally && k < g->plan.count; k++) memset(g->parts[k].tallies, 0, 8 * g->plan.components[k].rows);
     return (g->needs.manner == IN_PLACE ? write_in_place : write_directly)(gap, g, sector_count);
 }
 
-static void finish_sites(Gate *g) {
-    if (g->settings.compensates && has_cut_beyond_cutoff(g)) compensate(g);
+/* Add up what the components have reported. Returns false if this try ends here. */
+static bool finish_gate(Gate *g) {
+    if (finds_reweighting(g)) g->out.reweighting = reweighting_of(g->images, g->right.schmidt, g->right.left);
+    if (g->tally == KEPT_WEIGHTS) compensate(g);
+    return g->tally != LOST_WEIGHTS || charge_residual(g);
 }
 
 /* Returns the route in `g->out` if it has made the new sites. */
@@ -220,8 +235,7 @@ static Route try_route(Work work, Gate *g) {
     weigh_components(gap, g);
     if (!settle_weights(g)) return NO_ROUTE_PASSED;
     Route found = write_components(gap, g);
-    if (found < NO_ROUTE_PASSED) finish_sites(g);
-    return found;
+    return found >= NO_ROUTE_PASSED || finish_gate(g) ? found : NO_ROUTE_PASSED;
 }
 
 static void route_task(Work work, void *input, Size unused) {
@@ -238,11 +252,11 @@ static Demand demand_of(Gate *g, Route route) {
     Demand d = {plan, route, largest_bond(g), TURN_PER_THREAD * threads, MAX(g->left.left, g->right.right)};
     if (!g->may_share || plan->count == 1) d.at_once = 1;
     d.front_doubles = ROUND_UP(plan->count * sizeof(Part) / sizeof(double), 8) + 32;
-    d.front_doubles += FENCE_DOUBLES * (3 * plan->count + 5);
+    d.front_doubles += ROUND_UP(image_doubles(g), 8) + FENCE_DOUBLES * (4 * plan->count + 6);
     Size side = 0;
     for (Component *c = plan->components; c < plan->components + plan->count; c++) {
         measure_component(c, route);
-        d.front_doubles += (2 + g->settings.compensates) * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
+        d.front_doubles += (3 + g->settings.compensates) * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
     }
     if (g->settings.compensates) d.front_doubles += ROUND_UP(g->left.left, 8);
     d.input_doubles = input_doubles(g);
@@ -282,7 +296,6 @@ static Route run_route(Gate *g, Route route) {
     g->out.route = route, g->out.left.data = g->out.right.data = NULL;
     route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
-    if (route < NO_ROUTE_PASSED) route = measure_unseen_loss(g);
     if (route >= NO_ROUTE_PASSED) free_data(g->out.left.data), free_data(g->out.right.data);
     return route;
 }

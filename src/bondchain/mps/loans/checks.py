@@ -24,6 +24,7 @@ PROBE_TOLERANCES = 1e-11, 1e-5  # In double and in single precision, as in kerne
 SURE_TO_PASS = 0.75
 MAY_HAVE_PASSED = 2  # With less, a lender is believed that its own probe has passed.
 PLAINLY_WRONG = 100
+IMAGE_TOLERANCE = 1e-6  # The probe's phases are made by multiplying, so those of a large bond drift this far.
 LIGHTEST_WEIGHED = 1e-15  # The kernel may find no states in a lighter component.
 CHUNK_ENTRIES = 2**18  # They stay in the cache, and are little to copy into another precision.
 
@@ -132,6 +133,34 @@ def probe(pair: OldPair, written: WrittenStates, weights: Array, kept_weight: fl
     scale = (abs(float(weights.sum())) * max(1.0, kept_weight)) ** 0.5
     found = Probed(mixture, back.conj() - expected)
     return found, found.error(right, entries, scale) + left_error
+
+
+def are_images_sound(images: Array) -> bool:
+    """Each term of an image is a Hermitian matrix times the probe (kernel/reweighting.c).
+
+    So the overlap of the probe with any sum of them is real.
+    """
+    of_sites = images.view(complex).reshape(2, -1, 2).sum(axis=2)
+    turns = np.cumprod(np.append(0.6 + 0.8j, np.full(of_sites.shape[1] - 1, 0.28 + 0.96j)))
+    phases = np.cumprod(np.append(1, turns[:-1]))
+    if not np.isfinite(of_sites).all():
+        return False
+    return bool(
+        np.all(abs((of_sites @ phases.conj()).imag) <= IMAGE_TOLERANCE * (1 + abs(of_sites).sum(axis=1)))
+    )
+
+
+def kept_tallies_error(written: WrittenStates, tallies: Array, kept_weight: float) -> float:
+    """How far the weights that a part says its rows keep are from those of its new left blocks."""
+    found = np.concatenate([np.vecdot(block, block).real for block in written.left])
+    return float(np.max(abs(tallies / kept_weight - found)) / max(1.0, found.max()))
+
+
+def lost_tallies_error(row_weights: Array, tallies: Array, weighing: Weighing, kept: int) -> float:
+    """How much more a part's rows are said to lose than their component's weights allow, as a share."""
+    if not tallies.min() >= 0:
+        return np.inf
+    return float(row_weights @ tallies - weighing.weights[kept:].sum() - weighing.rest) / weighing.weight
 
 
 def do_slices_pass(attempt: GateTry, shares: Sequence[Probed], rows: Array, weighing: Weighing) -> bool:

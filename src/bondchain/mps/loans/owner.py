@@ -1,6 +1,5 @@
 """What the owner of a lent gate keeps of it from round to round (rounds.py), and what it sends of it."""
 
-import threading
 from collections.abc import Sequence
 from functools import cached_property
 from itertools import groupby
@@ -31,6 +30,7 @@ from bondchain.mps.loans.steps import (
     PartTerms,
     SentSite,
     StepOrder,
+    Tally,
 )
 from bondchain.mps.native import for_kernel, kernel, tensor_for_kernel
 from bondchain.mps.program import Program
@@ -48,11 +48,20 @@ class Replayed(NamedTuple):
     failed_count: int
     is_single: int
     route: int
+    tally: int
     kept_weight: float
     blank_left: Any
     blank_right: Any
     labels: list[int]
     kept: list[int]
+
+
+class Written(NamedTuple):
+    """What the parts of a try have made, all together."""
+
+    tensors: Sequence[BlockTensor]
+    tallies: Array  # For each row of each component.
+    images: Array
 
 
 class OwnGate:
@@ -72,8 +81,6 @@ class OwnGate:
         self.schmidt_bytes = [for_kernel(site.schmidt, float).tobytes() for site in sites]
         places = repr([(site.index, site.history) for site in sites]).encode()
         self.digest = xxhash.xxh3_64_intdigest(b"".join([places, matrix.tobytes(), *self.schmidt_bytes]))
-        self.reweighting: float | None = None  # The owner's first step finds it, beside its merge.
-        self.reweighting_lock = threading.Lock()
         self.cpu_s = self.path_s = 0.0
 
     @cached_property
@@ -83,18 +90,17 @@ class OwnGate:
         return OldPair((list(left.tensor.blocks()), list(right.tensor.blocks())), self.matrix, weights)
 
     def replay(
-        self, failed_count: int = 0, weights: Array | None = None, written: Sequence[BlockTensor] = ()
+        self, failed_count: int = 0, weights: Array | None = None, written: Written | None = None
     ) -> Replayed:
         """Run the gate as far as this is enough for. See kernel/script.c."""
         left, right = (site.tensor.pattern for site in self.sites)
         labels = np.full(2 * (len(left.left_sizes) + len(right.right_sizes)), -1, np.int32)
         kept = np.zeros(len(labels), np.intp)
-        entries = [tensor.data for tensor in written] if written else (None, None)
-        threads = self.threads if written else 1  # The last call may measure what the cut has lost.
+        arrays = [*(own.data for own in written.tensors), *written[1:]] if written else [None] * 4
         found = kernel.on_a_core(
-            threads, kernel.advance_lent,
-            *map(site_for_kernel, self.sites, self.pages), settings_for_kernel(self.truncation, threads),
-            granted_bytes(), failed_count, weights, *entries, self.reweighting or 0.0, labels, kept,
+            1, kernel.advance_lent,
+            *map(site_for_kernel, self.sites, self.pages), settings_for_kernel(self.truncation, 1),
+            granted_bytes(), failed_count, weights, *arrays, labels, kept,
         )  # fmt: skip
         return Replayed._make((*found, labels.tolist(), kept.tolist()))
 
@@ -105,7 +111,7 @@ class OwnGate:
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
         return GateTry(is_single, paused.route, compensates, max_bond, patterns, sent_bytes)
 
-    def finish(self, failed_count: int, weights: Array, written: Sequence[BlockTensor]) -> SitePair | None:
+    def finish(self, failed_count: int, weights: Array, written: Written) -> SitePair | None:
         """None if the new sites fail the kernel's last check."""
         replayed = self.replay(failed_count, weights, written)
         if replayed.failure == PAUSED:
@@ -113,7 +119,7 @@ class OwnGate:
         raise_if_failed(replayed.failure, self.sites[0].index)
         left, right = (
             site_from_kernel(old, (tensor.shape, tensor.table, tensor.data), *new[1:])
-            for old, tensor, new in zip(self.sites, written, replayed[:2], strict=True)
+            for old, tensor, new in zip(self.sites, written.tensors, replayed[:2], strict=True)
         )
         return left, right
 
@@ -143,11 +149,11 @@ class CutGate:
         truncation = self.gate.truncation
         fields = (
             attempt.max_bond, float(truncation.cutoff), truncation.threshold or 0.0, attempt.is_single,
-            attempt.route, attempt.compensates, part.slice_index, part.slice_count, first_strips,
-            8 * sum(part.weighing_lengths),
+            attempt.route, attempt.compensates, part.slice_index, part.slice_count, first_strips, part.probed,
+            8 * sum(part.weighing_lengths), attempt.image_bytes,
         )  # fmt: skip
         terms = PartTerms(*fields, xxhash.xxh3_64_intdigest(repr(fields).encode(), self.gate.digest))
-        return StepOrder(terms, LoanStage.WEIGHING, 0.0, self.whole_sites, (), b"", 0, (), 0.0)
+        return StepOrder(terms, LoanStage.WEIGHING, 0.0, self.whole_sites, (), b"", 0, (), 0.0, Tally.NONE)
 
     def _memory_bytes(self, part: GatePart) -> int:
         order = self.first_order(part)
@@ -155,7 +161,8 @@ class CutGate:
         planned_bytes: int = Held(order, self.whole_entries, self.gate.threads).memory_bytes
         if part.first_stage == LoanStage.MERGING:  # The left site is sent with gaps, and copied.
             planned_bytes += part.site_bytes[0]
-        return planned_bytes + order.terms.weighing_bytes + max(rows_bytes, default=0)
+        report_bytes = order.terms.weighing_bytes + order.terms.image_bytes
+        return planned_bytes + report_bytes + max([*rows_bytes, part.tally_bytes])
 
     def sent_site(self, side: int, part: GatePart, stage: LoanStage) -> tuple[SentSite, list[Array]]:
         """Only what the part's first step reads, and in single precision if the try is."""

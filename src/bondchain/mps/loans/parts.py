@@ -10,11 +10,12 @@ from typing import NamedTuple
 import numpy as np
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, TERMS_PER_S
-from bondchain.mps.loans.steps import BY_GRAM, LoanStage
+from bondchain.mps.loans.steps import BY_GRAM, IMAGE_DOUBLES, LoanStage, Tally
 from bondchain.mps.tensor import Array, Pattern, Place
 
 # These four are the kernel's. The bits of a slice would not be the whole gate's with others.
 MERGE_ROWS, STRIP_COLUMNS, DIRECT_UNTIL, WIDE_UNTIL = 256, 32, 256, 3 / 4
+VECTOR_TERMS = 2.2  # To find one eigenvector, for each entry of its Gram matrix.
 LEAST_SHARE = 1 / 24  # Of a gate's cost. Smaller components are bundled until they have that much.
 HEADER_BYTES = 1024  # Of a request or an answer, beyond its arrays and lists.
 
@@ -35,6 +36,21 @@ class GateTry(NamedTuple):
     def entry_type(self) -> np.dtype:
         return np.dtype(np.complex64 if self.is_single else complex)
 
+    @property
+    def image_bytes(self) -> int:
+        return 8 * IMAGE_DOUBLES * self.patterns[1].shape[0]
+
+
+class Choice(NamedTuple):
+    """What the gate has decided from its components' weights."""
+
+    kept: Sequence[int] = ()  # For each component.
+    kept_weight: float = 0.0
+    tally: Tally = Tally.NONE
+
+
+UNDECIDED = Choice()
+
 
 @dataclass(eq=False)
 class PairComponent:
@@ -46,6 +62,8 @@ class PairComponent:
     rows: int = 0
     columns: int = 0
     places: tuple[set[Place], set[Place]] = field(default_factory=lambda: (set(), set()))  # That reach it.
+    # The blocks of each old site that it probes (kernel/reweighting.c), by their strip of the outer bond.
+    probed: tuple[dict[Strip, list[Place]], ...] = field(default_factory=lambda: ({}, {}))
     merge_terms: int = 0
     most_kept: int = 0
     likely_kept: float = 0.0
@@ -72,7 +90,7 @@ class PairComponent:
             return entries * side / 2
         if stage == LoanStage.WEIGHING:
             return 0.9 * side**3 + beside_products
-        return kept * (2.2 * side**2 + (1 + self.is_wide) * entries) + beside_products * (kept > 0)
+        return kept * (VECTOR_TERMS * side**2 + (1 + self.is_wide) * entries) + beside_products * (kept > 0)
 
     @cached_property
     def all_terms(self) -> float:
@@ -109,11 +127,24 @@ def find_components(attempt: GateTry, matrix: Array, labels: Sequence[int]) -> l
                 own.places[1].add((m, t, b))
                 own.merge_terms += left.left_sizes[a] * right.left_sizes[m] * right.right_sizes[b]
 
+    _share_out_probes(found, attempt.patterns)
     state_count = sum(min(own.rows, own.columns) for own in found)
     for own in found:
         own.most_kept = min(own.rows, own.columns, attempt.max_bond)
         own.likely_kept = min(own.rows, own.columns) * min(1, attempt.max_bond / state_count)
     return found
+
+
+def _share_out_probes(components: Sequence[PairComponent], patterns: tuple[Pattern, Pattern]) -> None:
+    """The blocks of a strip are probed together, if possible by a component that needs one of them anyway."""
+    for side, pattern in enumerate(patterns):
+        needed_by = {place: own for own in components for place in own.places[side]}
+        strips = defaultdict(list)
+        for place in pattern.places:
+            strips[place[2 * side], place[1]].append(place)
+        for strip, places in strips.items():
+            own = next((needed_by[place] for place in places if place in needed_by), components[0])
+            own.probed[side][strip] = places
 
 
 def bundled(components: Iterable[PairComponent]) -> list[list[PairComponent]]:
@@ -153,7 +184,26 @@ class GatePart:
 
     def places(self, side: int) -> set[Place]:
         """Of the blocks that it needs of the left or the right old site."""
-        return {place for own in self.components for place in own.places[side]}
+        groups = (some for own in self.components for some in (own.places[side], *own.probed[side].values()))
+        return set().union(*groups)
+
+    @cached_property
+    def probed(self) -> tuple[int, ...]:
+        """As `wanted` in kernel/reweighting.c. A slice probes the rows that it would merge."""
+        left, right = self.attempt.patterns
+        ranges = np.zeros((len(left.left_sizes), 2, 2), int)
+        flags = np.zeros((2, len(right.right_sizes)), int)
+        for own in self.components:
+            for sector, qubit in own.probed[0]:
+                states = self.merged_states(sector)
+                ranges[sector, qubit] = states.start, states.stop
+            for sector, qubit in list(own.probed[1])[self.slice_index :: self.slice_count]:
+                flags[qubit, sector] = 1
+        return *ranges.ravel().tolist(), *flags.ravel().tolist()
+
+    @property
+    def tally_bytes(self) -> int:
+        return 8 * sum(own.rows for own in self.components)
 
     @cached_property
     def site_bytes(self) -> list[int]:
@@ -174,6 +224,8 @@ class GatePart:
         earlier, total = sum(sizes[a] for a in sectors if a < sector), sum(sizes[a] for a in sectors)
 
         def edge(index: int) -> int:
+            if index in (0, self.slice_count):
+                return sizes[sector] if index else 0
             even = index * total / self.slice_count - earlier
             return min([*range(0, sizes[sector], MERGE_ROWS), sizes[sector]], key=lambda top: abs(top - even))
 
@@ -200,9 +252,9 @@ class GatePart:
         starts = range(self.slice_index * width, kept, self.slice_count * width)
         return [range(start, min(start + width, kept)) for start in starts]
 
-    def step_cost(self, stage: LoanStage, is_held: bool, kept: Sequence[int] = ()) -> StepCost:
-        """The bytes are upper bounds, unless a step writes and `kept` of each component is not yet known."""
-        cost_s, sent_bytes, answer_bytes = self.rough_cost(stage, is_held, kept)
+    def step_cost(self, stage: LoanStage, is_held: bool, choice: Choice) -> StepCost:
+        """The bytes are upper bounds."""
+        cost_s, sent_bytes, answer_bytes = self.rough_cost(stage, is_held, choice)
         if is_held and stage <= LoanStage.WEIGHING:
             last = LoanStage(stage - 2)
             sent_bytes = self.rows_bytes(last, ~self.own_rows(last))
@@ -216,16 +268,18 @@ class GatePart:
             answer_bytes = self.rows_bytes(stage, self.own_rows(stage))
         first = self.components[0]
         flag_bytes = (self.slice_count > 1) * self.slice_count * (max(first.rows, first.columns) + 32)
-        list_bytes = 10 * len(self.components) + flag_bytes
+        list_bytes = 10 * len(self.components) + 5 * len(self.probed) + flag_bytes
         return StepCost(cost_s, sent_bytes + list_bytes + HEADER_BYTES, answer_bytes + HEADER_BYTES)
 
-    def rough_cost(self, stage: LoanStage, is_held: bool, kept: Sequence[int] = ()) -> StepCost:
+    def rough_cost(self, stage: LoanStage, is_held: bool, choice: Choice = UNDECIDED) -> StepCost:
         """As if all slices had equal shares of the rows, and with no headers."""
         terms, written, entry_bytes = 0.0, 0.0, 8 if self.attempt.is_single else 16
         for own in self.components:
             count = own.likely_kept / self.slice_count
-            if kept:
-                count = sum(map(len, self.own_columns(kept[own.number])))
+            if choice.kept:
+                count = sum(map(len, self.own_columns(choice.kept[own.number])))
+            if choice.tally == Tally.LOST_WEIGHTS:
+                terms += self._residual_terms(own, choice.kept[own.number], count)
             terms += own.terms(stage, count) / (self.slice_count if stage < LoanStage.WEIGHING else 1)
             if not is_held:
                 terms += sum(own.terms(earlier, count) for earlier in LoanStage if earlier < stage)
@@ -239,11 +293,18 @@ class GatePart:
         answer_bytes: dict[int, int] = {
             LoanStage.MERGING: first.rows * share_bytes,
             LoanStage.SQUARING: first.columns * share_bytes // 2,
-            LoanStage.WEIGHING: 8 * sum(self.weighing_lengths),
-            LoanStage.WRITING: int(written * entry_bytes),
+            LoanStage.WEIGHING: 8 * sum(self.weighing_lengths) + self.attempt.image_bytes,
+            LoanStage.WRITING: int(written * entry_bytes) + bool(choice.tally) * self.tally_bytes,
         }
         taken_bytes = (self.slice_count - 1) * answer_bytes.get(stage - 2, 0)
         left_bytes = self.site_bytes[0] // (self.slice_count if stage == LoanStage.MERGING else 1)
         return StepCost(
             cost_s, taken_bytes if is_held else left_bytes + self.site_bytes[1], answer_bytes[stage]
         )
+
+    def _residual_terms(self, own: PairComponent, kept: int, own_count: float) -> float:
+        """A slice finds the other slices' vectors too, and its rows of the whole left block."""
+        if kept == min(own.rows, own.columns):
+            return 0.0
+        product_terms = own_count * own.rows * own.columns
+        return product_terms * min(2, self.slice_count) + (kept - own_count) * VECTOR_TERMS * own.columns**2

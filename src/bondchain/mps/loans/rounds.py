@@ -30,24 +30,28 @@ from bondchain.mps.gate import (
     SitePair,
     Truncation,
 )
-from bondchain.mps.loans.assembly import NewSites, most_site_bytes
+from bondchain.mps.loans.assembly import NewSites, WrittenStates, most_site_bytes
 from bondchain.mps.loans.checks import (
     MAY_HAVE_PASSED,
     PLAINLY_WRONG,
     Probed,
     Weighing,
+    are_images_sound,
     do_slices_pass,
+    kept_tallies_error,
+    lost_tallies_error,
     probe,
 )
-from bondchain.mps.loans.owner import CutGate, OwnGate, Replayed
+from bondchain.mps.loans.owner import CutGate, OwnGate, Replayed, Written
 from bondchain.mps.loans.parcels import BadParcel, Parcel, pack, unpack
-from bondchain.mps.loans.parts import GatePart, PairComponent
+from bondchain.mps.loans.parts import UNDECIDED, Choice, GatePart, PairComponent
 from bondchain.mps.loans.steps import (
     PAUSED,
     Held,
     LoanStage,
     StepOrder,
     StepReport,
+    Tally,
     digest_of,
     take_step,
 )
@@ -101,8 +105,7 @@ class Round:
     """Independent steps, which must all be taken before the gate can proceed. Any thread may use it."""
 
     memory_bytes = 0  # What `proceed` allocates, or what it keeps of the answers.
-    _kept: Sequence[int] = ()  # For each component, once that has been chosen.
-    _kept_weight = 0.0
+    _choice = UNDECIDED
 
     def __init__(self, cut: CutGate, stage: LoanStage, number: int, rows: dict[int, Array]) -> None:
         """`rows` has what each slice made in the round before."""
@@ -141,17 +144,13 @@ class Round:
 
     def run_here(self, part: int, held: Held | None, threads: int) -> Held | None:
         """Take a step at the owner, and accept it. Gives what the part's next step continues from."""
-        gate = self._gate
         order, given = self._order(part, is_held=held is not None and held.stage is not None)
-        finds = order.sites is not None and gate.reweighting is None and gate.reweighting_lock.acquire(False)
         try:
-            taken = take_step(order, given, held, threads, finds)
+            taken = take_step(order, given, held, threads)
         except BadParcel:  # It keeps more states than the owner finds, so a lender's weights were wrong.
             self._is_in_doubt = True
             self._reports.setdefault(part, StepReport(0, self._stage, True, 0, 0.0, 0.0))
             return None
-        if finds and not taken.report.has_failed:
-            gate.reweighting = taken.reweighting
         self._take(part, taken.report, taken.arrays, is_own=True)
         return taken.held
 
@@ -189,8 +188,8 @@ class Round:
 
     def _step(self, number: int, part: GatePart) -> LoanStep:
         continues = part.first_stage < self._stage
-        fresh = part.step_cost(self._stage, False, self._kept)
-        usual = part.step_cost(self._stage, True, self._kept) if continues else fresh
+        fresh = part.step_cost(self._stage, False, self._choice)
+        usual = part.step_cost(self._stage, True, self._choice) if continues else fresh
         later = [part.rough_cost(stage, True) for stage in part.stages if stage > self._stage]
         later_s = sum(step.cost_s for step in later)
         later_bytes = sum(step.sent_bytes + step.answer_bytes for step in later)
@@ -201,8 +200,12 @@ class Round:
     def _order(self, number: int, is_held: bool) -> tuple[StepOrder, list[Array]]:
         cut, stage = self._cut, self._stage
         part, step = cut.parts[number], next(step for step in self.steps if step.part == number)
-        kept = tuple(self._kept[own.number] for own in part.components if self._kept)
-        order = replace(cut.first_order(part), stage=stage, kept=kept, kept_weight=self._kept_weight)
+        order = replace(cut.first_order(part), stage=stage)
+        if stage == LoanStage.WRITING:
+            all_kept, kept_weight, tally = self._choice
+            kept, tally_bytes = tuple(all_kept[own.number] for own in part.components), part.tally_bytes
+            rows_bytes = tally_bytes if tally else 0
+            order = replace(order, kept=kept, kept_weight=kept_weight, tally=tally, rows_bytes=rows_bytes)
         if stage < LoanStage.WEIGHING:
             flags = part.own_rows(stage)
             order = replace(order, own_rows=flags.tobytes(), rows_bytes=part.rows_bytes(stage, flags))
@@ -265,13 +268,16 @@ class _WeighingRound(Round):
     def __init__(self, cut: CutGate, stage: LoanStage, number: int, rows: dict[int, Array]) -> None:
         super().__init__(cut, stage, number, rows)
         self.memory_bytes = most_site_bytes(cut.attempt, cut.components)
-        self._digests: dict[int, int] = {}  # For each part.
+        self._digests: dict[int, int] = {}  # These two for each part.
+        self._images: dict[int, Array] = {}
         self._numbers: dict[int, Array] = {}  # These two for each component.
         self._weighings: dict[int, Weighing] = {}
 
     def _keep(self, number: int, report: StepReport, arrays: list[Array], is_own: bool) -> bool:
         part, found = self._cut.parts[number], []
-        _expect_bytes(arrays, 8 * sum(part.weighing_lengths))
+        _expect_bytes(arrays, 8 * sum(part.weighing_lengths), part.attempt.image_bytes)
+        if not is_own and not are_images_sound(arrays[1]):
+            return _refuse(is_own, "the images")
         for own, where in zip(part.components, sector_slices(part.weighing_lengths), strict=True):
             numbers = arrays[0].view(float)[where].copy()
             weighing = Weighing.of(numbers, own, self._gate.pair.row_weights(own))
@@ -280,7 +286,7 @@ class _WeighingRound(Round):
             found.append((own.number, numbers, weighing))
         for component, numbers, weighing in found:
             self._numbers[component], self._weighings[component] = numbers, weighing
-        self._digests[number] = digest_of(arrays[0])
+        self._digests[number], self._images[number] = digest_of(arrays[0]), arrays[1].view(float).copy()
         return all(weighing.imbalance < MAY_HAVE_PASSED * self._cut.tolerance for *_, weighing in found)
 
     def _following(self, threads: int) -> Round | SitePair | None:
@@ -298,12 +304,16 @@ class _WeighingRound(Round):
 
 class _WritingRound(Round):
     def __init__(self, weighed: _WeighingRound, weights: Array, replayed: Replayed) -> None:
-        self._kept, self._kept_weight = replayed.kept, replayed.kept_weight
+        self._choice = Choice(replayed.kept, replayed.kept_weight, Tally(replayed.tally))
+        self._kept = replayed.kept
         super().__init__(weighed._cut, LoanStage.WRITING, weighed.number + 1, {})
         self._weights, self._weighings, self._digests = weights, weighed._weighings, weighed._digests
         tensors = BlockTensor(*replayed.blank_left), BlockTensor(*replayed.blank_right)
         self._sites = NewSites(tensors, self._cut.components, self._kept)
         self._probed: dict[int, Probed] = {}  # For each slice.
+        # The kernel has rounded the images and the tallies so that they add up alike in any order.
+        self._images = np.sum(list(weighed._images.values()), axis=0)
+        self._tallies: dict[int, dict[PairComponent, Array]] = {}  # For each part.
 
     def _has_step(self, part: GatePart) -> bool:
         return any(part.own_columns(self._kept[own.number]) for own in part.components)
@@ -312,12 +322,19 @@ class _WritingRound(Round):
         part = self._cut.parts[number]
         if report.weights_digest != self._digests[number]:
             return False
-        _expect_bytes(arrays, *self._sites.bytes_of(part))
-        all_written = self._sites.read(part, *arrays)
+        _expect_bytes(arrays, *self._sites.bytes_of(part), *[part.tally_bytes] * bool(self._choice.tally))
+        all_written, tallies = self._sites.read(part, *arrays[:2]), {}
+        if self._choice.tally:
+            places = zip(part.components, sector_slices([own.rows for own in part.components]), strict=True)
+            tallies = {
+                own: arrays[2].view(float)[rows].copy() for own, rows in places if self._kept[own.number]
+            }
         is_probed_by_kernel = is_own and part.slice_count == 1
         for written in () if is_probed_by_kernel else all_written:
             weights = self._kept_weights(written.component)
-            found, error = probe(self._gate.pair, written, weights, self._kept_weight)
+            found, error = probe(self._gate.pair, written, weights, self._choice.kept_weight)
+            if tallies and not is_own:
+                error = np.maximum(error, self._tallies_error(written, tallies[written.component]))
             if not error < PLAINLY_WRONG * self._cut.tolerance:
                 return _refuse(is_own, "the vectors")
             if not error < MAY_HAVE_PASSED * self._cut.tolerance:
@@ -326,7 +343,15 @@ class _WritingRound(Round):
                 self._probed[number] = found
         for written in all_written:
             self._sites.place(written)
+        self._tallies[number] = tallies
         return True
+
+    def _tallies_error(self, written: WrittenStates, tallies: Array) -> float:
+        own = written.component
+        if self._choice.tally == Tally.KEPT_WEIGHTS:
+            return kept_tallies_error(written, tallies, self._choice.kept_weight)
+        row_weights = self._gate.pair.row_weights(own)
+        return lost_tallies_error(row_weights, tallies, self._weighings[own.number], self._kept[own.number])
 
     def _kept_weights(self, own: PairComponent) -> Array:
         return self._weighings[own.number].weights[: self._kept[own.number]]
@@ -338,14 +363,16 @@ class _WritingRound(Round):
 
     def _following(self, threads: int) -> SitePair | None:
         cut, gate = self._cut, self._gate
-        if gate.reweighting is None:  # The owner has taken no step. So it takes one with no components.
-            order = cut.first_order(GatePart(cut.attempt, []))
-            gate.reweighting = take_step(order, cut.whole_entries, None, threads, True).reweighting
         sliced = {cut.parts[number].components[0] for number in self._probed}
-        if math.isnan(gate.reweighting) or not all(map(self._do_slices_pass, sliced)):
+        if not all(map(self._do_slices_pass, sliced)):
             return None
         self._is_in_doubt = True  # Should this be called again: compensation changes the left site in place.
-        return gate.finish(cut.failed_count, self._weights, self._sites.tensors)
+        tallies = {own: np.zeros(own.rows) for own in cut.components}
+        for of_part in self._tallies.values():
+            for own, share in of_part.items():
+                tallies[own] += share
+        written = Written(self._sites.tensors, np.concatenate(list(tallies.values())), self._images)
+        return gate.finish(cut.failed_count, self._weights, written)
 
 
 def _round_at(cut: CutGate, stage: LoanStage, number: int, rows: dict[int, Array]) -> Round:

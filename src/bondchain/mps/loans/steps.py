@@ -18,6 +18,8 @@ from bondchain.system.claims import claim, spend
 
 BY_GRAM, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT, PAUSED = 0, 3, 4, 5, 6  # Of kernel/kernel.h's Route.
 
+IMAGE_DOUBLES = 8  # For each state of the gate's bond: an ExactSum of kernel/kernel.h for each old site.
+
 _Count = Annotated[int, Meta(ge=0, lt=2**31)]
 _Bytes = Annotated[int, Meta(ge=0, le=2**48)]
 
@@ -29,6 +31,14 @@ class LoanStage(IntEnum):
     SQUARING = 2  # Some rows of its Gram matrix.
     WEIGHING = 4
     WRITING = 5
+
+
+class Tally(IntEnum):
+    """What each component reports of each of its rows as it writes. This is kernel/kernel.h's Tally."""
+
+    NONE = 0
+    LOST_WEIGHTS = 1  # See kernel/residual.c.
+    KEPT_WEIGHTS = 2  # See kernel/compensation.c.
 
 
 class PartTerms(Struct, frozen=True, array_like=True):
@@ -43,7 +53,9 @@ class PartTerms(Struct, frozen=True, array_like=True):
     slice_index: _Count
     slice_count: _Count
     first_strips: tuple[_Count, ...]  # Of its components.
+    probed: tuple[_Count, ...]  # Its terms of the images, as `wanted` in kernel/reweighting.c.
     weighing_bytes: _Bytes
+    image_bytes: _Bytes
     token: int  # Tells it from the parts of all other gates.
 
 
@@ -85,13 +97,15 @@ class StepOrder(Struct, frozen=True, array_like=True):
     sites: tuple[SentSite, SentSite, bytes] | None  # With the gate's matrix. None if the part is held.
     taken_rows: tuple[bytes, ...]  # For each other slice, a flag for each row that it made in the last stage.
     own_rows: bytes  # The same for this slice in this stage,
-    rows_bytes: _Bytes  # and what those rows take.
+    rows_bytes: _Bytes  # and what those rows take. In writing, it is what the tallies take.
     kept: tuple[_Count, ...]  # Only for writing: how many states each component keeps,
-    kept_weight: float  # and what all that the gate keeps weighs.
+    kept_weight: float  # what all that the gate keeps weighs,
+    tally: Tally  # and what is to be tallied.
 
 
 class StepReport(Struct, frozen=True, array_like=True):
-    """The arrays that go with it are the slice's rows, the weights, or the part's blocks of both sites."""
+    """The arrays that go with it are the slice's rows; or the weights and the images; or the part's blocks of
+    both new sites, and its tallies if any were ordered."""
 
     token: int
     stage: LoanStage
@@ -108,23 +122,23 @@ class _FailedCheck(Exception):
 class Held:
     """A part between two of its steps. It owns its memory, and serves for one step."""
 
-    def __init__(
-        self, order: StepOrder, entries: Sequence[Array], threads: int, finds_reweighting: bool = False
-    ) -> None:
+    def __init__(self, order: StepOrder, entries: Sequence[Array], threads: int) -> None:
         """This only plans. The entries must stay until the first action is over."""
         if order.sites is None or len(entries) != 2:
             raise BadParcel("a part cannot begin without its two sites")
         self.terms = terms = order.terms
         self.stage: LoanStage | None = None  # Of its last step. None while it is of no use to a further one.
-        self.threads, self.weights_digest, self.reweighting = threads, 0, 0.0
-        self._sites = left, right, matrix = order.sites  # The kernel points into these.
-        count = len(terms.first_strips)
-        numbers = *astuple(terms)[:8], threads, finds_reweighting, count, *terms.first_strips
+        self.threads, self.weights_digest = threads, 0
+        lists = terms.first_strips, terms.probed
+        numbers = *astuple(terms)[:8], threads, *map(len, lists), *lists[0], *lists[1]
+        # The kernel points into these two.
+        self._sites = left, right, matrix = order.sites
+        self._packed_terms = struct.pack(f"n2d{len(numbers) - 3}i", *numbers)
         try:
             self._loan, self.memory_bytes = kernel.plan_loan(
                 (left.table, entries[0], left.is_single), left.schmidt,
                 (right.table, entries[1], right.is_single), right.schmidt,
-                matrix, struct.pack(f"n2d{8 + count}i", *numbers),
+                matrix, self._packed_terms,
             )  # fmt: skip
         except ValueError as error:
             raise BadParcel(str(error)) from error
@@ -140,19 +154,19 @@ class Held:
             arrays = [np.empty(order.rows_bytes, np.uint8)]
             self._act(order.stage, order.own_rows, *arrays)
         elif order.stage == LoanStage.WEIGHING or last_stage != LoanStage.WEIGHING:
-            arrays = [np.empty(self.terms.weighing_bytes, np.uint8)]
-            self._act(LoanStage.WEIGHING, b"", *arrays)
-            self.weights_digest = digest_of(*arrays)
+            numbers = np.empty(self.terms.weighing_bytes + self.terms.image_bytes, np.uint8)
+            self._act(LoanStage.WEIGHING, b"", numbers)
+            arrays = np.split(numbers, [self.terms.weighing_bytes])
+            self.weights_digest = digest_of(arrays[0])
         if order.stage == LoanStage.WRITING:
-            choice = struct.pack(f"d{len(order.kept)}n", order.kept_weight, *order.kept)
-            return self._act(LoanStage.WRITING, choice, b"")
+            choice = struct.pack(f"d{1 + len(order.kept)}n", order.kept_weight, order.tally, *order.kept)
+            tallies = np.empty(order.rows_bytes, np.uint8)
+            return self._act(LoanStage.WRITING, choice, tallies) + [tallies] * bool(order.tally)
         self.stage = order.stage
         return arrays
 
-    def _act(self, action: int, given: bytes, numbers: Array | bytes) -> list[Array]:
-        route, *tensors, self.reweighting = kernel.on_a_core(
-            self.threads, kernel.run_loan, self._loan, action, given, numbers
-        )
+    def _act(self, action: int, given: bytes, numbers: Array) -> list[Array]:
+        route, *tensors = kernel.on_a_core(self.threads, kernel.run_loan, self._loan, action, given, numbers)
         if route == NO_ROUTE_PASSED:
             raise _FailedCheck
         if route == MISFIT:
@@ -174,17 +188,14 @@ class TakenStep(NamedTuple):
     report: StepReport
     arrays: list[Array]
     held: Held | None
-    reweighting: float  # Of the gate's bond, if that was asked for.
 
 
-def take_step(
-    order: StepOrder, given: Sequence[Array], held: Held | None, threads: int, finds_reweighting: bool = False
-) -> TakenStep:
+def take_step(order: StepOrder, given: Sequence[Array], held: Held | None, threads: int) -> TakenStep:
     began = kernel.times_s()
     if order.sites:
         given = [site.with_gaps(sent) for site, sent in zip(order.sites[:2], given, strict=False)]
-        held = Held(order, given, threads, finds_reweighting)
-        _claim(held.memory_bytes + order.rows_bytes + order.terms.weighing_bytes)
+        held = Held(order, given, threads)
+        _claim(held.memory_bytes + order.rows_bytes + order.terms.weighing_bytes + order.terms.image_bytes)
     elif held is None or held.stage is None or held.terms != order.terms:
         raise BadParcel("a step continues a part that is not held here")
     try:
@@ -193,7 +204,7 @@ def take_step(
         arrays = []
     cpu_s, path_s = (max(0.0, now - before) for now, before in zip(kernel.times_s(), began, strict=True))
     report = StepReport(order.terms.token, order.stage, not arrays, held.weights_digest, cpu_s, path_s)
-    return TakenStep(report, arrays, None if held.stage is None else held, held.reweighting)
+    return TakenStep(report, arrays, None if held.stage is None else held)
 
 
 def run_step(request: Parcel, held: Held | None, threads: int) -> tuple[Parcel, Held | None]:
