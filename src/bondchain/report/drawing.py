@@ -1,5 +1,6 @@
 """What all figures are made of: panels, curves, heat maps and labels. Nothing here knows of a result."""
 
+import warnings
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -10,13 +11,16 @@ import matplotlib
 import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.axis import Axis
-from matplotlib.collections import PolyCollection
+from matplotlib.collections import PathCollection
 from matplotlib.colors import CenteredNorm
 from matplotlib.figure import Figure
+from matplotlib.path import Path as Outline
 from matplotlib.ticker import LogFormatter, MaxNLocator
 from numpy.typing import ArrayLike
 
 from bondchain.mps.tensor import Array
+from bondchain.readout.request import CONTROL_CHARACTER
+from bondchain.report.fonts import add_fallback_fonts, unusual_characters
 
 INK, MUTED, RULE = "#1c2430", "#667085", "#d9dde4"
 NOT_READ = "#aab1bd"  # No colour map here has this grey.
@@ -27,6 +31,7 @@ MOST_PANELS = 4
 MOST_CURVES = MOST_PANELS * len(COLOURS)
 MOST_NAMED = 4  # Of what a figure leaves out.
 MOST_MARKED_POINTS = 80  # A longer curve gets no dots.
+MOST_VECTOR_POINTS = 5000  # A panel with a longer one is drawn in pixels, which keeps its file small.
 MAP_FROM_ROWS = 3  # With fewer points in time, a heat map says no more than a curve does.
 ROUNDING = 1e-10  # Values that differ by less are drawn as equal.
 GAP_WIDTH = 0.3  # In cells of a heat map.
@@ -41,9 +46,17 @@ class Plate:
     caption: str
     figure: Figure
 
-    def save(self, target: Path | IO[bytes], format: str) -> None:
-        with matplotlib.rc_context(fname=STYLE):
+    def save(self, target: Path | IO[bytes], format: str) -> set[str]:
+        """Returns the characters that it had to draw as boxes, since no installed font has them."""
+        boxes, style = set[str](), dict[Any, str]()
+        if format != "svg":
+            boxes = add_fallback_fonts(self.figure)
+        elif unusual_characters(self.figure):
+            style["svg.fonttype"] = "none"  # Its texts stay texts, and the viewer finds fonts for them.
+        with matplotlib.rc_context(style, fname=STYLE), warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Glyph .* missing from|Matplotlib currently does not support")
             self.figure.savefig(target, format=format, dpi=160, metadata={"Date": None})
+        return boxes
 
 
 def new_figure(height: float) -> Figure:
@@ -80,6 +93,8 @@ def curve(axes: Axes, across: ArrayLike, values: Array, errors: Array, colour: s
     is_alone = is_drawn[1:-1] & ~is_drawn[:-2] & ~is_drawn[2:]
     is_marked = is_alone | (is_drawn.sum() <= MOST_MARKED_POINTS)
     axes.plot(across, converged, color=colour, **{"marker": "o", "markevery": list(is_marked), **style})
+    if len(across) > MOST_VECTOR_POINTS:
+        axes.set_rasterization_zorder(2.1)  # Lines and bands lie below that, and the frame above.
     if np.any(errors > 0):
         low, high = values - errors, values + errors
         axes.fill_between(across, low, high, color=colour, alpha=0.2, linewidth=0)
@@ -158,7 +173,8 @@ def value_map(axes: Axes, across: Cells, up: Cells, values: Array, is_withheld: 
         joins_next = np.append(joins_previous[1:], False)
         for left, right in zip(x[row & ~joins_previous] - 0.5, x[row & ~joins_next] + 0.5, strict=True):
             rectangles.append([(left, y - 0.5), (right, y - 0.5), (right, y + 0.5), (left, y + 0.5)])
-    veil = PolyCollection(rectangles, facecolor=(1, 1, 1, 0.55), edgecolor=MUTED, linewidth=0, hatch="////")
+    outline = Outline.make_compound_path_from_polys(np.reshape(rectangles, (-1, 4, 2)))
+    veil = PathCollection([outline], facecolor=(1, 1, 1, 0.55), edgecolor=MUTED, linewidth=0, hatch="////")
     axes.add_collection(veil, autolim=False)
 
 
@@ -190,7 +206,8 @@ def make_logarithmic(axes: Axes) -> None:
 
 def labels(names: Iterable[str]) -> list[str]:
     """Short, but no two alike. Matplotlib leaves one that begins with `_` out of a legend."""
-    short = [name if len(name) <= 32 else f"{name[:18]}…{name[-13:]}" for name in names]
+    one_line = (CONTROL_CHARACTER.sub("?", " ".join(name.split())) for name in names)
+    short = [name if len(name) <= 32 else f"{name[:18]}…{name[-13:]}" for name in one_line]
     counts = Counter(short)
     distinct = (each if counts[each] == 1 else f"{each} ({at})" for at, each in enumerate(short, 1))
     return [f" {each}" if each.startswith("_") else each for each in distinct]
