@@ -30,7 +30,7 @@ from tests.simulation.harness.limits import (
     FIXED,
     OF_BATCHES,
     OF_EVACUATIONS,
-    SHORT_STRETCHES,
+    SMALL_READINGS,
     WINDOW_SITES,
     draw_small_limits,
 )
@@ -47,8 +47,8 @@ from tests.simulation.harness.workloads import (
     draw_single_precision_workload,
     draw_symmetric_workload,
     draw_workload,
+    draw_workload_for_readings,
     draw_workload_for_small_limits,
-    draw_workload_for_stretches,
 )
 from tests.simulation.harness.world import World, require
 from tests.simulation.promises.ending import finish
@@ -60,7 +60,7 @@ WORKLOAD_COUNT = 256  # Few enough that each process soon has every reference.
 
 # A seed's number says what kind of runs it has. From each of these on:
 SYMMETRIC_FROM = 10**6  # their sites are in blocks;
-STRETCHES_FROM = 10**8  # they are read in many stretches;
+READINGS_FROM = 10**8  # they read many kinds of value, in many steps;
 DYNAMIC_FROM = 10**10  # they are trajectories, with measurements, feed-forward and noise;
 SINGLE_PRECISION_FROM = 10**12  # their bonds are wide enough for single precision;
 LADDERS_FROM = 10**15  # they have a tolerance or several caps;
@@ -83,7 +83,7 @@ WITH_BRAS = 10**20  # Added to a seed below FULL_NODES_FROM, it gives one whose 
 
 def node_count_of(seed):
     """Most seeds draw a small cluster. These have a large one."""
-    if seed >= STRETCHES_FROM:
+    if seed >= READINGS_FROM:
         return None
     return 1000 if seed % 25_000 == 1000 else 96 if seed % 500 == 96 else None
 
@@ -115,7 +115,7 @@ def play(world, as_first_release=False):
     seed, node_count = world.seed, node_count_of(world.seed)
     draw, limits = _workloads_and_limits(world)
     if world.has_bras:
-        draw = partial(draw_workload_with_bra, limits=str(list(map(limits.get, SHORT_STRETCHES | FIXED))))
+        draw = partial(draw_workload_with_bra, limits=str(list(map(limits.get, SMALL_READINGS | FIXED))))
     fills_nodes = seed >= FULL_NODES_FROM
     has_leavers = LEAVERS_FROM <= seed < FULL_NODES_FROM
     # The faults of a gentle seed give no reason to roll a run back.
@@ -188,7 +188,7 @@ def _play_with_heirs(world):
 
 def _play_with_backups(world):
     draw = world.pick(draw_workload, draw_workload, draw_ladder_workload, draw_list_workload)
-    limits = {"LEFTOVERS_STAY_S": DAY_S} | (SHORT_STRETCHES if draw is draw_ladder_workload else {})
+    limits = {"LEFTOVERS_STAY_S": DAY_S} | (SMALL_READINGS if draw is draw_ladder_workload else {})
     limits |= {name: world.pick(*values) for name, values in OF_BATCHES.items()}
     shape = _draw_shape(world, None, is_gentle=False)
     world.say("seed", f"{world.seed}: {shape} {limits}")
@@ -267,7 +267,7 @@ def _play_with_lenders(world):
     shape.machine_count, shape.coordinator_count, shape.memory_bytes = world.pick(3, 4, 6), 1, 2**32
     world.say("seed", f"{world.seed}: {shape}")
     draw = draw_single_precision_workload if world.chance(0.03) else draw_symmetric_workload
-    limits = SHORT_STRETCHES if draw is draw_single_precision_workload else {}
+    limits = SMALL_READINGS if draw is draw_single_precision_workload else {}
     few_owners = patch("bondchain.protocol.run.chain.Balancer", FewOwners)
     with substitutes(world, limits), few_owners, small_loans(world, shape.gate_s * world.pick(1, 3)):
         cluster = Cluster(world, shape)
@@ -307,22 +307,22 @@ def _workloads_and_limits(world):
         limits |= {name: random.choice(values) for name, values in OF_EVACUATIONS.items()}
     has_list = _has_wrong_verdicts(seed) and seed % 3 == 0
     if seed >= SMALL_LIMITS_FROM and not has_list:
-        in_stretches = world.separate_stream("stretches").random() < 0.5
-        limits |= draw_small_limits(world) | (SHORT_STRETCHES if in_stretches else {})
-        return partial(draw_workload_for_small_limits, in_stretches=in_stretches), limits
+        has_small_readings = world.separate_stream("stretches").random() < 0.5
+        limits |= draw_small_limits(world) | (SMALL_READINGS if has_small_readings else {})
+        return partial(draw_workload_for_small_limits, has_small_readings=has_small_readings), limits
     if seed >= LISTS_FROM:
         random = world.separate_stream("batches")
         limits |= {name: random.choice(values) for name, values in OF_BATCHES.items()}
         has_shots = seed % 2 if has_list else seed >= SHOTS_FROM
         return draw_shots_workload if has_shots else draw_list_workload, limits
     if seed >= LADDERS_FROM:
-        return draw_ladder_workload, limits | SHORT_STRETCHES
+        return draw_ladder_workload, limits | SMALL_READINGS
     if seed >= SINGLE_PRECISION_FROM:
-        return draw_single_precision_workload, limits | SHORT_STRETCHES
+        return draw_single_precision_workload, limits | SMALL_READINGS
     if seed >= DYNAMIC_FROM:
         return draw_dynamic_workload, limits
-    if seed >= STRETCHES_FROM:
-        return draw_workload_for_stretches, limits | SHORT_STRETCHES
+    if seed >= READINGS_FROM:
+        return draw_workload_for_readings, limits | SMALL_READINGS
     return draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload, limits
 
 

@@ -45,8 +45,9 @@ from bondchain.protocol.messages import (
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import DYNAMIC_SITES_AT_ONCE, OPENING_S, SITES_AT_ONCE, GateQueue
 from bondchain.protocol.node.link import Links
+from bondchain.protocol.node.points import Points
 from bondchain.protocol.node.readings import Readings
-from bondchain.protocol.node.saving import Points, Saver
+from bondchain.protocol.node.saving import Saver
 from bondchain.readout.reading import Reader
 
 # A larger message would cost little less for each byte, and its first site would wait for the others.
@@ -62,18 +63,19 @@ class NodeSites:
         self._parked: dict[int, TrackedSite] = {}  # By index.
         self._backlog: deque[TrackedSite] = deque()
         self._opening_s_at_tick = program.opening_s
-        self.gates = GateQueue(attempt, program)
         self.readings = Readings(attempt, links, program, reader)
+        self.gates = GateQueue(attempt, program, self.readings.layers, reader.resting_sites)
         self.saver = Saver(attempt, links, program)
-        self.points = Points(attempt)
-        # All through the attempt, sites stop to be read, and at both ends of the suspect layers (gates.py).
-        self._fixed_stops = sorted([*self.readings.layers, *attempt.plan.suspect_layers, NEVER])
+        self.points = Points(attempt, self.readings.layers)
+        # All through the attempt, sites stop at both ends of the suspect layers (gates.py).
+        self._fixed_stops = sorted([*attempt.plan.suspect_layers, NEVER])
         self.adopt_plan()
 
     # Where sites go.
 
     def _place_all(self, tracked_sites: list[TrackedSite]) -> None:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
+        self.readings.add_views(self.gates.take_views())
         self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: dict[str, list[TrackedSite]] = defaultdict(list)
         self._place_in_time(tracked_sites[:SITES_AT_ONCE], leaving)
@@ -153,15 +155,14 @@ class NodeSites:
                 if result.spent.gate_count:  # A task that found nothing to do must not pass for progress.
                     self.finished_tasks += 1
                 self._place_all(self.gates.finish(task, result))
-            case tasks.RunReadingStep(step=step):
+            case tasks.RunReadingSteps(steps=steps):
                 self.finished_tasks += 1
-                self.readings.finish(step, result)
-                if result.point:
-                    self.points.write(result.point)
+                for point in self.readings.finish(steps, result):
+                    self.points.add(point)
             case tasks.WriteShard():
                 self.saver.finish(task, result)
-            case tasks.WritePoint(point):
-                self.points.finish(point, result)
+            case tasks.WritePoints():
+                self.points.finish(task, result)
 
     def take_back(self, task: tasks.ComputeTask) -> None:
         """Take back what a task was working on, when it is stopped because this node leaves.
@@ -172,8 +173,8 @@ class NodeSites:
         match task:
             case tasks.RunGate():
                 self._place_all(self.gates.take_back(task))
-            case tasks.RunReadingStep(step=step):
-                self.readings.take_back(step)
+            case tasks.RunReadingSteps(steps=steps):
+                self.readings.take_back(steps)
 
     def adopt_plan(self) -> None:
         """Place all sites again. One whose gate is under way is placed when that is done."""
