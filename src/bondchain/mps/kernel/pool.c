@@ -60,13 +60,11 @@ static double spin_briefly(_Atomic Size *progress, Size least) {
 
 void await(_Atomic Size *progress, Size least) {
     if (*progress >= least) return;
-    self.is_awaiting = true;
     self.spun_s += spin_briefly(progress, least);
-    if (*progress >= least) return (void)(self.is_awaiting = false);
+    if (*progress >= least) return;
     double began_s = useful_s();
     while (*progress < least && !is_stopped()) sched_yield(), spin_briefly(progress, least);
     self.spun_s += useful_s() - began_s;
-    self.is_awaiting = false;
     if (*progress < least) overrun(); /* The earlier task may have been left half done. */
 }
 
@@ -222,9 +220,7 @@ void share_among(Size most_hands, Work work, Size count, Task *task, void *input
     Work alone = {work.next, work.end};
     if (!work.may_share || count < 2) {
         for (Size index = 0; index < count; index++) {
-            Task *outer_task = note_task(task);
             task(alone, input, index);
-            note_task(outer_task);
             if (pool.newcomer_count && !self.is_in_task) give_way();
         }
         return;

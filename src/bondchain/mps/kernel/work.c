@@ -23,9 +23,6 @@ typedef struct Thread {
     struct Thread *next_helper;
     clockid_t cpu_clock;
 
-    Task *_Atomic sampled_task;
-    _Atomic bool is_awaiting;
-    bool is_listed;
     bool is_in_task, has_large_scratch;
     Size task_doubles, urgency;
     jmp_buf *escape; /* Where `overrun` returns to. */
@@ -80,61 +77,12 @@ static bool make_room(Thread *thread, Size doubles) {
     return thread->scratch;
 }
 
-/* A prototype: with BONDCHAIN_SAMPLES, each instant is divided among the tasks that compute in it. */
-#include <stdio.h>
-static Thread *_Atomic listed[256];
-static _Atomic int listed_count;
-
-static void *sample(void *path) {
-    struct {
-        Task *task;
-        double wall_s, core_s, starved_s;
-    } rows[64] = {0};
-    double before_s = monotonic_s(), by_cores[7] = {0};
-    for (int round = 0;; round++) {
-        nanosleep(&(struct timespec){0, 700000}, NULL);
-        double now_s = monotonic_s(), step_s = now_s - before_s;
-        before_s = now_s;
-        Task *tasks[256];
-        int count = 0, level = 0;
-        for (int i = 0; i < listed_count; i++) {
-            Thread *t = listed[i];
-            if (t && t->has_core.value && (tasks[count] = t->sampled_task)) count += !t->is_awaiting;
-        }
-        while (count >> level && level < 6) level++;
-        by_cores[level] += step_s;
-        for (int i = 0, k; i < count; i++) {
-            for (k = 0; rows[k].task && rows[k].task != tasks[i];) k++;
-            rows[k].task = tasks[i], rows[k].wall_s += step_s / count, rows[k].core_s += step_s;
-        }
-        if (round % 200) continue;
-        FILE *file = fopen(path, "w");
-        for (int i = 0; i < 7; i++) fprintf(file, "%.1f ", by_cores[i]);
-        for (int k = 0; rows[k].task; k++)
-            fprintf(file, "\n%td %f %f", (char *)rows[k].task - (char *)monotonic_s, rows[k].wall_s, rows[k].core_s);
-        fclose(file);
-    }
-    return NULL;
-}
-
-static Task *note_task(Task *task) {
-    if (!self.is_listed && self.has_core.value && getenv("BONDCHAIN_SAMPLES")) {
-        int place = listed_count++;
-        pthread_t id;
-        listed[place] = &self, self.is_listed = true;
-        if (!place) pthread_create(&id, NULL, sample, getenv("BONDCHAIN_SAMPLES"));
-    }
-    return atomic_exchange(&self.sampled_task, task);
-}
-
 /* A task owns nothing but scratch memory, so it can be left at any point. */
 bool fits(Work work, Task *task, void *input, Size index) {
     jmp_buf here, *outer = self.escape;
     self.escape = &here;
     if (_setjmp(here)) return self.escape = outer, false;
-    Task *outer_task = note_task(task);
     task(work, input, index);
-    note_task(outer_task);
     return self.escape = outer, true;
 }
 
