@@ -65,7 +65,9 @@ def _case(seed):
     )
     cap, cutoff = rng.randint(1, 2 * len(left.schmidt)), rng.choice([0, 1e-24, 1e-14, 1e-14, 1e-10, 1e-3])
     precision, rule = rng.choice(PRECISIONS), rng.choice(RULES)
-    return (left, right, gate[2]), Truncation(cap, cutoff, precision, rule=rule), rng.randint(1, 9)
+    machine_count, threshold = rng.randint(1, 9), rng.choice([0, 0, 1e-7, 1e-4])
+    truncation = Truncation(cap, cutoff, precision, rule=rule, threshold=threshold)
+    return (left, right, gate[2]), truncation, machine_count
 
 
 def lent_gates(seed: int) -> str:

@@ -1,6 +1,6 @@
 """A gate needs no whole site: however it is dealt, its parts' reports add up to the bits of the whole gate.
 
-Each part is sent only its own blocks. The owner plans, cuts and finishes from sites whose entries are all NaN.
+Each part is sent only its own blocks. The owner plans, cuts and finishes from sites whose entries are NaN.
 """
 
 from collections import Counter

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.loans import BadParcel, plan_gate, run_step
 from bondchain.mps.loans.parcels import pack, unpack
-from bondchain.mps.loans.steps import StepReport
+from bondchain.mps.loans.steps import StepOrder, StepReport, Tally
 from bondchain.mps.native import watching
 from bondchain.mps.watch import Stopped, Watch
 from bondchain.system.claims import granting
@@ -25,9 +25,9 @@ LARGE = (9, 80, 290, 470, 520, 380, 170, 30)
 class Paused:
     """A gate whose first rounds are over. `answer` is for the first step of the next, not yet accepted."""
 
-    def __init__(self, round_count, gate=None, precision="double"):
+    def __init__(self, round_count, gate=None, precision="double", **settings):
         gate = gate or charged_gate((9, 40, 61, 50, 20))
-        arguments = *as_program(gate), Truncation(len(gate[1].schmidt), precision=precision)
+        arguments = *as_program(gate), Truncation(len(gate[1].schmidt), precision=precision, **settings)
         self.expected, self.round, self.held = bits(advance(*arguments)), plan_gate(*arguments, 1, 3), {}
         for _ in range(round_count):
             for step in self.round.steps:
@@ -112,6 +112,21 @@ def test_weights_that_cannot_be_are_refused():
     gate = Paused(0)
     wrongs = (0, -1), (0, 0), (0, 0.5), (0, 1e9), (1, 2), (2, 0), (2, np.inf), (3, 1e9), (4, 0), (9, np.nan)
     gate.assert_refused_and_mended(*(gate.miscomputed(0, lambda x, w=wrong: x.put(*w)) for wrong in wrongs))
+
+
+def test_a_wrong_image_of_the_probe_is_refused():
+    gate = Paused(0)
+    changes = [lambda x, at=at, by=by: np.add.at(x, at, by) for at in (1, 777, -2) for by in (1, np.nan)]
+    gate.assert_refused_and_mended(*(gate.miscomputed(1, change) for change in changes))
+
+
+@pytest.mark.parametrize("tally", [Tally.KEPT_WEIGHTS, Tally.LOST_WEIGHTS])
+def test_so_is_a_wrong_tally(tally):
+    left, right, matrix = charged_gate((9, 40, 61, 50, 20))
+    gate = Paused(1, (left, right, matrix if tally == Tally.KEPT_WEIGHTS else np.eye(4)), rule="compensated")
+    assert unpack(gate.round.request(gate.part, False), StepOrder)[0].tally == tally
+    changes = [lambda x, at=at, by=by: np.add.at(x, at, by) for at in (0, -1) for by in (0.01, -0.01, np.nan)]
+    gate.assert_refused_and_mended(*(gate.miscomputed(2, change) for change in changes))
 
 
 @pytest.mark.parametrize("is_written_by_owner", [False, True])
