@@ -56,7 +56,7 @@ class Replayed(NamedTuple):
     kept: list[int]
 
 
-class Written(NamedTuple):
+class WrittenTry(NamedTuple):
     """What the parts of a try have made, all together."""
 
     tensors: Sequence[BlockTensor]
@@ -90,7 +90,7 @@ class OwnGate:
         return OldPair((list(left.tensor.blocks()), list(right.tensor.blocks())), self.matrix, weights)
 
     def replay(
-        self, failed_count: int = 0, weights: Array | None = None, written: Written | None = None
+        self, failed_count: int = 0, weights: Array | None = None, written: WrittenTry | None = None
     ) -> Replayed:
         """Run the gate as far as this is enough for. See kernel/script.c."""
         left, right = (site.tensor.pattern for site in self.sites)
@@ -111,7 +111,7 @@ class OwnGate:
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
         return GateTry(is_single, paused.route, compensates, max_bond, patterns, sent_bytes)
 
-    def finish(self, failed_count: int, weights: Array, written: Written) -> SitePair | None:
+    def finish(self, failed_count: int, weights: Array, written: WrittenTry) -> SitePair | None:
         """None if the new sites fail the kernel's last check."""
         replayed = self.replay(failed_count, weights, written)
         if replayed.failure == PAUSED:

@@ -41,7 +41,7 @@ class GateTry(NamedTuple):
         return 8 * IMAGE_DOUBLES * self.patterns[1].shape[0]
 
 
-class Choice(NamedTuple):
+class GateChoice(NamedTuple):
     """What the gate has decided from its components' weights."""
 
     kept: Sequence[int] = ()  # For each component.
@@ -49,7 +49,7 @@ class Choice(NamedTuple):
     tally: Tally = Tally.NONE
 
 
-UNDECIDED = Choice()
+UNDECIDED = GateChoice()
 
 
 @dataclass(eq=False)
@@ -252,7 +252,7 @@ class GatePart:
         starts = range(self.slice_index * width, kept, self.slice_count * width)
         return [range(start, min(start + width, kept)) for start in starts]
 
-    def step_cost(self, stage: LoanStage, is_held: bool, choice: Choice) -> StepCost:
+    def step_cost(self, stage: LoanStage, is_held: bool, choice: GateChoice) -> StepCost:
         """The bytes are upper bounds."""
         cost_s, sent_bytes, answer_bytes = self.rough_cost(stage, is_held, choice)
         if is_held and stage <= LoanStage.WEIGHING:
@@ -271,7 +271,7 @@ class GatePart:
         list_bytes = 10 * len(self.components) + 5 * len(self.probed) + flag_bytes
         return StepCost(cost_s, sent_bytes + list_bytes + HEADER_BYTES, answer_bytes + HEADER_BYTES)
 
-    def rough_cost(self, stage: LoanStage, is_held: bool, choice: Choice = UNDECIDED) -> StepCost:
+    def rough_cost(self, stage: LoanStage, is_held: bool, choice: GateChoice = UNDECIDED) -> StepCost:
         """As if all slices had equal shares of the rows, and with no headers."""
         terms, written, entry_bytes = 0.0, 0.0, 8 if self.attempt.is_single else 16
         for own in self.components:

@@ -42,9 +42,9 @@ from bondchain.mps.loans.checks import (
     lost_tallies_error,
     probe,
 )
-from bondchain.mps.loans.owner import CutGate, OwnGate, Replayed, Written
+from bondchain.mps.loans.owner import CutGate, OwnGate, Replayed, WrittenTry
 from bondchain.mps.loans.parcels import BadParcel, Parcel, pack, unpack
-from bondchain.mps.loans.parts import UNDECIDED, Choice, GatePart, PairComponent
+from bondchain.mps.loans.parts import UNDECIDED, GateChoice, GatePart, PairComponent
 from bondchain.mps.loans.steps import (
     PAUSED,
     Held,
@@ -304,7 +304,7 @@ class _WeighingRound(Round):
 
 class _WritingRound(Round):
     def __init__(self, weighed: _WeighingRound, weights: Array, replayed: Replayed) -> None:
-        self._choice = Choice(replayed.kept, replayed.kept_weight, Tally(replayed.tally))
+        self._choice = GateChoice(replayed.kept, replayed.kept_weight, Tally(replayed.tally))
         self._kept = replayed.kept
         super().__init__(weighed._cut, LoanStage.WRITING, weighed.number + 1, {})
         self._weights, self._weighings, self._digests = weights, weighed._weighings, weighed._digests
@@ -371,7 +371,7 @@ class _WritingRound(Round):
         for of_part in self._tallies.values():
             for own, share in of_part.items():
                 tallies[own] += share
-        written = Written(self._sites.tensors, np.concatenate(list(tallies.values())), self._images)
+        written = WrittenTry(self._sites.tensors, np.concatenate(list(tallies.values())), self._images)
         return gate.finish(cut.failed_count, self._weights, written)
 
 
