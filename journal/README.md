@@ -52,6 +52,7 @@ Release 0.3 added these:
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
 | [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
+| [no-whole-sites.md](gate/no-whole-sites.md) | The residual, compensation and the reweighting as sums of what components report |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 
 | From circuit to program: `compiler/` | |
@@ -117,6 +118,7 @@ Release 0.3 added these:
 | [tls.md](network/tls.md) | One transport, TLS 1.3, with a certificate for each machine |
 | [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [lending.md](network/lending.md) | A borrower recalls what is not delivered, and deals its parts a few at a time |
+| [groups.md](network/groups.md) | Headers travel and blocks stay: the design that is to replace lending |
 | [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
 | Spreading the work: `balancing/` | |
