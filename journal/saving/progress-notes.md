@@ -1,5 +1,7 @@
 # Each machine notes the store's last commit
 
+This is the design of release 0.3. [The trash has replaced it](trash.md#the-guards-are-gone).
+
 ## The problem
 A crash can leave a result written and unsaved. A plain copy of the store from the middle of that attempt sees the very same files, though the newer store has confirmed them.
 If the job is deleted, the first must go and the second must stay. We had [erased both](../bugs/backups/a-plain-copy-deleted-a-newer-result.md), and then [kept both](../bugs/backups/a-power-cut-kept-a-deleted-sweep.md).

@@ -18,10 +18,23 @@ Tombstones, notes and the cluster's file each narrowed that case, and no rule co
 | Does a drain copy it? | No. The file `DRAINED` says so, and entries can be copied by hand | It would make a drain wait for files that the serving store has deleted |
 | Does `store prune` use it? | No. It is the operator's word that no other store will serve, and is given to gain room | |
 
+## The guards are gone
+
+At first the trash stood behind the guards of release 0.3: tombstones that said how far each run had got, [a note of the last commit on each machine](progress-notes.md), and a wait for the disks that could show more.
+They kept a deleted job as strays on any doubt, and doubts arise in clusters that were never put back. Seeds 1000000000002203 and 6000000000000000024 failed so at d9bfca13: a leader was lost with the last reading written, and the job was cancelled and deleted.
+That was also most of the failing seeds of [release 0.3](../testing/last-checks-of-0.3.md#the-seeds).
+
+| Option | Verdict |
+|---|---|
+| Drop only the rule that spares an unsaved result | 20 lines fewer, and it is the rule that those two seeds met. But a missing note, or any swap of stores, would still keep a deleted job until a prune |
+| **Drop all of them** | Chosen. Each deletion leaves a tombstone, and each disk moves the job to its trash as soon as it hears. No machine writes two sectors after each commit any more |
+
+The price: where there was a sign of a newer store, its work on a deleted job stayed until a prune. It now stays for 30 days, or until room is short, as P73a says of any deletion.
+A tombstone still says which runs were done if the job has no tag, because nothing else can compare a store with a backup from before release 0.2.
+
 ## What it does not do
 
 - **There is no `undelete`.** The store forgets a deleted job, since deleting must also free the store and the key. So undoing needs a store that has the job. A command would need the job's entries in a file beside its runs, which is a new stored format.
-- Tombstones and notes are still there. They keep a newer store's work out of the trash, and so beyond the 30 days, where there is a sign of it.
 - Pretended machines that share a disk each erase only their own trash. A writer that has emptied its own relies on the others, which look once a second.
 - A new leader is told of each job in each trash, at 10,000 a second. Until then the machine's list is not complete.
 

@@ -1287,3 +1287,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | Meant as strict: each saved point is still compared with the reference's. Not yet read by a second model |
 | `test_a_node_that_cannot_load_does_not_hold_up_the_last_checkpoint` | It runs at ten depths, not one. Each run must finish. It must restart once wherever the node joins before the last checkpoint is named, and at least one must | With fewer tasks in a reading, the node joined too late at depth 10 to be in the way. The test had never checked that | Meant as strict. Not yet read by a second model |
 | `test_packets.py` | It also lies about the packets of a local series | They are new | Stricter. It found that the loop trusted a guest's count of readings. Not yet read by a second model |
+| The tests of a deletion under a backup in `test_adoption.py`, `test_deleted_jobs.py`, `test_work_to_adopt.py` and `test_a_full_disk_that_is_ahead_can_still_be_freed` | They demanded that the newer store's files never move. They now demand that each copy is back on its disk within 20 s of that store's return, with nothing computed again. The observer is told of the deletion. The cases that differed only in the machines' notes are one | [The guards are gone](../saving/trash.md#the-guards-are-gone) | The same loss is caught. Weaker in that the files may wait in the trash, as P73a allows. Not yet read by a second model |
+| `test_with_only_one_witness_it_waits_for_a_day`, `test_under_a_copy_neither_a_day_nor_a_word_...`, two tests of mount points in `test_draining.py`, and `test_folder_note.py` | The first now demands that the disk is freed at once, and the second that the circuit comes back. Those of mount points no longer tamper with notes. The last is gone with its module | The same | As above |
+| The end of every seed, and the audit's `OF_NO_RUN` | No deleted job may stay until a prune, even if another store has got further with it. No file `progress-*` is allowed | The same | Stricter |

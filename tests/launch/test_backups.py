@@ -18,7 +18,6 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import backups
 from bondchain.protocol import migration
-from bondchain.protocol.cluster.tombstones import KnownWork
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.leader.commit_count import next_count
 from bondchain.protocol.ledger import Ledger, gone_key, note_key, run_key, saved_key
@@ -346,7 +345,7 @@ def test_but_a_result_that_its_tombstone_does_not_cover_is(tmp_path, counts_comm
     backups.back_up(old, nightly := tmp_path / "nightly")
     restore(old, tmp_path / "older")
     job = next(name for name, run in migrated(old).runs.items() if run.phase == "done")
-    unfinished = msgpack.encode({job: KnownWork(False, -1, -1, (), 0, 0, "")})
+    unfinished = msgpack.encode({job: (False, -1, -1, (), 0, 0, "")})  # As release 0.3 wrote it.
     commit(old, {run_key(job): None, saved_key(job): None, gone_key(job): unfinished})
     backups.back_up(old, tmp_path / "moving")
     restore(old, tmp_path / "moving")

@@ -6,8 +6,8 @@
 
 **Cause.** A result on two disks is just what a newer store leaves behind, [also where the machines' notes were put back with the store](../../saving/what-a-store-cannot-see.md). So it is spared.
 
-**Fix.** None: **it is open.** To erase it would bring back [a loss](deleting-under-a-backup-erased-a-result.md), where this costs only room.
+**Fix.** Release 0.3 left it open, as to erase the result would have brought back [a loss](deleting-under-a-backup-erased-a-result.md). Now [every deletion goes to the trash at once](../../saving/trash.md#the-guards-are-gone), and nothing is spared.
 
-**Test.** `test_so_does_one_that_had_reached_two_machines` in `tests/simulation/files/test_deleted_jobs.py`, an expected failure.
+**Test.** `test_an_unsaved_result_that_had_reached_two_machines_goes_with_its_job` in `tests/simulation/files/test_deleted_jobs.py`, which fails on release 0.3.
 
-**Cost.** None.
+**Cost.** A newer store's work on a job that its owner deletes under a backup lasts as long as the trash does, and no longer until a prune.

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from bondchain.protocol import migration
-from bondchain.protocol.cluster.tombstones import COVERS_ALL, knows_result_of
+from bondchain.protocol.cluster.tombstones import PLAIN_TOMBSTONE, knows_result_of
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import job_number, job_of
 from bondchain.protocol.restoration import last_restoration
@@ -61,7 +61,7 @@ def knows_more(earlier: Backup, backup: Backup, may_have_readings: Callable[[str
 def _has_deleted_without_its_result(before: Ledger, now: Ledger) -> bool:
     """Of any run that the earlier backup has finished."""
     finished = (name for name, run in before.runs.items() if run.phase == "done")
-    return not all(knows_result_of(now.gone.get(job_of(name), COVERS_ALL), name) for name in finished)
+    return not all(knows_result_of(now.gone.get(job_of(name), PLAIN_TOMBSTONE), name) for name in finished)
 
 
 def _has_gone_back(before: Ledger, now: Ledger) -> bool:

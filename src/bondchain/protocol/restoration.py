@@ -48,11 +48,6 @@ class SignsOfNewerStore:
     def is_from_a_backup(self, job: str) -> bool:
         return is_from_a_backup(self._restoration, job)
 
-    def own_numbers(self, name: str) -> tuple[int, int]:
-        """The run's last attempt and checkpoint serial that are no such sign."""
-        run = self._runs.get(name)
-        return (0, 0) if run is None or self.is_from_a_backup(name) else (run.attempt, run.checkpoint_serial)
-
     def point_to(self, leftover: str) -> bool:
         """Is there a sign that a newer store has named this folder or file?"""
         run = self._runs.get(run_of(leftover))

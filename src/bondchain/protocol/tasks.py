@@ -18,7 +18,6 @@ from bondchain.mps.watch import Watch
 from bondchain.protocol.failures import NOWHERE, ProgramPlace
 from bondchain.protocol.files import Listing, Transfer, size_of
 from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
-from bondchain.protocol.messages import ProgressNote
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import BraSite, Step
@@ -309,7 +308,6 @@ class ScanFiles(Task):
 
     known: frozenset[str]
     keeper_epoch: tuple[int, int]  # Of the file keeper that asks.
-    store_id: str = ""  # As in `FileOrders`.
 
 
 class Scanned(NamedTuple):
@@ -320,7 +318,6 @@ class Scanned(NamedTuple):
     drain_id: str = ""  # From the file DRAINED. Empty if there is none.
     is_nearly_full: bool = False
     free_bytes: int | None = None
-    noted_progress: ProgressNote | None = None  # As in `Inventory`.
     trashed_jobs: frozenset[str] = frozenset()
 
 

@@ -12,7 +12,6 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     disk.py         a machine's folder, where a file appears whole or not at all
     trash.py        where the files of deleted jobs wait in that folder
     formatting.py   the mark that tells a disk from a bare mount point
-    folder_note.py  a machine's own note of the store's last commit
     etcd_headroom.py the room that its files leave to etcd
     hang_timer.py   noticing that a write or a read hangs
     hang_alarm.py   telling of a read that has stopped a node altogether

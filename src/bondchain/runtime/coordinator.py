@@ -403,7 +403,7 @@ class CoordinatorProcess:
         """A message that cannot be encoded is lost, as any may be."""
         if isinstance(message, Orders):
             term_name, count = self._cache.ledger.progress
-            progress = ProgressNote(term_name, count, 0, 0) if count else None
+            progress = ProgressNote(term_name, count) if count else None
             message = replace(message, term_proof=self._proof(message.sequence_number[0]), progress=progress)
         try:
             return self._peers.post(address, message)
@@ -531,10 +531,7 @@ class CoordinatorProcess:
             founded_by = str(self._founded.path) if self._founded.is_set() else ""
             fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
             skipped = last_job_to_skip(ledger, self._founded.last_job())
-            listed = tuple(each.name for each in self.config.machines if not each.guest)
-            self._feed(
-                Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped, listed)
-            )
+            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped))
 
     def _note_last_job(self, last_run: int) -> None:
         self._founded.note(last_job_to_note(self._cache.ledger, last_run))

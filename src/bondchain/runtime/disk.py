@@ -36,7 +36,6 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
-from bondchain.runtime.folder_note import FolderNote
 from bondchain.runtime.hang_timer import HangTimer, ReadHangs, ReadTimer, TimedFile, TimedReads
 from bondchain.runtime.trash import NO_ROOM, Trash, ample_bytes
 from bondchain.runtime.watched_file import watched
@@ -267,10 +266,8 @@ class FileSystem:
 class Disk:
     """Calls block, raise OSError, and return only when their effect is durable."""
 
-    def __init__(
-        self, system: FileSystem, fetch: Fetch | None = None, note: FolderNote | None = None
-    ) -> None:
-        self._system, self._fetch, self.note = system, fetch, note or FolderNote("")
+    def __init__(self, system: FileSystem, fetch: Fetch | None = None) -> None:
+        self._system, self._fetch = system, fetch
         self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
 
     @property

@@ -53,7 +53,6 @@ from bondchain.protocol.tasks import (
 from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
-from bondchain.runtime.folder_note import DurableFolderNote
 from bondchain.runtime.formatting import FormatReminder
 from bondchain.runtime.hang_alarm import HangAlarm
 from bondchain.runtime.members import WorkerDied, pool
@@ -116,9 +115,7 @@ class NodeProcess:
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
         self._fetch_streams = copying.FetchStreams(trust)
         self._fetches = copying.WatchedFetches(self._fetch_streams.fetch)
-        self._disk = Disk(
-            self._file_system, self._fetches.fetch, DurableFolderNote(config, machine.name, machine.data_dir)
-        )
+        self._disk = Disk(self._file_system, self._fetches.fetch)
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._format_reminder = FormatReminder(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
@@ -245,7 +242,6 @@ class NodeProcess:
             with suppress(Empty):
                 self._feed(self._orders.get(timeout=wait_s))
                 self._trust.revoked = frozenset(self._node.orders.revoked)
-                self._disk.note.follow(self._node.orders.file_orders)
 
     def _add_spare_worker(self) -> None:
         """If there is no room for a thread, its task waits for another worker."""

@@ -123,7 +123,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            progress = disk.note.progress(task.store_id, keeper_epoch) if task.store_id else None
             return tasks.Scanned(
                 new,
                 gone,
@@ -131,7 +130,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
                 disk.drain_id(),
                 disk.is_nearly_full(),
                 disk.free_bytes(),
-                progress,
                 trashed_jobs,
             )
         case tasks.RecordDrain(drain_id, known):

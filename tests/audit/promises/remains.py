@@ -11,7 +11,7 @@ from tests.audit.record import Line
 from tests.audit.trial import Trial
 from tests.audit.witness import NO_COPY, holders, job_of
 
-OF_NO_RUN = "lock", "revocations", "progress-*", "identity/*/*.mark"
+OF_NO_RUN = "lock", "revocations", "identity/*/*.mark"
 IN_THE_TRASH = re.compile(r"trash/\d+-\d+-\d+-(r.+)")
 
 

@@ -98,6 +98,21 @@ class Swaps:
         switch_on(cluster, [name for name in cluster.machines if name not in away])
         return self._stores.shelf[-1]
 
+    def delete(self):
+        job = self.id
+        if self.ledger.job(job).phase != "done":
+            command(self.cluster, Cancel(job))
+        self._stores.see_delete(job)
+        assert command(self.cluster, Delete(job)) == job
+
+    def assert_is_whole_again(self, store):
+        """Once it is put back, each copy that it names returns to its disk, and it computes nothing."""
+        self.put_back(store)
+        copies, attempts = list(saved_copies(self.ledger)), self.attempts()
+        self.cluster.world.run_for(20)
+        assert copies and all(self.cluster.machines[each].volume.holds(name) for each, name in copies)
+        assert self.attempts() == attempts and not self.missing()
+
     def fill_disks_for(self, lasts_s):
         for is_full in True, False:
             for machine in self.cluster.machines.values():
@@ -303,7 +318,7 @@ def test_a_checkpoint_is_passed_over_until_it_is_whole_and_no_reading_before_it_
 
 @pytest.mark.parametrize("job", ["a plain run", "a ladder", "a list"])
 @pytest.mark.parametrize("when", ["at once", "after adopting", "while its machines are off"])
-def test_deleting_a_job_under_a_backup_leaves_the_newer_stores_result(job, when):
+def test_deleting_a_job_under_a_backup_loses_nothing_of_the_newer_stores_result(job, when):
     with swaps(job, keep_state=True) as told:
         cluster, away = told.cluster, ["m1", "m2"] if "off" in when else []
         told.save_more(1)
@@ -314,14 +329,12 @@ def test_deleting_a_job_under_a_backup_leaves_the_newer_stores_result(job, when)
         volume = cluster.machines["m0"].volume
         hidden = {name: volume.take_away(name) for name in list(volume.entries) if away and "r1" in name}
         cluster.world.run_for(0 if when == "at once" else 30)
-        command(cluster, Cancel("r1"))
-        assert command(cluster, Delete("r1")) == "r1"
+        told.delete()
         for name, data in hidden.items():
             volume.copy_in(name, data)
         switch_on(cluster, away)
         cluster.world.run_for(30)
-        told.put_back(newer)
-        assert not told.missing()
+        told.assert_is_whole_again(newer)
 
 
 @pytest.mark.parametrize("job", ["a series", "a ladder", "a list"])
@@ -338,17 +351,14 @@ def test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_it
         for name, each in cluster.machines.items():
             each.volume.restore({} if name in holders else old_disk)
         switch_on(cluster, ["m0", *holders * (fault != "off")])
-        command(cluster, Cancel("r1"))
-        assert command(cluster, Delete("r1")) == "r1"
+        told.delete()
         cluster.world.run_for(20)
-        assert cluster.files("r1/input")
         switch_off(cluster, ["m0", *holders * (fault != "off")])
         for name, disk in disks.items():
             cluster.machines[name].volume.restore(disk)
         switch_on(cluster, list(disks))
         cluster.world.run_for(20)
-        told.put_back(newer)
-        assert not told.missing()
+        told.assert_is_whole_again(newer)
 
 
 def test_and_one_from_the_attempt_that_went_on_to_read_the_result():
@@ -362,11 +372,9 @@ def test_and_one_from_the_attempt_that_went_on_to_read_the_result():
         told.finish()
         with without_adoption():
             newer = told.put_back(backup, is_restored=False)
-            command(cluster, Cancel("r1"))
-            assert command(cluster, Delete("r1")) == "r1"
+            told.delete()
         cluster.world.run_for(20)
-        told.put_back(newer)
-        assert not told.missing()
+        told.assert_is_whole_again(newer)
 
 
 def test_a_job_that_is_deleted_while_two_machines_are_off_goes_once_one_is_back():
@@ -394,10 +402,9 @@ def test_and_the_result_of_its_extension(monkeypatch):
         told.cluster.until(lambda: "r1_4" in told.ledger.runs)
         told.finish()
         newer = told.put_back(backup, is_restored=False)
-        assert command(told.cluster, Delete("r1")) == "r1"
+        told.delete()
         told.cluster.world.run_for(30)
-        told.put_back(newer)
-        assert not told.missing()
+        told.assert_is_whole_again(newer)
 
 
 def test_a_store_that_was_never_put_back_erases_a_deleted_job_whatever_a_crash_has_left():

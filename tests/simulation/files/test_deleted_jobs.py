@@ -1,15 +1,10 @@
-"""A deleted job's files go unasked, unless the machines' notes show that the store has been put back."""
+"""A deleted job's files go to the trash unasked, whatever is among them. A newer store takes them back."""
 
 from contextlib import contextmanager
-from copy import deepcopy
-from functools import partial
 
 import pytest
 
-from bondchain.protocol.effects import Elected
-from bondchain.protocol.leader import tidying
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete
-from bondchain.runtime.folder_note import FolderNote
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_adoption import JOBS, Swaps, swaps
@@ -61,8 +56,7 @@ def test_a_result_that_a_power_cut_has_left_unsaved_goes_with_its_job(job, is_la
         assert not holders(cluster)
 
 
-@pytest.mark.xfail(reason="on two disks, it may be another store's", raises=AssertionError, strict=True)
-def test_so_does_one_that_had_reached_two_machines():
+def test_an_unsaved_result_that_had_reached_two_machines_goes_with_its_job():
     with without_checkpoints("a plain run") as (_, cluster):
         cluster.until(lambda: holders(cluster, "r1/points/"))
         hidden = [(name, each.volume.take_away(name)) for each, name in cluster.files("r1/points/")]
@@ -78,41 +72,20 @@ def test_so_does_one_that_had_reached_two_machines():
         assert not holders(cluster)
 
 
-@pytest.mark.parametrize("job", ["a plain run", "a list"])
-@pytest.mark.parametrize("are_notes_lost", [False, True])
-def test_but_not_one_that_a_newer_store_has_saved_however_often_the_leader_changes(job, are_notes_lost):
+@pytest.mark.parametrize("job", ["a plain run", "a series", "a list"])
+def test_a_result_that_a_newer_store_has_saved_comes_back_however_often_the_leader_changes(job):
     with without_checkpoints(job) as (told, cluster):
         backup = told.back_up()
         told.finish()
         with without_adoption():
             newer = told.put_back(backup, is_restored=False, away=cluster.machines)
-            for machine in cluster.machines.values() if are_notes_lost else ():
-                machine.note = FolderNote(machine.name)
             switch_on(cluster, list(cluster.machines))
-            delete(cluster)
+            told.delete()
         for _ in range(2):
             cluster.world.run_for(20)
             cluster.crash(cluster.leader(), 1.0)
         cluster.world.run_for(20)
-        told.put_back(newer)
-        assert not told.missing()
-
-
-@pytest.mark.parametrize("job", ["a plain run", "a series", "a list"])
-def test_nor_if_all_notes_are_put_back_with_the_store(job):
-    with without_checkpoints(job) as (told, cluster):
-        cluster.world.run_for(0.5)
-        notes, backup = {name: deepcopy(each.note) for name, each in cluster.machines.items()}, told.back_up()
-        told.finish()
-        with without_adoption():
-            newer = told.put_back(backup, is_restored=False, away=cluster.machines)
-            for name, machine in cluster.machines.items():
-                machine.note = notes[name]
-            switch_on(cluster, list(cluster.machines))
-            delete(cluster)
-        cluster.world.run_for(20)
-        told.put_back(newer)
-        assert not told.missing()
+        told.assert_is_whole_again(newer)
 
 
 @pytest.mark.parametrize("change", ["have left", "have new disks"])
@@ -133,46 +106,47 @@ def test_a_deletion_does_not_wait_for_machines_that(change):
         cluster.until(lambda: not holders(cluster) & {"m0", "m1"})
 
 
-def test_with_only_one_witness_it_waits_for_a_day(monkeypatch):
-    monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 60.0)
+def test_a_deletion_frees_the_one_disk_that_is_in_reach():
     with swaps("a ladder") as told:
         cluster = told.cluster
         told.finish()
         switch_off(cluster, list(cluster.machines))
         switch_on(cluster, ["m0"])
         delete(cluster)
-        cluster.world.run_for(40)
-        assert "m0" in holders(cluster)
-        cluster.world.run_for(40)
+        cluster.world.run_for(10)
         assert "m0" not in holders(cluster)
 
 
 @pytest.mark.parametrize("word", [None, "serving", "draining", "gone"])
 @pytest.mark.parametrize("fault", ["off", "not mounted"])
-def test_under_a_copy_neither_a_day_nor_a_word_about_absent_disks_ends_the_wait(word, fault, monkeypatch):
-    monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 20.0)
+def test_the_circuit_that_a_copy_has_deleted_comes_back_whatever_was_said_of_absent_disks(word, fault):
     with swaps("a series") as told:
         cluster, absent = told.cluster, ["m1", "m2"]
         told.save_more(1)
         told.suspend()
         backup, old_disk = told.back_up(), cluster.machines["m0"].volume.image()
         told.finish()
-        told.put_back(backup, is_restored=False, away=cluster.machines)
+        newer = told.put_back(backup, is_restored=False, away=cluster.machines)
+        disks = {name: cluster.machines[name].volume.image() for name in absent}
         for name, each in cluster.machines.items():
             each.volume.restore({} if name in absent else old_disk)
+        circuit = [name for each, name in cluster.files("r1/input")]
         switch_on(cluster, ["m0"])
-        delete(cluster)
+        told.delete()
         for name in absent if word else ():
             assert command(cluster, Declare(name, word)) == ""
         switch_on(cluster, absent * (fault != "off"))
         cluster.world.run_for(60)
-        assert "m0" in holders(cluster, "r1/input")
+        switch_off(cluster, absent * (fault != "off"))
+        for name, disk in disks.items():
+            cluster.machines[name].volume.restore(disk)
+        told.put_back(newer, away=absent)
+        cluster.world.run_for(20)
+        assert circuit and all(map(cluster.machines["m0"].volume.holds, circuit))
 
 
 @pytest.mark.parametrize("state", ["gone", "draining"])
-def test_machines_that_have_left_without_a_mark_hold_up_no_deletion(state, monkeypatch):
-    elected = partial(Elected, machines_in_file=("m0", "m1", "m2", "old1", "old2"))
-    monkeypatch.setattr("tests.simulation.harness.processes.Elected", elected)
+def test_machines_that_have_left_without_a_mark_hold_up_no_deletion(state):
     with without_checkpoints("a plain run") as (_, cluster):
         command(cluster, Cancel("r1"))
         cluster.world.run_for(10)

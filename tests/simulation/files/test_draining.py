@@ -2,7 +2,6 @@
 
 import io
 from contextlib import nullcontext
-from copy import deepcopy
 from types import SimpleNamespace
 
 import msgspec
@@ -16,7 +15,6 @@ from bondchain.protocol.leader.safekeeping import Safekeeping
 from bondchain.protocol.ledger import Saved, note_key
 from bondchain.protocol.tasks import RecordDrain
 from bondchain.runtime.disk import Disk
-from bondchain.runtime.folder_note import FolderNote
 from bondchain.schemas.shards import content_of
 from bondchain.schemas.status import Restoration
 from tests.simulation.files.test_absent_disks import command, save
@@ -206,24 +204,16 @@ def test_nor_under_a_store_that_is_older_than_the_machine_though_files_are_saved
         assert drain(cluster, "m2").drained
 
 
-@pytest.mark.parametrize("lost", ["its own notes", "also the others' newer notes"])
-def test_a_mount_point_is_not_drained_by_an_old_store_whatever_notes_are_lost(lost):
+def test_a_mount_point_is_not_drained_by_an_old_store_after_a_change_of_leader():
     with scene(machine_count=2) as cluster:
         save(cluster, "done")
-        backup, notes = (
-            dict(cluster.store.keys),
-            {name: deepcopy(each.note) for name, each in cluster.machines.items()},
-        )
+        backup = dict(cluster.store.keys)
         cluster.add_machine(), cluster.add_machine()
         cluster.world.run_for(10)
         command(cluster, Put("note", b"2"))
         cluster.world.run_for(2)
         switch_off(cluster, list(cluster.machines))
         cluster.machines["m2"].volume.restore({})
-        cluster.machines["m2"].note = FolderNote("m2")
-        if lost != "its own notes":
-            for name, old in notes.items():
-                cluster.machines[name].note = old
         put_in_place(cluster, backup)
         switch_on(cluster, ["m0", "m2"])
         cluster.until(lambda: files_of_runs(cluster, "m2"))
@@ -239,15 +229,12 @@ def test_a_mount_point_is_not_drained_though_nothing_shows_that_the_store_is_old
     with scene(machine_count=2) as cluster:
         save(cluster, "done")
         backup = dict(cluster.store.keys)
-        notes = {name: deepcopy(each.note) for name, each in cluster.machines.items()}
         cluster.add_machine(), cluster.add_machine()
         cluster.world.run_for(10)
         command(cluster, Put("note", b"2"))
         cluster.world.run_for(2)
         switch_off(cluster, list(cluster.machines))
         cluster.machines["m2"].volume.restore({})
-        for name, note in (notes | {"m2": FolderNote("m2")}).items():
-            cluster.machines[name].note = note
         put_in_place(cluster, backup)
         switch_on(cluster, ["m0", "m2"])
         cluster.until(lambda: files_of_runs(cluster, "m2"))

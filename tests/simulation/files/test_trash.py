@@ -17,10 +17,7 @@ from tests.simulation.test_saving import switch_on
 
 def delete(told):
     cluster, job = told.cluster, told.id
-    if told.ledger.job(job).phase != "done":
-        command(cluster, Cancel(job))
-    cluster.observer.other_stores.see_delete(job)
-    command(cluster, Delete(job))
+    told.delete()
     told.settle()
     assert not cluster.files(job)
 

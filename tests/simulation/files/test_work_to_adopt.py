@@ -1,12 +1,8 @@
 """Work that a job may adopt outlasts pruning and shots that are set apart. A store's own is no such work."""
 
-from copy import deepcopy
-from functools import partial
-
 import pytest
 
 from bondchain.protocol.cluster.leftovers import lineage_of
-from bondchain.protocol.effects import Elected
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.ledger import files_of
 from bondchain.readout.request import Request
@@ -110,11 +106,7 @@ def test_a_list_adopts_its_work_though_shots_were_set_apart_after_the_backup(has
         heavy.assert_is_the_reference(cluster, workload)
 
 
-@pytest.mark.parametrize("sign", ["the notes", "the cluster's file", "none"])
-def test_a_deletion_under_a_store_that_is_older_than_two_machines_loses_no_part_of_their_result(
-    sign, monkeypatch
-):
-    monkeypatch.setattr("bondchain.protocol.leader.tidying.LEFTOVERS_STAY_S", 10.0)
+def test_a_deletion_under_a_store_that_is_older_than_two_machines_loses_no_part_of_their_result():
     with swaps("a series") as told:
         cluster = told.cluster
         told.save_more(2)
@@ -124,28 +116,18 @@ def test_a_deletion_under_a_store_that_is_older_than_two_machines_loses_no_part_
             {name: each.volume.image() for name, each in cluster.machines.items()},
         )
         first_readings = cluster.saved.point_files
-        old_notes = {name: deepcopy(each.note) for name, each in cluster.machines.items()}
         cluster.add_machine(), cluster.add_machine()
         told.finish()
         result, attempts = cluster.saved.points, told.attempts()
         newer = told.put_back(backup, is_restored=False, away=cluster.machines)
         for name, disk in old_disks.items():  # As if all later files had gone to the two new machines.
             cluster.machines[name].volume.restore(disk)
-            if sign != "the notes":
-                cluster.machines[name].note = old_notes[name]
-        if sign == "the cluster's file":
-            elected = partial(Elected, machines_in_file=tuple(cluster.machines))
-            monkeypatch.setattr("tests.simulation.harness.processes.Elected", elected)
         switch_on(cluster, list(old_disks))
         command(cluster, Cancel("r1"))
         saved_before = cluster.files("/points/") + cluster.files("/input/")
-        if sign == "none":  # Nothing can show that there is a newer store, so the files go to the trash.
-            cluster.observer.other_stores.see_delete(told.id)
-        command(cluster, Delete("r1"))
+        told.delete()
         cluster.world.run_for(20)
-        assert [bool(cluster.files(name)) for name in first_readings] == [sign != "none"] * len(
-            first_readings
-        )
+        assert not any(map(cluster.files, first_readings))
         told.put_back(newer, is_restored=False)
         cluster.world.run_for(20)
         assert all(machine.volume.holds(name) for machine, name in saved_before)

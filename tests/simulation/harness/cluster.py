@@ -4,7 +4,6 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from bondchain.protocol.effects import HungUp
-from bondchain.runtime.folder_note import FolderNote
 from tests.simulation.harness.network import Network
 from tests.simulation.harness.processes import CoordinatorProcess, NodeProcess
 from tests.simulation.harness.store import Store
@@ -59,9 +58,6 @@ class Machine:
     others_bytes: int = 0  # What other programs hold of each of its nodes' memory, if that can be filled.
     sickness: str | None = None  # What every task does here; see harm/poison.py.
     deaths: dict = field(default_factory=dict)  # What its supervisor knows of each node that has just died.
-
-    def __post_init__(self):
-        self.note = FolderNote(self.name)
 
 
 class Cluster:

@@ -79,7 +79,7 @@ class Process:
         self._backlog = []  # What fell due while it was paused.
         on_removal = partial(cluster.observer.see_removal, machine)
         self.mount = Mount(machine.volume, self._between_disk_steps, on_removal)
-        self.disk = Disk(self.mount, self._fetch, machine.note)
+        self.disk = Disk(self.mount, self._fetch)
         self.after(self.world.between(0.001, 0.1), self._keep_ticking)
 
     def after(self, delay_s, action, *arguments):
@@ -310,7 +310,6 @@ class NodeProcess(Process):
         return has_lasted * self.cluster.shape.disk_s * self.machine.volume.slowness / 5
 
     def _observe(self, event, effects):
-        self.disk.note.follow(self.core.orders.file_orders)
         self.cluster.observer.see_node_step(self, effects)
 
     def _carry_out(self, effect):

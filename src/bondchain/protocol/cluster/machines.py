@@ -28,7 +28,7 @@ from bondchain.protocol.files import (
     sharing_key,
     store_mark_folder,
 )
-from bondchain.protocol.messages import Identity, Inventory, ProgressNote, SequenceNumber
+from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
 from bondchain.protocol.names import job_number
 from bondchain.schemas.guest_names import name_and_groups
 
@@ -76,7 +76,6 @@ class KnownMachine(Struct):
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
-    noted_progress: ProgressNote | None = None  # See progress_notes.py.
     is_foreign: bool = False
     is_formatted: bool = False
     has_format_mark: bool = False  # A sound one. A formatted folder of an earlier release has none yet.
@@ -322,7 +321,6 @@ class Machines(dict[str, KnownMachine]):
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
         marks = frozenset(name for name in whole if name.startswith(LASTING_MARKS))
         machine.marks = marks
-        machine.noted_progress = inventory.noted_progress
         machine.stores = frozenset(
             folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
         )

@@ -45,9 +45,9 @@ class Unneeded(NamedTuple):
 
 
 def find_unneeded(
-    ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str, is_spared: bool = False
+    ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str
 ) -> Unneeded:
-    """`files` are all that the machine lists under that run's id. A deleted job may be spared."""
+    """`files` are all that the machine lists under that run's id."""
     if run_id == MARKS:
         return Unneeded(tuple(sorted(name for name in files if _is_replaced_mark(name, files))))
     if not (files and job_number(run_id)):
@@ -60,7 +60,7 @@ def find_unneeded(
         job = job_of(run_id)
         is_own_abandoned_upload = job not in ledger.runs and tag_of(job) == own_tag
         is_own_abandoned_upload &= job_number(job) <= ledger.cluster.last_run
-        if (job in ledger.gone or is_own_abandoned_upload) and not is_spared:
+        if job in ledger.gone or is_own_abandoned_upload:
             return Unneeded((run_id,))
         # This store may yet begin a member with that id, whose points would go into the same folder.
         points = by_folder.pop(points_folder(run_id), [])

@@ -10,7 +10,6 @@
     upkeep.py       saving what is submitted, and repairing what is saved
     safekeeping.py  repairing leftovers, strays and what is given up
     tidying.py      what each machine is told to erase, and when
-    deletions.py    when the files of a deleted job may go
     adoption.py     saving the leftovers that bring a run further on
     adopted_shots.py  setting apart the shots that such leftovers leave out
     commit_count.py counting the commits, to compare copies of the store

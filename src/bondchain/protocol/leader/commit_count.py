@@ -1,6 +1,6 @@
 """Counting the commits, which tells whether one copy of a store has all that another has.
 
-It is used by cluster/progress_notes.py, runtime/store/etcd/origin.py and launch/kinship.py.
+It is used by runtime/store/etcd/origin.py and launch/kinship.py.
 A copy that is put back counts through the same numbers again. So each count goes with the name of its term,
 which is random, and a table says how far each earlier term had got.
 """

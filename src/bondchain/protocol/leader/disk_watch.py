@@ -74,12 +74,10 @@ class DiskWatch:
             may_note = name not in cluster.marks or not self._roster.do_tokens_wait
             if may_note and (own := max(filter(is_sound, machine.marks), default="")):
                 new[name] = own
-        replaced = {cluster.marks[name]: cluster.last_run for name in new if name in cluster.marks}
+        replaced = new.keys() & cluster.marks.keys()
         if not (replaced if only_if_urgent else new):
             return {}
-        return self._ledger.cluster_with(
-            marks=cluster.marks | new, former_marks=cluster.former_marks | replaced
-        )
+        return self._ledger.cluster_with(marks=cluster.marks | new)
 
     def highest_listed_job(self) -> int:
         """The highest number of a job that any disk has shown files of. A guest's word does not count."""

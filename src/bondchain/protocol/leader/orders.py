@@ -13,7 +13,6 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write, proof_of_folder
-from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
@@ -75,10 +74,9 @@ class Dispatcher:
         roster: Roster,
         runs: ActiveRuns,
         containment: Containment,
-        notes: ProgressNotes,
     ) -> None:
         self._address, self._ledger, self._roster, self._runs = address, ledger, roster, runs
-        self._containment, self._notes = containment, notes
+        self._containment = containment
         self._sent: dict[str, tuple[float, object]] = {}  # By node: when orders last went, and their content.
 
     def orders(self, runs: Iterable[str], transfers: Mapping[str, list[Transfer]]) -> list[Send]:
@@ -117,9 +115,6 @@ class Dispatcher:
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
             self._sent[name] = now_s, content
-            if file_orders:  # These can wait for a heartbeat, as they are only for the machine's notes.
-                store_id, progress = self._ledger.store_id, self._notes.to_write(identity.machine)
-                file_orders = replace(file_orders, store_id=store_id, progress=progress)
             orders = Orders(
                 sequence_number,
                 name,

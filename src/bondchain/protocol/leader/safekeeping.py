@@ -16,7 +16,7 @@ from bondchain.protocol.cluster.receivers import Receivers, Try
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import REPAIR_TURN_S
-from bondchain.protocol.files import Transfer, attempt_of, folder_of, is_sound, run_of
+from bondchain.protocol.files import Transfer, folder_of, is_sound, run_of
 from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.ledger import Ledger
 
@@ -109,7 +109,5 @@ class Safekeeping:
             able = [each for each in targets if machines.is_apart(each, holders)]
             tried = tried._replace(target=self._receivers.choose(file, able, holders, tried))
         if tried.target:
-            if attempt_of(file):
-                self._tidier.deletions.own_copies.add((file, tried.target))
             self._replicator.bring(file, tried.target)
             self._under_way[file] = self._receivers.follow_up(file, [tried.target], tried)

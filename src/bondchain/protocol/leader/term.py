@@ -101,10 +101,8 @@ class Term:
         roster.begin_term(terms_before_restore(self.ledger) + self.number)
         roster.tag = elected.tag
         roster.recall_overlapping_losses(self.ledger.cluster.losses_overlapped_at)
-        self.tidier = Tidier(roster, self.ledger, elected.machines_in_file)
-        self._dispatcher = Dispatcher(
-            handover.address, self.ledger, roster, self._runs, self._containment, self.tidier.deletions.notes
-        )
+        self.tidier = Tidier(roster, self.ledger)
+        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs, self._containment)
         self._adoptions = Adoptions(roster, self.tidier, emit)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
@@ -155,7 +153,6 @@ class Term:
             with self._containment.tolerate("the tidying of folders"):
                 self.tidier.look_at(name)
         with self._containment.tolerate("the sweep of leftovers"):
-            self.tidier.settle_deletions()
             if ask := self.tidier.sweep(self.controllers):
                 self.asks.append(ask)
 
@@ -286,9 +283,7 @@ class Term:
                 if extended := call_log.job_extended_since(ask.command, ask.ticket, ledger):
                     own, answer = {}, extended
                 else:
-                    own, answer = carry_out(
-                        ask.command, ledger, self._clock.wall_s, is_answering, tag, self.tidier.tombstone_for
-                    )
+                    own, answer = carry_out(ask.command, ledger, self._clock.wall_s, is_answering, tag)
                 if checked(own) and ask.ticket:
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                     own = call_log.logged(ask.command, ask.ticket, own, ledger)

@@ -10,8 +10,7 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
     - this leader has seen its job done or cancelled for a day;
     - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py).
 
-Strays go only at `store prune --strays`. The files of a deleted job are strays too if another store has got
-further with it, as its owner has not seen that work. deletions.py says when they go.
+Strays go only at `store prune --strays`.
 
 An operator who prunes says that no other store will serve. This one still needs what its jobs may adopt.
 
@@ -29,11 +28,9 @@ from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.thinning import Thinning
-from bondchain.protocol.cluster.tombstones import COVERS_ALL, tombstone_for
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
-from bondchain.protocol.leader.deletions import Deletions
 from bondchain.protocol.ledger import Ledger, files_of
 from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import SignsOfNewerStore
@@ -51,7 +48,7 @@ class _Kept(Struct):
 
 
 class Tidier:
-    def __init__(self, roster: Roster, ledger: Ledger, machines_in_file: Collection[str] = ()) -> None:
+    def __init__(self, roster: Roster, ledger: Ledger) -> None:
         self._roster, self._ledger, self._clock = roster, ledger, roster.clock
         self._kept = defaultdict[str, _Kept](_Kept)  # By machine.
         # By machine: the keeper's epoch when its list was last whole.
@@ -60,7 +57,6 @@ class Tidier:
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
         self.signs = SignsOfNewerStore(ledger)
-        self.deletions = Deletions(roster, ledger, self.signs, machines_in_file)
         roster.strays, roster.machines.kept_runs = Strays(), ledger.runs
         self.thinning = Thinning(roster, ledger)
 
@@ -86,13 +82,10 @@ class Tidier:
         if machine.is_complete and self._checked_epochs.get(name) != machine.keeper_epoch:
             self._checked_epochs[name] = machine.keeper_epoch  # A new list does not tell of what is gone.
             machine.runs_to_tidy |= dict.fromkeys([*kept.leftovers, *kept.strays])
-            self.deletions.take_in_note(name)
-        self.deletions.hold_against_tombstones(name)
         for run in reversed([*machine.runs_to_tidy]):
             del machine.runs_to_tidy[run]
-            job, files = job_of(run), machine.files.of_run(run)
-            is_spared = self.deletions.is_spared(job, name)
-            found = find_unneeded(self._ledger, self._roster.tag, run, files, name, is_spared)
+            files = machine.files.of_run(run)
+            found = find_unneeded(self._ledger, self._roster.tag, run, files, name)
             _put(kept.leftovers, run, found.leftovers)
             _put(kept.strays, run, found.strays)
             if found.strays and not machine.guest:
@@ -175,21 +168,6 @@ class Tidier:
                 listed = filter(is_sound, self._roster.machines[name].files.of_run(run))
                 files.update(each for each in listed if each in paths or folder_of(each) in paths)
         return files
-
-    def tombstone_for(self, job: str) -> bytes | None:
-        if job not in self._ledger.runs:  # The same commit takes it in.
-            return COVERS_ALL
-        return tombstone_for(job, self._ledger, self._roster.tag, self.signs)
-
-    def settle_deletions(self) -> None:
-        """Call it when each machine has been looked at."""
-        if not (self.deletions.unsettled_since_s and self.has_seen_all):
-            return
-        if self.deletions.settle([*filter(self._has_seen, self._roster.machines)], LEFTOVERS_STAY_S):
-            for name in self._roster.machines:  # A note may have changed what an earlier disk shows.
-                self.deletions.hold_against_tombstones(name)
-            for name in self._roster.machines:
-                self.look_at(name)
 
     def is_erasing(self, job: str | None = None) -> bool:
         """Has a listed machine yet to erase something that is condemned, or a dead file of this job?"""

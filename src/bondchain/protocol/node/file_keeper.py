@@ -38,7 +38,7 @@ from bondchain.protocol.files import (
     run_of,
     size_of,
 )
-from bondchain.protocol.messages import Fetching, FileOrders, Inventory, ProgressNote
+from bondchain.protocol.messages import Fetching, FileOrders, Inventory
 from bondchain.protocol.names import job_number, job_of
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.fresh_mark import RENEW_EVERY_S, FreshMark
@@ -105,7 +105,6 @@ class FileKeeper:
         self._has_trash = False  # Even while that is hidden.
         self._drain_id = ""  # From the file DRAINED.
         self._fresh_mark = FreshMark()
-        self._noted_progress: ProgressNote | None = None
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
         self._changed_during_scan: set[str] = set()  # The scan under way may be wrong about these.
@@ -167,7 +166,6 @@ class FileKeeper:
             fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
             summaries=dict(self._summaries),
-            noted_progress=self._noted_progress,
             trashed={job: job in self._trashed for job in jobs},
         )
 
@@ -448,7 +446,7 @@ class FileKeeper:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
         self._fresh_mark.note_scan_start()
         orders = self._orders
-        task = ScanFiles(known, orders.keeper_epoch, orders.store_id)
+        task = ScanFiles(known, orders.keeper_epoch)
         self._start_scan(task, SCAN_EVERY_S + len(known) / 1000)
 
     def _start_scan(self, task: Task, rest_s: float) -> None:
@@ -462,7 +460,6 @@ class FileKeeper:
         gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
-        self._noted_progress = scanned.noted_progress
         self._take_drain_id(scanned.drain_id)
         for name in gone:
             self._remove(name)

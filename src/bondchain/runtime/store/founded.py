@@ -33,7 +33,7 @@ def flag_path(config: Config) -> Path:
 
 
 class NotesDisk:
-    """The disk with such notes is used from a thread of its own, so that nobody hangs with it."""
+    """The disk with the flag is used from a thread of its own, so that nobody hangs with it."""
 
     def __init__(self, path: Path) -> None:
         self._path, self._has_warned = path, False

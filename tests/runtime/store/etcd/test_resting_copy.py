@@ -13,7 +13,7 @@ from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
 
 
 def heard(count: int, term: str = "term") -> ProgressNote:
-    return ProgressNote(term, count, 0, 0)
+    return ProgressNote(term, count)
 
 
 def commit(cluster: EtcdCluster, count: int, changes: Changes) -> None:
