@@ -91,6 +91,11 @@ class Failure(Struct, frozen=True):
         return any(place.is_control for place in self.places)
 
     @property
+    def was_refused(self) -> bool:
+        """The node has refused a task its memory, and has found no other program to blame."""
+        return self.kind in ("too large", "brief", "unclaimed")
+
+    @property
     def is_shortage(self) -> bool:
         """Did the run's own work run out of memory?"""
         return self.kind in SHORTAGES and not self.is_of_control

@@ -1,6 +1,7 @@
 """When a run that is out of memory gets another try. The simulator tests the other failures."""
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
@@ -42,10 +43,10 @@ class Case:
     def save(self, begun):
         self._draft.save(begun=(begun,))
 
-    def fail(self, failure, *nodes, was_even=True):
+    def fail(self, failure, *nodes, was_even=True, layer=0):
         """The attempt has these nodes, and the first gives up. Returns what the run asks for next."""
         self._failure_tracker.see_loss(
-            self._draft, Loss(nodes[0], failure, was_even), LayersReached(0, 0), nodes
+            self._draft, Loss(nodes[0], failure, was_even), LayersReached(layer, layer), nodes
         )
         run = self._draft.run
         if run.failure_history.is_set_aside:
@@ -60,6 +61,16 @@ def test_a_large_state_is_tried_alone_and_then_on_ever_more_nodes():
     assert case.fail(LARGE_STATE, "n0", "n1").least_threads == 4
     assert case.fail(LARGE_STATE, "n0", "n1", "n2", "n3").avoided == {"n0"}
     assert case.fail(LARGE_STATE, "n1", "n2", "n3") == "failed"
+
+
+def test_shortages_that_a_run_gets_past_are_no_repeats_however_far_the_refused_batches_would_have_gone():
+    def refusal_at(layer):
+        return replace(LARGE_STATE, places=(ProgramPlace("r1", "gates", 0, 3, layer, 200),))
+
+    case = Case(1, 2)
+    for layer in range(20, 200, 20):
+        assert not case.fail(refusal_at(layer), "n0", "n1", layer=layer).avoided
+    assert case.fail(refusal_at(180), "n0", "n1", layer=180).avoided == {"n0"}
 
 
 def test_a_large_task_is_tried_on_larger_nodes_but_not_on_more():

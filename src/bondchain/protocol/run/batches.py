@@ -255,7 +255,7 @@ class BatchController(Controller):
         if (failure := loss.failure) is None:
             return
         is_killed_again = failure.kind == "oom kill" and run.failure_history.has_run_out_of_memory
-        is_refused = failure.kind in ("too large", "brief", "unclaimed")
+        is_refused = failure.was_refused
         places = (place for place in failure.places if place.work == "member")
         for number, shot in sorted((place.first_layer, place.first_site) for place in places):
             if not 0 <= number < self._member_count or (member := self._members[number]).is_large:

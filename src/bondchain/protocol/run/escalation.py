@@ -135,11 +135,14 @@ def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ru
     last_places = before.failures[-1].failure.places if before.failures else ()
     is_at_same_gate = any(each in last_places and not (each.is_batch or each.is_control) for each in places)
     has_gained = lost.has_saved_more or (reached.passed_layer > before.passed_layer and not is_at_same_gate)
+    # A task that crashed may have got anywhere in its layers. One that was refused has not tried them.
+    was_refused = record is not None and record.failure.was_refused
+    task_layers = (each.first_layer if was_refused else each.last_layer for each in places)
     history = replace(
         before,
         level=max(before.level, rule.again if is_repeat else rule.first),
         count=0 if has_gained else before.count + points_to_run,
-        failed_layer=max(before.failed_layer, reached.front_layer, *(each.last_layer for each in places)),
+        failed_layer=max(before.failed_layer, reached.front_layer, *task_layers),
         passed_layer=max(before.passed_layer, reached.passed_layer),
         failures=_with_record(before.failures, record, has_gained) if record else before.failures,
     )
