@@ -1290,3 +1290,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The tests of a deletion under a backup in `test_adoption.py`, `test_deleted_jobs.py`, `test_work_to_adopt.py` and `test_a_full_disk_that_is_ahead_can_still_be_freed` | They demanded that the newer store's files never move. They now demand that each copy is back on its disk within 20 s of that store's return, with nothing computed again. The observer is told of the deletion. The cases that differed only in the machines' notes are one | [The guards are gone](../saving/trash.md#the-guards-are-gone) | The same loss is caught. Weaker in that the files may wait in the trash, as P73a allows. Not yet read by a second model |
 | `test_with_only_one_witness_it_waits_for_a_day`, `test_under_a_copy_neither_a_day_nor_a_word_...`, two tests of mount points in `test_draining.py`, and `test_folder_note.py` | The first now demands that the disk is freed at once, and the second that the circuit comes back. Those of mount points no longer tamper with notes. The last is gone with its module | The same | As above |
 | The end of every seed, and the audit's `OF_NO_RUN` | No deleted job may stay until a prune, even if another store has got further with it. No file `progress-*` is allowed | The same | Stricter |
+| `OtherStores.check_adoptions` | A run need not adopt what an operator has told the present leader to prune | Seed 9000000000000000043 at d9bfca13 pruned another store's result while one of its holders was off. That disk came back with it, and the leader rightly left it, as its order to erase the file could yet arrive. Nothing was lost that the operator had not erased, and the real `store prune` would have spared the file | As strict for all else, and any later leader must still adopt it: `test_pruned_work_that_a_late_disk_still_has_is_adopted_only_by_the_next_leader`. Not yet read by a second model |

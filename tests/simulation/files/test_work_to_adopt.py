@@ -9,12 +9,13 @@ from bondchain.readout.request import Request
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_adoption import JOBS, swaps
 from tests.simulation.files.test_new_arithmetic import upgrade
-from tests.simulation.files.test_restored_store import move_aside
+from tests.simulation.files.test_restored_store import move_aside, without_adoption
 from tests.simulation.harness.people import prune
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
+from tests.simulation.harness.world import Breach
 from tests.simulation.memory import test_heavy_shots as heavy
-from tests.simulation.promises.other_stores import work_of
+from tests.simulation.promises.other_stores import ADOPTION, work_of
 from tests.simulation.test_saving import switch_on
 
 
@@ -158,3 +159,33 @@ def test_a_deleted_list_goes_with_the_unsaved_batch_that_a_second_leader_dealt(d
         assert unsaved() and cluster.run.attempt == 1
         command(cluster, Delete("r1"))
         cluster.until(lambda: not cluster.files("r1/"))
+
+
+def test_pruned_work_that_a_late_disk_still_has_is_adopted_only_by_the_next_leader():
+    with swaps() as told:
+        cluster, stores = told.cluster, told.cluster.observer.other_stores
+        told.save_more(1)
+        told.suspend()
+        backup = told.back_up()
+        told.save_more(3)
+        told.suspend()
+        work, late = work_of(told.ledger), cluster.machines["m2"]
+        newest = {name: each.volume.image()[name] for each, name in cluster.files("/checkpoint-")}
+        with without_adoption():
+            told.put_back(backup, away=[late.name])
+            cluster.until(lambda: cluster.leader() and cluster.leader().core.term.tidier.has_seen_all)
+            prune(cluster)
+            cluster.world.run_for(10)
+        late.volume.restore(late.volume.image() | newest)
+        switch_on(cluster, [late.name])
+        cluster.world.run_for(20)
+        assert all(map(late.volume.holds, newest)) and not told.has(work)
+        stores.check_adoptions()
+
+        with without_adoption():
+            cluster.crash(cluster.leader(), 1.0)
+            cluster.world.run_for(20)
+            with pytest.raises(Breach, match=ADOPTION):
+                stores.check_adoptions()
+        cluster.world.run_for(20)
+        assert told.has(work)

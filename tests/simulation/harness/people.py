@@ -60,9 +60,10 @@ def prune(cluster, strays=False, spares_work=False):
         chosen = tidier.prunable(chosen) if spares_work else chosen
         if any(chosen.values()):
             cluster.world.tally["prunes"] += 1
-            cluster.observer.trash.pruned.update(path for paths in chosen.values() for path in paths)
+            pruned = [path for paths in chosen.values() for path in paths]
+            cluster.observer.trash.pruned.update(pruned)
             if other_stores := cluster.observer.other_stores:
-                other_stores.pruned.update(path for paths in chosen.values() for path in paths)
+                other_stores.pruned |= dict.fromkeys(pruned, leader.core.roster.tag)
             leader.act(leader.feed, Ask(Prune(chosen), lambda _: None))
 
 

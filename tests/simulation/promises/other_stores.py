@@ -34,7 +34,7 @@ class OtherStores:
     def __init__(self, cluster, day_s):
         self._cluster, self._world, self._day_s = cluster, cluster.world, day_s
         self.shelf = []
-        self.pruned = set()  # The folders and files that an operator has let go.
+        self.pruned = {}  # The folders and files that an operator has let go, each with the last term's tag.
         self._submissions = {}  # By id, in any store.
         self._deleted = set()  # The jobs that an owner has asked to delete.
         self._furthest_layers = {}  # By run: of any checkpoint that the serving store has had since the swap.
@@ -143,10 +143,16 @@ class OtherStores:
                 ):
                     theirs, ours = other.saved[name], ledger.saved[name]
                     files = [*files_of(theirs.manifests[:1]), *theirs.point_files]
-                    if other.runs[name].arithmetic == run.arithmetic and all(map(self._holders, files)):
+                    if other.runs[name].arithmetic == run.arithmetic and all(map(self._can_be_had, files)):
                         is_as_far = ours.newest_layer >= theirs.newest_layer or not theirs.newest_layer
                         require(is_as_far and ours.read_through >= theirs.read_through, ADOPTION, name)
                         self._world.tally["suspended runs that were as far as in a shelved store"] += 1
+
+    def _can_be_had(self, name):
+        """A leader adopts nothing that it was told to prune, as its order to erase that may yet arrive."""
+        tags = {self.pruned[path] for path in (name, folder_of(name)) if path in self.pruned}
+        leader = self._cluster.leader()
+        return self._holders(name) and not (leader and leader.core.roster.tag in tags)
 
     def _holders(self, name):
         return [machine for machine in self._cluster.machines.values() if machine.volume.holds(name)]
