@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, transpile
 from qiskit.quantum_info import random_unitary
+from qiskit_aer.noise import amplitude_damping_error
 
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
@@ -21,6 +22,7 @@ from bondchain.reference.loop import run_reference
 from bondchain.reference.order import order_at
 from bondchain.reference.state import label_of, load_state, survey_of
 from tests.command import bondchain, result_of
+from tests.mps.oracles import dense
 
 COUNT, TRUNCATION, NOTHING = 8, Truncation(16), Request()
 ANGLES = 0.3 + 0.3 * np.arange(COUNT)
@@ -89,6 +91,20 @@ def test_each_qubit_is_in_its_place_and_basis(
     for layer in layers:
         save_at(layer, data, tmp_path / str(layer))
         assert values_in(tmp_path / str(layer), letter) == pytest.approx(np.cos(ANGLES[1:-1]), abs=1e-9)
+
+
+def test_a_checkpoint_in_the_middle_of_a_draw_is_read_as_the_state_that_it_holds(tmp_path):
+    """Until its staircases end, the Schmidt values on the left of a draw are out of date."""
+    circuit = QuantumCircuit(COUNT)
+    circuit.ry(1.0, 0)
+    circuit.cx(range(COUNT - 1), range(1, COUNT))
+    circuit.append(amplitude_damping_error(4e-4).to_instruction(), [COUNT - 1])
+    data = program_of(circuit, CompileOptions())
+    signs = 1 - 2 * np.indices([2] * COUNT).reshape(COUNT, -1)[1:-1]
+    for layer in range(1, Program(io.BytesIO(data)).depth + 1):
+        save_at(layer, data, folder := tmp_path / str(layer))
+        chances = abs(dense(load_state(folder)).ravel()) ** 2
+        assert values_in(folder, "Z") == pytest.approx(signs @ chances / chances.sum(), abs=1e-12)
 
 
 def symmetric() -> QuantumCircuit:

@@ -37,10 +37,12 @@ def reads_locally(request: Request, quantities: Quantities, header: Header) -> b
 
     Local environments would bury a small correlation between distant qubits, and give samples a branch that
     truncation has cut off further on. They also need true Schmidt values. An outcome of a dynamic circuit
-    leaves those of distant bonds out of date, and the warm gates of releases up to 0.3 left them rough.
+    leaves those of distant bonds out of date, also in a checkpoint that has become a start state. The warm
+    gates of releases up to 0.3 left them rough.
     """
     is_of_whole_state = request.shots or request.amplitudes or request.bra_digest or quantities.charges
-    if request.exact_readout or is_of_whole_state or header.is_dynamic or header.start_had_warm_gates:
+    is_of_a_trajectory = header.lacks_phase
+    if request.exact_readout or is_of_whole_state or is_of_a_trajectory or header.start_had_warm_gates:
         return False
     orders = {(), header.qubit_order, *map(header.order_read_at, header.other_order_layers[:1])}
     placed = (quantities_on_sites(quantities, order, header.cones, header.qubit_count) for order in orders)
