@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from bondchain import load
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import backups, one_host
@@ -285,6 +286,10 @@ def test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the
     def put_back(backup: Path) -> None:
         must("cluster", "down", *where)
         must("store", "restore", backup, *where)
+        if backup == older:  # No machine has taken the files back yet.
+            must("result", run, "--out", tmp_path / "stopped.json", *where)
+            stopped, before = (load(tmp_path / f"{each}.json") for each in ("stopped", "before"))
+            assert (stopped.state_digest, stopped.observables) == (before.state_digest, before.observables)
         must(*up)
 
     try:

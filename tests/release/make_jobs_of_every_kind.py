@@ -16,6 +16,8 @@ from tests.release.make_old_clusters import DATA, pack, write_circuit
 SWEEP = 'OPENQASM 3;\ninclude "stdgates.inc";\ninput float a;\nqubit[4] q;\nry(a) q[0];\ncx q[0], q[1];\n'
 DYNAMIC = 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[3];\ncreg c[1];\nh q[0];\nmeasure q[0] -> c[0];\n'
 DYNAMIC += "if(c==1) x q[1];\ncx q[1],q[2];\n"
+# Hardly any two shots share a trajectory, so they take long enough to be interrupted.
+BRANCHING = DYNAMIC + "h q[0];\nmeasure q[0] -> c[0];\nif(c==1) rx(0.3) q[1];\ncx q[1],q[2];\n" * 30
 SHORT = {
     "plain": ["short.qasm", "--max-bond", "16", "--keep-state"],
     "ladder": ["short.qasm", "--max-bond", "4,8"],
@@ -30,7 +32,7 @@ LONG = {
     "tolerance": ["long.qasm", "--max-bond", "16", "--tolerance", "1e-9", "--checkpoint-every", "0.2"],
     "list": ["long.qasm", "long.qasm", "--max-bond", "8", "--checkpoint-every", "0.2"],
     "sweep": ["sweep.qasm", "--max-bond", "4", "--parameters", "many.csv"],
-    "shots": ["dynamic.qasm", "--max-bond", "4", "--shots", "100000", "--seed", "1"],
+    "shots": ["branching.qasm", "--max-bond", "4", "--shots", "100000", "--seed", "1"],
 }
 # The options of a job that finishes, and those that are added to extend it.
 EXTENDED = {
@@ -69,6 +71,8 @@ def use(release: str, cluster: OneHostCluster) -> dict[str, object]:
         )
         say("suspend", run)
         eventually(lambda run=run: not status(run)["nodes"])
+    if release == "1ff255f4":  # It runs short jobs at once however busy it is, so none can be left waiting.
+        return {"ada": ada, "runs": runs}
     for kind, (options, _) in extensions_of(release).items():
         run = submit(f"extended {kind}", ["short.qasm", "--keep-state", *options])
         say("result", run, "--wait", "--out", f"extended-{kind}.json")
@@ -87,6 +91,7 @@ def use(release: str, cluster: OneHostCluster) -> dict[str, object]:
 def make(release: str, command: str, folder: Path) -> None:
     write_circuit(folder / "short.qasm", 8, 6)
     write_circuit(folder / "long.qasm", 12, 100_000)
+    (folder / "branching.qasm").write_text(BRANCHING)
     (folder / "sweep.qasm").write_text(SWEEP)
     (folder / "dynamic.qasm").write_text(DYNAMIC)
     (folder / "few.csv").write_text("0.1\n0.2\n0.3\n")

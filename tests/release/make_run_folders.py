@@ -22,10 +22,10 @@ from bondchain.launch.one_host import is_running, read_store
 from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.store import read_ledger
 from tests.etcd_cluster import eventually
-from tests.release.make_jobs_of_every_kind import DYNAMIC, SWEEP
+from tests.release.make_jobs_of_every_kind import BRANCHING, DYNAMIC, SWEEP
 from tests.release.make_old_clusters import DATA, pack, write_circuit
 
-RELEASES = "5b088a6", "b0c0a14", "24e3b521"
+RELEASES = "5b088a6", "b0c0a14", "24e3b521", "1ff255f4"
 OFTEN = "--checkpoint-every 0.05 --run-ahead 600"
 # The options of each command, by the name of its folder.
 FINISHED = {
@@ -47,6 +47,7 @@ HALF_DONE = {
     "half-tolerance": f"chain.qasm --max-bond 8 --tolerance 1e-9 --observe Z3 {OFTEN}",
     "half-sweep": "sweep.qasm --max-bond 4 --parameters many.csv",
     "half-shots": "dynamic.qasm --max-bond 4 --shots 3000 --seed 1",
+    "half-slow-shots": "branching.qasm --max-bond 4 --shots 3000 --seed 1",
 }
 WAITING = {
     "waiting": "chain.qasm --max-bond 8 --checkpoint-every 1000"
@@ -55,8 +56,10 @@ COMMANDS = FINISHED | HALF_DONE | WAITING
 
 
 def folders_of(release: str, commands: dict[str, str]) -> list[str]:
+    """Release 0.3 finishes the usual shots before it can be interrupted, so it alone has slower ones."""
     later_kinds = ("tolerance", "list", "sweep", "shots") if release == "5b088a6" else ()
-    return [name for name in commands if not name.endswith(later_kinds)]
+    left_out = "half-shots" if release == "1ff255f4" else "half-slow-shots"
+    return [name for name in commands if not name.endswith(later_kinds) and name != left_out]
 
 
 def words_for(name: str) -> list[str]:
@@ -68,6 +71,7 @@ def write_inputs(folder: Path) -> None:
     write_circuit(folder / "routed.qasm", 8, 4, "cx q[1],q[6];\nbarrier q;\n")
     write_circuit(folder / "chain.qasm", 10, 4000)
     write_circuit(folder / "far.qasm", 10, 2000, "cx q[1],q[8];\ncx q[4],q[0];\n")
+    (folder / "branching.qasm").write_text(BRANCHING)
     (folder / "sweep.qasm").write_text(SWEEP)
     (folder / "dynamic.qasm").write_text(DYNAMIC)
     (folder / "few.csv").write_text("0.1\n0.2\n0.3\n")

@@ -199,7 +199,7 @@ def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path)
     assert set(batches) < set(ledger_in(tmp_path / name).saved["r1"].batches)
     folder.assert_names_the_change(new)
     assert all(0 < each["gate_index"] < 6000 for each in new["arithmetic_changes"])
-    if name == "half-shots":
+    if name.endswith("shots"):
         assert new["trajectory_count"] == sum(new["outcomes"].values()) == 3000
         return
     old_members = {member for each in batches for member in range(*each.batch)}

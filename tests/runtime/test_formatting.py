@@ -34,6 +34,11 @@ def test_a_new_folder_is_made_and_is_private(tmp_path):
     assert is_formatted(marks_in(folder)) and folder.stat().st_mode & 0o077 == 0
 
 
+def test_a_folder_that_is_named_by_mistake_stays_open_to_its_users(tmp_path):
+    tmp_path.chmod(0o755)
+    assert format_folder(tmp_path) and tmp_path.stat().st_mode & 0o777 == 0o755
+
+
 @pytest.mark.parametrize(
     ("name", "says"),
     [("file", "is not a folder"), ("unmounted/m1", "there is no folder"), ("dangling", "cannot format it")],

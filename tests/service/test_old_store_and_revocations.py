@@ -9,14 +9,19 @@ from contextlib import ExitStack, contextmanager, suppress
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
+from bondchain.readout.request import Request
 from bondchain.schemas.answers import digest_of
+from bondchain.service.progress import only_progress
 from bondchain.system.ports import PortClaims
-from tests.command import BONDCHAIN, workload
+from tests.command import BONDCHAIN, bondchain, workload
 from tests.etcd_cluster import etcd_config, eventually
+from tests.mps.dynamic.chains import random_chain
+from tests.release.make_run_folders import ledger_in
 from tests.service.clusters import Cluster, Machines, bell, files_in, one_host, separate_machines, submission
 
 
@@ -134,7 +139,7 @@ def restart_coordinator(cluster):
 
 
 def start_without_their_disks(cluster, *names):
-    """Returns a function that mounts them."""
+    """Returns a function that mounts those that it is given."""
     folders = [cluster.folder / "machines" / name for name in names]
     for folder in folders:
         folder.rename(folder.with_suffix(".disk"))
@@ -142,8 +147,8 @@ def start_without_their_disks(cluster, *names):
         cluster.start(folder.name, "node", "--machine", folder.name)
     eventually(lambda: unformatted(cluster) == set(names))
 
-    def mount():
-        for folder in folders:
+    def mount(*chosen):
+        for folder in (each for each in folders if each.name in chosen):
             folder.with_suffix(".link").symlink_to(folder.with_suffix(".disk"))
             folder.with_suffix(".link").replace(folder)
 
@@ -184,7 +189,7 @@ def test_after_a_snapshot_a_revoked_token_gets_only_the_progress_of_its_own_runs
         with ThreadPoolExecutor() as pool:
             client = Client(cluster.urls, olga.headers["authorization"].split()[1], patience_s=1)
             result = pool.submit(client.wait, "r2")
-            for name in "m1", "m2", "m3":
+            for name in "m1", "m2":  # With m0, these are most of the four.
                 cluster.start(name, "node", "--machine", name)
             assert result.result(120).observables
         assert olga.put(NEW_TOKEN, json={"user": "new"}).is_success
@@ -200,7 +205,9 @@ def test_bare_mount_points_end_no_wait_but_their_disks_do_once_mounted(tmp_path,
             assert eve.put(NEW_TOKEN, json={"user": "heir"}).status_code == 503
             restart_coordinator(cluster)
             eventually(lambda: len(unformatted(cluster)) == 3)
-        mount()
+        mount("m1")
+        eventually(lambda: eve.get("/runs").status_code == 401)  # One disk that remembers is enough.
+        mount("m2", "m3")
         eventually(lambda: olga.get("/queue").is_success)
         assert eve.get("/runs").status_code == 401
         eventually(lambda: not unformatted(cluster))
@@ -218,6 +225,35 @@ def test_if_most_disks_are_new_only_the_operators_key_ends_the_wait(tmp_path):
         assert olga.put("/machines/m1", json={"state": "serving"}).status_code == 503
         cluster.operator.declare("m1", "serving")
         eventually(lambda: olga.get("/queue").is_success)
+
+
+def test_the_operator_sees_which_machines_tokens_wait_for_and_can_give_each_up(tmp_path):
+    folder = tmp_path / "cluster"
+    with one_host(folder, nodes=1, machines=3) as first:  # So m1 and m2 have never computed.
+        eventually(lambda: len(list(folder.glob("machines/*/identity/machine-*/*.mark"))) == 3)
+        eventually(lambda: first.user() and len(ledger_in(folder).cluster.marks) == 3)
+        token = first.user().token
+    cluster = Machines(folder, replace(first.config, machines=first.config.machines[:1]))
+    cluster.config.save(local.config_path(folder))
+    with ExitStack() as stack:
+        stack.callback(stop, cluster)
+        restart_coordinator(cluster)
+        reachable = {each.name: each.reachable for each in cluster.operator.machines()}
+        assert reachable == {"m0": True, "m1": False, "m2": False}
+        told = bondchain("store", "status", "--config", local.config_path(folder)).stdout
+        assert "It waits for m1, m2." in told and "It waits for" in (folder / "c0.log").read_text()
+        for name in "m1", "m2":
+            cluster.operator.declare(name, "gone")
+        assert Client(cluster.urls, token, patience_s=120).queue() == []
+        assert not cluster.operator.coordinators()[0].why_tokens_wait
+
+
+def test_the_progress_that_a_waiting_token_gets_counts_shots(tmp_path):
+    (program := tmp_path / "program").write_bytes(random_chain(0, 4, 4).to_bytes())
+    with one_host(tmp_path / "cluster") as cluster:
+        client = cluster.user().client
+        client.wait(run := client.submit(program, submission(4, request=Request(shots=50, seed=1))))
+        assert only_progress(client.status(run), "why").saved_members == "50 of 50 shots"
 
 
 def test_one_of_two_disks_that_comes_back_empty_needs_no_command_on_one_host(tmp_path):

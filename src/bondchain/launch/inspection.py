@@ -3,6 +3,7 @@
 import time
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import IO, cast
 
@@ -14,6 +15,7 @@ from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
+from bondchain.protocol.files import TRASH
 from bondchain.protocol.leader.status import (
     Hearsay,
     job_status,
@@ -94,10 +96,11 @@ def _stored_status(folder: Path, run: str) -> Status:
 
 
 def open_saved_file(folder: Path, name: str) -> IO[bytes]:
-    """The first copy whose bytes are sound."""
-    for machine in sorted((folder / "machines").glob("*")):
+    """The first copy whose bytes are sound. After a restore, it is in the trash until the cluster starts."""
+    in_place = (machine / name for machine in sorted(folder.glob("machines/*")))
+    for path in chain(in_place, folder.glob(f"machines/*/{TRASH}/*-{name}")):
         with suppress(OSError):
-            return cast(IO[bytes], CheckedFile((machine / name).open("rb"), name, on_damage=lambda: None))
+            return cast(IO[bytes], CheckedFile(path.open("rb"), name, on_damage=lambda: None))
     raise BadInput(f"{folder} has no sound copy of {name}.", "put back the folders of its machines.")
 
 

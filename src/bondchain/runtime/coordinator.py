@@ -317,7 +317,8 @@ class CoordinatorProcess:
         revocation_count = self.roster.heard_revocation_count
         status = CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state, revocation_count)
         status = replace(status, set_aside=self._set_aside, restored=last_restoration(self._cache.ledger))
-        status = replace(status, is_behind_nodes=self._core.is_behind)
+        why_tokens_wait = self.revocations.why_tokens_wait()
+        status = replace(status, is_behind_nodes=self._core.is_behind, why_tokens_wait=why_tokens_wait)
         if member is None:
             return replace(status, bearable_failures=None if self.store_trouble else 0)
         listed = {each.name for each in self.config.coordinators}

@@ -9,7 +9,7 @@ from pathlib import Path
 from bondchain.errors import BadInput
 from bondchain.protocol.files import FORMATTED, LASTING_MARKS, WHOLE_NAME, folder_of, is_formatted
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.system.files import close_to_others
+from bondchain.system.files import make_folder
 
 MOST_MARKS = 16  # That a node reports. A folder has three, and one more for each other name that it has had.
 
@@ -35,10 +35,10 @@ def format_folder(folder: Path) -> bool:
             raise BadInput(f"{folder} does not belong to root.", fix)
         if FORMATTED in map(folder_of, marks_in(folder)):
             return False
+        make_folder(folder, 0o700)  # One that exists keeps its mode, as it may be named by mistake.
         _write_mark(folder)
     except OSError as error:
         raise BadInput(f"{folder}: cannot format it: {error.strerror}.") from None
-    close_to_others(folder)
     return True
 
 

@@ -287,6 +287,8 @@ class Revocations:
             self._host.roster.do_tokens_wait = False
         while self._host.known_ledger.is_used and not self.has_listened():
             time.sleep(LOOK_SOON_S)
+        if why := self.why_tokens_wait():
+            log.warning(why)
 
     def spread(self) -> None:
         """Wait until what the store has is on our disk, and known to the machines that are in reach."""

@@ -156,6 +156,7 @@ class CoordinatorStatus(Struct, frozen=True):
     restored: Restoration | None = None
     warning: str = ""  # About its etcd program.
     is_behind_nodes: bool = False  # It holds the lease and does not lead, for the reason `BEHIND_NODES`.
+    why_tokens_wait: str = ""  # Empty once researchers' tokens count there.
 
 
 class MachineStatus(Struct, frozen=True):

@@ -8,6 +8,7 @@ _PROGRESS = (
     *("state", "reason", "needs", "set_aside", "unreachable", "nodes", "processes"),
     *("phase", "phase_done", "time_left_s", "is_slowing", "gates_done", "gate_count"),
     *("saved_gate_index", "saved_on_machines", "unsaved_s", "point_count", "member_count", "members_done"),
+    *("shot_count", "shots_done"),
     *("attempt", "checkpoint_count", "restart_count", "submitted_at", "started_at", "ended_at"),
 )
 

@@ -297,18 +297,19 @@ class Queries:
                 own = {job for job in term.unfinished if _may_see(caller, term.ledger.runs[job])}
                 found = machine_statuses(roster, None if caller.operator else own)
                 runs = [run for job in term.unfinished for run in term.ledger.runs_in(job)]
-                copies, configured = +term.ledger.copy_counts, self._configured_machines()
-                return with_duties(found, runs, copies, configured, term.drains)
+                copies, known = +term.ledger.copy_counts, self._known_machines(term.ledger)
+                return with_duties(found, runs, copies, known, term.drains)
         except NotLeader:
             if not stale:
                 raise
             with self._process.lock:
                 return machine_statuses(roster, None if caller.operator else ())
 
-    def _configured_machines(self) -> set[str]:
-        config = self._process.config
+    def _known_machines(self, ledger: Ledger) -> set[str]:
+        """Tokens may wait for any of these, so the operator must see them, and be able to give them up."""
+        config, cluster = self._process.config, ledger.cluster
         own = {each.name for each in config.machines if not each.guest}
-        return own | {each.machine for each in config.coordinators}
+        return own.union((each.machine for each in config.coordinators), cluster.workers, cluster.marks)
 
     def declare(self, machine: str, state: MachineState, ticket: Ticket | None = None) -> None:
         with self._revoking if state == "revoked" else nullcontext():
@@ -316,10 +317,9 @@ class Queries:
 
     def _declare(self, machine: str, state: MachineState, ticket: Ticket | None) -> None:
         config = self._process.config
-        known = self._configured_machines()
         with self._process.leading() as term:
+            known = self._known_machines(term.ledger)
             known.update(self._process.roster.machines, term.ledger.cluster.machines)
-            known.update(term.ledger.cluster.workers)
             known.update(+term.ledger.copy_counts)  # The plus leaves out machines whose count is 0.
             certificate = _certificate_of(machine, self._process.roster, known)
             shut_out = {machine, *term.ledger.cluster.revoked}

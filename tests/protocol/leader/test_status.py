@@ -23,7 +23,7 @@ from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
 def test_a_dead_machine_is_listed_by_a_leader_that_has_never_heard_from_it():
     drains = Drains(Roster(Clock(), grace_s=3.0, copy_count=2), Ledger(), "1_term")
-    found = with_duties([], [], Counter(holder=2), configured=["empty"], drains=drains)
+    found = with_duties([], [], Counter(holder=2), expected=["empty"], drains=drains)
     rows = [(each.name, each.reachable, each.copy_count) for each in found]
     assert rows == [("empty", False, 0), ("holder", False, 2)]
 

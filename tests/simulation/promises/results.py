@@ -2,6 +2,7 @@
 
 import msgspec
 
+from bondchain.protocol.files import folder_of
 from bondchain.protocol.ledger import files_of
 from tests.simulation.harness.world import require
 from tests.simulation.promises.given_up import furthest_layer
@@ -16,7 +17,7 @@ class ResultWatcher:
     def __init__(self, cluster):
         self._ledger, see_commit = cluster.observer.ledger, cluster.store._on_commit
         self.harmed = set()  # The runs of which a file has been taken away. They may compute anything again.
-        self.taken_away = set()  # Names. A run may also compute its result again if that had one of them.
+        self.taken_away = set()  # Names. A kept state that had one of them may be computed again.
         self._finished, self._files = (
             None,
             {},
@@ -72,8 +73,9 @@ class ResultWatcher:
         require(job.phase != "cancelled", RESULT_STAYS, "the job is cancelled")
         for run, files in self._files.items():
             gone = files - saved[run].copies.keys() - saved[run].given_up.files
-            is_harmed = run in self.harmed or not files.isdisjoint(self.taken_away)
-            require(not gone or is_harmed, RESULT_STAYS, f"{gone} are forgotten")
+            harmed_folders = set(map(folder_of, files & self.taken_away))
+            gone = {name for name in gone if folder_of(name) not in harmed_folders}
+            require(not gone or run in self.harmed, RESULT_STAYS, f"{gone} are forgotten")
         has_circuit = saved[job.id].copies.keys() >= set(job.program_and_request)
         is_whole = has_circuit and all(saved[run].is_read for run in self._files)
         require(not (is_whole and job.phase == "failed"), RESULT_STAYS, f"the job has failed: {job.reason}")

@@ -396,16 +396,16 @@ def with_duties(
     machines: Iterable[MachineStatus],
     runs: Iterable[Run],
     copies: Counter[str],
-    configured: Iterable[str],
+    expected: Iterable[str],
     drains: Drains,
 ) -> list[MachineStatus]:
     """Add what the ledger still expects of each machine.
 
-    One that this coordinator has never heard from is added too, if it holds copies or is `configured`.
+    One that this coordinator has never heard from is added too, if it holds copies or is `expected`.
     """
     participants = {name for run in runs if run.plan for name in run.plan.participants}
     known = {each.name: each for each in machines}
-    unheard = {*copies, *configured} - known.keys()
+    unheard = {*copies, *expected} - known.keys()
     known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(unheard)}
 
     def completed(machine: MachineStatus) -> MachineStatus:
