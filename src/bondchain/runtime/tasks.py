@@ -31,6 +31,7 @@ from bondchain.protocol.files import (
     checkpoint_folder,
     folder_of,
     input_name,
+    is_formatted,
     is_input,
     point_suffix,
     points_folder,
@@ -39,11 +40,11 @@ from bondchain.protocol.files import (
     work_name,
     working_copy_of,
 )
-from bondchain.protocol.ledger import Inputs
+from bondchain.protocol.ledger import Inputs, points_in
 from bondchain.protocol.loans import Cargo
 from bondchain.protocol.names import job_number
 from bondchain.readout import step_queue
-from bondchain.readout.point import Point
+from bondchain.readout.point import Point, decode_points
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import own_arithmetic
@@ -100,8 +101,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             gate_round.accept(part, answer)
         case tasks.Proceed(gate_round, threads):
             return _proceed(gate_round, threads)
-        case tasks.RunReadingStep(reader, step, threads):
-            return reader.run(step, threads)
+        case tasks.RunReadingSteps(reader, steps, threads):
+            return [reader.run(step, threads) for step in steps]
         case tasks.RunMember(opened):
             return opened.take_turn(task)
         case tasks.RunControl():
@@ -134,7 +135,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
                 trashed_jobs,
             )
         case tasks.RecordDrain(drain_id, known):
-            if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
+            found = disk.scan(known)  # The disk may have been unmounted since the leader heard of it.
+            if is_formatted(found) and not any(job_number(run_of(name)) for name in found - known):
                 disk.with_room(partial(disk.record_drain, drain_id))
             return disk.drain_id()
         case tasks.ProbeDisk():
@@ -192,8 +194,10 @@ def _file_of(task: tasks.WriteWork) -> tuple[str, str, Callable[[IO[bytes]], obj
         case tasks.WriteBegunBatch(batch, results, gates_done, serial):
             suffix = Label("begun", task.lineage, (*batch, task.member_count, gates_done)).suffix
             return begun_folder(task.run, serial, task.tag), suffix, partial(_write_begun, results)
-        case tasks.WritePoint(point, attempt, tag):
-            data, label = packed(point), Label("point", task.lineage, (point.layer, int(point.final)))
+        case tasks.WritePoints(points, attempt, tag):
+            last, are_several = points[-1], len(points) > 1
+            numbers = last.layer, int(last.final), *[len(points)] * are_several
+            data, label = packed(points if are_several else last), Label("point", task.lineage, numbers)
         case tasks.WriteBatch(batch, results, attempt, tag):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
             data, label = packed((batch, raw)), Label("batch", task.lineage, (*batch, task.gates_left_out))
@@ -212,7 +216,7 @@ def _summary_of(name: str, disk: Disk) -> tuple[int, ...]:
     """As in `Inventory`. It is empty for a file that fits its name, and yet is not what its suffix says."""
     with disk.open(name) as file, suppress(ValueError, KeyError, zipfile.BadZipFile, msgspec.DecodeError):
         if name.endswith(".point"):
-            point = msgspec.msgpack.decode(file.read(), type=Point)
+            *_, point = decode_points(file.read())
             return point.layer, int(point.final)
         if label := Label.parse(name):
             return _summary_of_batch(label, file.read())
@@ -332,6 +336,7 @@ def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: D
     def take_turn(turn: tasks.RunMember) -> bytes | Paused | tasks.Overran:
         with lock:
             circuit = listed.circuit(turn.number, file)._replace(shots_apart=turn.shots_apart)
+        circuit = circuit._replace(request=task.inputs.as_read(circuit.request))
         if not (circuit.shape or pool.is_wanted):  # In the fault simulator, which also says when time is up.
             outcome = own_runner().take_turn(circuit, turn.bookmark, lambda: False)
             return outcome if isinstance(outcome, Paused) else msgspec.msgpack.encode(outcome)
@@ -358,7 +363,7 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
         with disk.open(request_name) as file:
             request = msgspec.msgpack.decode(file.read(), type=Request)
         program = Program(disk.open(program_name))
-    return program, replace(request, probes=request.probes or inputs.probes)
+    return program, inputs.as_read(request)
 
 
 def _compile_point(task: tasks.CompilePoint, disk: Disk) -> PointProgram:
@@ -394,12 +399,12 @@ def _consult_policy(
     for name in sorted(task.files - read.keys()):
         try:
             with disk.open(work_name(job.id, content_of(name))) as file:
-                read[name] = shrink(msgspec.msgpack.decode(file.read(), type=Point))
+                read[name] = list(map(shrink, decode_points(file.read())))
         except OSError as error:  # Find all that are damaged, or each would cost a try of its own.
             first_error = first_error or error
     if first_error:
         raise first_error
-    points = {member: [read[point.file] for point in own] for member, own in task.saved.items()}
+    points = {member: list(points_in(own, read.__getitem__)) for member, own in task.saved.items()}
     return tasks.Consultation(policy.next(points), task.saved, policy, read)
 
 
