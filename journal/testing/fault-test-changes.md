@@ -1165,15 +1165,15 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | Not yet |
-| `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | Not yet |
-| All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | Not yet |
-| The simulator's observer, "pauses are reported" | At each look it makes a job's status once, not once for each of its runs. Of the 700 kept copies that are at rest, it makes a twentieth, in turn | [That took 80% of the longest seeds](quicker-ci.md). Nothing was asserted of those statuses but that they can be made. Every run with a plan is checked at every look, as before | Not yet |
-| The simulator's check "a sick disk costs only time, or is named" | A run may also wait if the sick disk is the only coordinator's, and status says that the leader needs the run's circuit there | [That wait is documented](../bugs/hangs-and-status/a-waiting-run-did-not-name-the-leaders-disk.md). Looser by that one case, which must name the disk | Not yet |
-| The audit's `lenders_cost_no_restart` | A run that is done has no attempt that a restart could end | [A later fault destroyed a reading](last-checks-of-0.3.md#the-audit). A restart before the end is a breach as before | Not yet |
-| The audit's `gentle_faults_cost_no_rollback` | An attempt with no layout event begins with the first status that shows it with nodes | [A run in batches has none](last-checks-of-0.3.md#the-audit), so its earlier end went unseen. Three forged records that resemble it are still breaches | Not yet |
-| The audit's `running_means_progress` | A change in a long task's share counts as progress. Its age does not | [A slow reading is not nothing](last-checks-of-0.3.md#the-audit). The 15 s are the same | Not yet |
-| The audit's `drain_until_it_says_so` | Its complaint quotes `machine list` | One late drain could not be explained. The 120 s are the same | Not yet |
+| The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | The cause is the scene's. But the check was **weaker than it need be:** one shard that was taken away excused the run's readings too. It now excuses only that shard's checkpoint, and all 24 seeds and the new scene pass. Read by a model that did not write the change |
+| `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | As strict. The 15 s are the same, and the case that it used to meet by chance has a test of its own. Read by a model that did not write the change |
+| All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | As strict: other bytes still get another name, and damage is still found. But a seed that was pinned for a bug may no longer meet it, so only the scripted scenes and the planted bugs vouch for those. Read by a model that did not write the change |
+| The simulator's observer, "pauses are reported" | At each look it makes a job's status once, not once for each of its runs. Of the 700 kept copies that are at rest, it makes a twentieth, in turn | [That took 80% of the longest seeds](quicker-ci.md). Nothing was asserted of those statuses but that they can be made. Every run with a plan is checked at every look, as before | As strict for that promise. An error in the status of a kept copy is found up to 20 looks later, and one that lasts for less may be missed. Read by a model that did not write the change |
+| The simulator's check "a sick disk costs only time, or is named" | A run may also wait if the sick disk is the only coordinator's, and status says that the leader needs the run's circuit there | [That wait is documented](../bugs/hangs-and-status/a-waiting-run-did-not-name-the-leaders-disk.md). Looser by that one case, which must name the disk | Looser by the one documented wait. It needs all coordinators on the sick machine, and a reason that names it. Read by a model that did not write the change |
+| The audit's `lenders_cost_no_restart` | A run that is done has no attempt that a restart could end | [A later fault destroyed a reading](last-checks-of-0.3.md#the-audit). A restart before the end is a breach as before | Sound: only a restart after `done` is passed over, and a forged one before it is still a breach. Read by a model that did not write the change |
+| The audit's `gentle_faults_cost_no_rollback` | An attempt with no layout event begins with the first status that shows it with nodes | [A run in batches has none](last-checks-of-0.3.md#the-audit), so its earlier end went unseen. Three forged records that resemble it are still breaches | Sound. Runs with a layout are judged as before, and a run in batches is excused only by a status without nodes. Read by a model that did not write the change |
+| The audit's `running_means_progress` | A change in a long task's share counts as progress. Its age does not | [A slow reading is not nothing](last-checks-of-0.3.md#the-audit). The 15 s are the same | Looser in one way: a long task that ends also changes the list of shares. That is progress too, so it is sound. Read by a model that did not write the change |
+| The audit's `drain_until_it_says_so` | Its complaint quotes `machine list` | One late drain could not be explained. The 120 s are the same | As strict. Read by a model that did not write the change |
 
 ## Tests that failed by chance
 
@@ -1260,30 +1260,53 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_member_that_is_down_counts_although_a_node_of_its_machine_answers`, and the two scripts that wiped a drained coordinator | The test tells the roster that the member is down, where it crashed a node. The scripts are gone | [Drains go by the member's state](../../journal/bugs/operating/a-coordinator-without-its-etcd-counts-as-sound.md) | **Weaker.** The test's assertions are the same, and it fails if the roster ignores a member that is down, or never forgets one. But no test is left of the call in `CoordinatorProcess._tick` that tells the roster, which the scripts covered. It and the new unit test also pass if the time of a member's absence starts anew at each tick, which would make `--wait` hang. Both scripts and their controls pass on this code, and one should come back as a test. Read by a model that did not write the change |
 | `test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit` | The collector is off while it notes calls | [It noted other tests' finalisers](tests-that-fail-by-chance.md#another-tests-garbage) | As strict: the jobs and assertions are the same, and what the run frees by counting references is still noted. Only finalisers of garbage in cycles are not, and the run does not call those. Read by a model that did not write the change, which did not run it |
 | `test_each_tick_tells_the_roster_which_members_are_down_and_their_time_runs_on` | It is new | The reader of the change to drains found no test of that call, or of the time | It fails with either of those two bugs planted. Not read by a second model |
-| The simulator's machines, and the clusters of `tests/faults/`, `tests/audit/`, `tests/service/clusters.py`, `tests/cli/test_machines.py` and `tests/open_bugs/` | Each disk is formatted before its first start. The simulator's operators format a disk that they have drained and wiped. The campaign and the audit format an emptied disk only after that fault is over, so the cluster must still get well with an unformatted one. No seed, limit or workload changed, but the new file shifts the simulator's draws | [Disks are formatted](../saving/formatted-disks.md) | Not yet checked |
-| Nine tests of mount points in `test_draining.py`, and `say_that_the_disk_is_new` in `test_renamed_machines.py` | The operator's word is `format`, where it was `machine serve`, and the refusal must name that command. The expected failure must pass. A folder that has served for long must now stay out of the ledger, also after `machine serve`. The case of a note that cannot be written keeps only its lost notes | The same. The notes of folders and the day are gone | Not yet checked |
-| `test_a_damaged_mark_is_written_again_and_then_removed` | It counts six marks, for four | Each folder has a third, which is damaged too | Not yet checked |
-| `host_put_back` and its tests in `test_old_store_and_revocations.py`, and `bare_mount_points_vouch_for_an_old_store.py` | The scene always hides the stamp, and has two finished runs. Every call of the API must get 503 but the list and the status of one's own runs, where three calls had to. The late disk is one of three. The script became a test, also for machines that the store has never seen | The same. P61 names the exception | Not yet checked |
-| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain`, and the audit's lone machine of another release | The expected failure must pass. That machine's wiped disk is formatted when it returns | The same. A formatted disk is not taken for an unmounted one | Not yet checked |
-| Three tests in `tests/runtime/test_folder_note.py` | They are deleted | So is the note of a folder. `tests/simulation/files/test_formatting.py` holds what it was for | Not yet checked |
+| The simulator's machines, and the clusters of `tests/faults/`, `tests/audit/`, `tests/service/clusters.py`, `tests/cli/test_machines.py` and `tests/open_bugs/` | Each disk is formatted before its first start. The simulator's operators format a disk that they have drained and wiped. The campaign and the audit format an emptied disk only after that fault is over, so the cluster must still get well with an unformatted one. No seed, limit or workload changed, but the new file shifts the simulator's draws | [Disks are formatted](../saving/formatted-disks.md) | As strict. Formatting is the documented set-up, and a disk that a fault empties still serves unformatted until the cluster is well. Read by a model that did not write the change |
+| Nine tests of mount points in `test_draining.py`, and `say_that_the_disk_is_new` in `test_renamed_machines.py` | The operator's word is `format`, where it was `machine serve`, and the refusal must name that command. The expected failure must pass. A folder that has served for long must now stay out of the ledger, also after `machine serve`. The case of a note that cannot be written keeps only its lost notes | The same. The notes of folders and the day are gone | Stricter. With the check for the format taken out of the product, 19 cases of the two files fail, among them every changed one. Read by a model that did not write the change |
+| `test_a_damaged_mark_is_written_again_and_then_removed` | It counts six marks, for four | Each folder has a third, which is damaged too | As strict. Read by a model that did not write the change |
+| `host_put_back` and its tests in `test_old_store_and_revocations.py`, and `bare_mount_points_vouch_for_an_old_store.py` | The scene always hides the stamp, and has two finished runs. Every call of the API must get 503 but the list and the status of one's own runs, where three calls had to. The late disk is one of three. The script became a test, also for machines that the store has never seen | The same. P61 names the exception | Stricter for the calls, but **weaker in two ways, both undone.** All three workers were started, where two had shown that most suffice. And all three late disks were mounted at once, where one had shown that a single disk which remembers is enough. Read by a model that did not write the change |
+| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain`, and the audit's lone machine of another release | The expected failure must pass. That machine's wiped disk is formatted when it returns | The same. A formatted disk is not taken for an unmounted one | Stricter, and as strict. Read by a model that did not write the change |
+| Three tests in `tests/runtime/test_folder_note.py` | They are deleted | So is the note of a folder. `tests/simulation/files/test_formatting.py` holds what it was for | Their subject is deleted. Read by a model that did not write the change |
 
 ## The trash
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Not yet |
-| The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | Not yet |
-| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | It must pass while the job is in the trash. With the trash emptied, it is the same expected failure as before | The same | Not yet |
-| The planted bugs "no fsync of a file" and "no fsync of a folder" | They are planted in `Disk._write` | Those lines have moved there. With the new stories, the planted duplicate of a packet raised an `IndexError` in a reading. That test is unchanged: a reading now asserts that no partial result comes twice | Not yet |
-| The audit's `dead_files` | A file in the trash is allowed if its job is not listed and it is no working copy. A new lie puts a listed job there | The same. Outside the trash nothing more is allowed | Not yet |
-| Two tests of jobs deleted since a backup in `tests/cli/test_store.py`, and one in `test_staged_jobs.py` | They empty the trash before the restore | They are about files that are gone for good, and would otherwise get them back. No assertion changed | Not yet |
-| `partial_results_are_beginnings` in the audit | It also checks the results in `ahead` | [A partial `ladder` is now cut to one time](../bugs/results/a-partial-ladder-mixed-times-in-a-row.md) | As strict: each point that it checked is now in one of the two. Not yet read by a second model |
-| `old_job_keeps_its_misread_program.py`, and the tests of waiting and begun jobs in `test_jobs_of_every_kind.py` | The script became `test_outdated_programs.py`. Jobs of 24e3b521 must now pause for a new program first | [It is fixed](../bugs/upgrades/an-old-job-keeps-its-misread-program.md) | Stricter: every earlier assertion stays, after a new submission or `--keep-program`. Not yet read by a second model |
-| `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |
-| `test_deleting_frees_the_disks_while_the_store_is_full` | Its researcher submits the same job, and does not await the result | The test deletes the job behind that researcher's back, who called it lost if a poll fell before the files had gone. Other draws showed it. The assertions and the observer are the same | Not yet checked |
-| `Job` in `tests/faults/jobs.py`, and `caller.py` | A job may have a threshold. Only the new scene in `test_threshold.py` gives one, and all other jobs are submitted as before | [Thresholds](../gate/threshold.md) are new | Not yet checked |
-| `test_stretches.py`, now `test_local_readings.py`, and the simulator's seeds from 10⁸ | Their workloads also read strings, pairs and density matrices, often at every layer, and a third are traversed. The test demands values that the loop has kept, pairs across a cut, local walks and traversals. `SHORT_STRETCHES` is `SMALL_READINGS`, with limits for steps of views and for shared files | [There are no stretches any more](../readout/local-reading.md) | Meant as strict: the seeds, faults and checks are the same. Not yet read by a second model |
-| The campaign's routes, its load, `test_load.py` and one case of `test_check.py` | "Read in stretches" became "read locally" and "traversed". One researcher's three jobs have `exact_readout`, and so are traversed as they were. The false result has another `reading`, not another mismatch | The same | Meant as strict: two routes must be seen where one was. Not yet read by a second model |
-| The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | Meant as strict: each saved point is still compared with the reference's. Not yet read by a second model |
-| `test_a_node_that_cannot_load_does_not_hold_up_the_last_checkpoint` | It runs at ten depths, not one. Each run must finish. It must restart once wherever the node joins before the last checkpoint is named, and at least one must | With fewer tasks in a reading, the node joined too late at depth 10 to be in the way. The test had never checked that | Meant as strict. Not yet read by a second model |
-| `test_packets.py` | It also lies about the packets of a local series | They are new | Stricter. It found that the loop trusted a guest's count of readings. Not yet read by a second model |
+| `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Stricter. The case with no sign fails if a deletion erases, and if nothing is taken back from the trash. Both were planted. Read by a model that did not write the change |
+| The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | As strict but for what P73a now allows. Its trash is a stand-in, so the real one's order and room are held only by `tests/runtime/test_trash.py`. Read by a model that did not write the change |
+| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | It must pass while the job is in the trash. With the trash emptied, it is the same expected failure as before | The same | Stricter. Since disks are formatted, the second case must pass too. Read by a model that did not write the change |
+| The planted bugs "no fsync of a file" and "no fsync of a folder" | They are planted in `Disk._write` | Those lines have moved there. With the new stories, the planted duplicate of a packet raised an `IndexError` in a reading. That test is unchanged: a reading now asserts that no partial result comes twice | As strict: the same lines are taken out, and the same promise must break. Read by a model that did not write the change |
+| The audit's `dead_files` | A file in the trash is allowed if its job is not listed and it is no working copy. A new lie puts a listed job there | The same. Outside the trash nothing more is allowed | As strict outside the trash. It does not look for spare checkpoints inside it. Read by a model that did not write the change |
+| Two tests of jobs deleted since a backup in `tests/cli/test_store.py`, and one in `test_staged_jobs.py` | They empty the trash before the restore | They are about files that are gone for good, and would otherwise get them back. No assertion changed | As strict. Emptying fails unless there is a trash. Read by a model that did not write the change |
+| `partial_results_are_beginnings` in the audit | It also checks the results in `ahead` | [A partial `ladder` is now cut to one time](../bugs/results/a-partial-ladder-mixed-times-in-a-row.md) | As strict: each point that it checked is now in one of the two. Read by a model that did not write the change |
+| `old_job_keeps_its_misread_program.py`, and the tests of waiting and begun jobs in `test_jobs_of_every_kind.py` | The script became `test_outdated_programs.py`. Jobs of 24e3b521 must now pause for a new program first | [It is fixed](../bugs/upgrades/an-old-job-keeps-its-misread-program.md) | Stricter: every earlier assertion stays. That a job of a trusted compiler needs no word is now held by `test_cluster_of_0_3.py`. Read by a model that did not write the change |
+| `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | The subject is deleted. The rest is as strict. Read by a model that did not write the change |
+| `test_deleting_frees_the_disks_while_the_store_is_full` | Its researcher submits the same job, and does not await the result | The test deletes the job behind that researcher's back, who called it lost if a poll fell before the files had gone. Other draws showed it. The assertions and the observer are the same | As strict: the circuit and the tuning are those of `submit`. It fails if a deleted job's files stay, which was planted. Read by a model that did not write the change |
+| `Job` in `tests/faults/jobs.py`, and `caller.py` | A job may have a threshold. Only the new scene in `test_threshold.py` gives one, and all other jobs are submitted as before | [Thresholds](../gate/threshold.md) are new | As strict. Read by a model that did not write the change |
+| `test_stretches.py`, now `test_local_readings.py`, and the simulator's seeds from 10⁸ | Their workloads also read strings, pairs and density matrices, often at every layer, and a third are traversed. The test demands values that the loop has kept, pairs across a cut, local walks and traversals. `SHORT_STRETCHES` is `SMALL_READINGS`, with limits for steps of views and for shared files | [There are no stretches any more](../readout/local-reading.md) | Stretches are deleted. The seeds are the same, and four routes must be seen where three were. Read by a model that did not write the change |
+| The campaign's routes, its load, `test_load.py` and one case of `test_check.py` | "Read in stretches" became "read locally" and "traversed". One researcher's three jobs have `exact_readout`, and so are traversed as they were. The false result has another `reading`, not another mismatch | The same | As strict. The three jobs keep their sizes. Read by a model that did not write the change |
+| The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | As strict. Read by a model that did not write the change |
+| `test_a_node_that_cannot_load_does_not_hold_up_the_last_checkpoint` | It runs at ten depths, not one. Each run must finish. It must restart once wherever the node joins before the last checkpoint is named, and at least one must | With fewer tasks in a reading, the node joined too late at depth 10 to be in the way. The test had never checked that | As strict. The workload changed only by further depths, and the test now fails if it sets no scene. Read by a model that did not write the change |
+| `test_packets.py` | It also lies about the packets of a local series | They are new | Stricter. Read by a model that did not write the change |
+
+## Changes since release 0.3 that had no row
+
+The second reader found these in the difference from 1ff255f4.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_more_than_a_page_of_unexpected_files_is_listed_without_all_the_others` | The expected failure must pass | [It is fixed](../bugs/files/a-list-of-files-begins-again.md) | Stricter. Read by a model that did not write the change |
+| `test_the_file_drained_comes_and_goes_only_for_its_own_drain` | It formats its folder, after it has seen an unformatted one refused | [Disks are formatted](../saving/formatted-disks.md) | Stricter. Read by a model that did not write the change |
+| `test_a_job_is_repeated_and_extended_after_the_first_run_is_deleted` | It empties the trash | [The trash](../saving/trash.md) | As strict: no file of the first run is left anywhere. Read by a model that did not write the change |
+| `test_a_cluster_of_the_first_release_is_taken_over` | Each folder with runs must end formatted | The upgrade marks them | Stricter. It would have passed with no such folder, and now wants two. Read by a model that did not write the change |
+| `test_the_list_holds_the_newest_runs_in_order`, five refusals in `test_edited_jobs.py`, and the advised versions of etcd | They expect the runs that ended last, a keyword, and 3.5.37 | The product was changed on purpose | As strict. Read by a model that did not write the change |
+| `results/test_mixture.py`, `results/test_units.py` | A projector's allowed jump is 2, for 1. The test that ordinary sums add in squares is gone. Tiny weights of 0.2 may get up to four times the error | [A wider floor](../bugs/error-bars/a-rare-error-spread-to-a-whole-sum.md) | The subject was changed on purpose. Each bound moved only towards wider errors, and an expected failure must pass. Read by a model that did not write the change |
+| `results/test_shared_errors.py` | The cases of warm gates are gone. The expected failure of an estimate became a proof that none can tell two circuits apart. Three tests ask for `exact_readout` | Warm gates are gone, and readings are local | Sound. Run with the default, the two that test it no more give the exact value and no bar, so they would set no scene. Read by a model that did not write the change |
+| `circuit/readers/test_noise_places.py` | One case must be refused. One model names `sx`, as one that misses every gate is refused. An expected failure under Qiskit 2.4 and 2.5 is now skipped there | [A refusal](../bugs/circuits/a-gate-inverted-twice-got-noise.md), and inputs that are equal | As strict with Qiskit 2.6. Under those two versions nothing is asserted now, and nothing passed before. Read by a model that did not write the change |
+
+## Changes by that reader
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The simulator's check "a finished result stays", two tests of `host_put_back`, and `test_upgrade.py` | They are made stricter, as the rows above say | They had become weaker | Not yet |
+| `test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the_trash` | It also reads the result before the cluster starts | [That was refused](../bugs/backups/a-stopped-folder-did-not-look-in-its-trash.md) | Not yet |
+| `test_run_folders.py` and two makers of archives | They take in release 0.3, whose ids have tags and whose shots need a slower circuit to be interrupted. The earlier archives and their commands are the same | It had no archive with half-done jobs | Not yet |

@@ -108,6 +108,14 @@ def interrupt(words: list[str], folder: Path) -> bool:
     return any(run.phase == "active" for run in ledger.runs.values()) and has_work != (folder.name in WAITING)
 
 
+def remove_unconfirmed_work(folder: Path) -> None:
+    """From release 0.3 on a run would adopt it, and might then have nothing left to compute."""
+    confirmed = {name for saved in ledger_in(folder).saved.values() for name in saved.copies}
+    for path in [*folder.glob("machines/*/r*/points/*"), *folder.glob("machines/*/r*/checkpoint-*/*")]:
+        if "/".join(path.parts[-3:]) not in confirmed:
+            path.unlink()
+
+
 def make(release: str, command: str, folder: Path) -> None:
     run = partial(subprocess.run, cwd=folder, check=True, stdout=subprocess.DEVNULL)
     write_inputs(folder)
@@ -118,6 +126,7 @@ def make(release: str, command: str, folder: Path) -> None:
     (folder / "state").rename(folder / "old-state")
     for name in folders_of(release, HALF_DONE | WAITING):
         assert any(interrupt([command, *words_for(name)], folder / name) for _ in range(20)), name
+        remove_unconfirmed_work(folder / name)
     for path in inputs:
         path.unlink()
 

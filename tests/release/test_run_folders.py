@@ -51,6 +51,12 @@ class OldFolder:
             archive.extractall(beside, [each for each in archive if each.name.split("/")[0] in wanted])
         write_inputs(beside)
         self.name, self.beside, self.before = name, beside, ledger_in(beside / name)
+        self.job = self.before.full_id("r1")
+
+    @property
+    def arithmetic(self) -> str:
+        """The first part of the old fingerprint, which is that of gates and readings."""
+        return self.before.runs[self.job].arithmetic.partition(".")[0]
 
     def say(self, *words: object, code: int = 0) -> str:
         done = bondchain(*words, cwd=self.beside)
@@ -88,7 +94,7 @@ class OldFolder:
 
     def finish(self) -> dict:
         """It must not go on unasked if its bits would change."""
-        if self.before.runs["r1"].arithmetic.partition(".")[0] != own_arithmetic():
+        if self.arithmetic != own_arithmetic():
             assert "--new-arithmetic" in self.say(*words_for(self.name), code=2)
             self.assert_nothing_was_computed_or_lost()
         result = self.run("--new-arithmetic")
@@ -96,7 +102,7 @@ class OldFolder:
         return result
 
     def assert_names_the_change(self, result: dict) -> None:
-        old = self.before.runs["r1"].arithmetic
+        old = self.arithmetic
         if old != own_arithmetic():
             assert {each.partition(".")[0] for each in result["arithmetic"].split("+")} == {
                 old,
@@ -149,7 +155,7 @@ def test_a_folder_that_has_saved_nothing_is_computed_as_a_new_one(release, tmp_p
 @pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("plain", "series", "routed")))
 def test_a_half_done_run_goes_on_when_asked_with_the_bits_of_the_reference(release, name, tmp_path):
     folder = OldFolder(release, name, tmp_path)
-    checkpoint, old = folder.before.saved["r1"].manifests[0], folder.before.runs["r1"].arithmetic
+    checkpoint, old = folder.before.saved[folder.job].manifests[0], folder.arithmetic
     folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "checkpoint")
     earlier = folder.result_of("result", "r1", "--dir", name, "--partial")
 
@@ -197,8 +203,8 @@ def test_a_finished_ladder_is_extended_only_when_asked_and_gives_its_result_unti
 def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path):
     folder = OldFolder(release, name, tmp_path)
     new, expected = folder.finish(), folder.reference()
-    batches = folder.before.saved["r1"].batches
-    assert set(batches) < set(ledger_in(tmp_path / name).saved["r1"].batches)
+    batches = folder.before.saved[folder.job].batches
+    assert set(batches) < set(ledger_in(tmp_path / name).saved[folder.job].batches)
     folder.assert_names_the_change(new)
     assert all(0 < each["gate_index"] < 6000 for each in new["arithmetic_changes"])
     if name.endswith("shots"):
@@ -207,9 +213,7 @@ def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path)
     old_members = {member for each in batches for member in range(*each.batch)}
     for number, (own, right) in enumerate(zip(new["members"], expected["members"], strict=True)):
         assert own["observables"] == pytest.approx(right["observables"], abs=1e-12)
-        assert own["arithmetic"] == (
-            folder.before.runs["r1"].arithmetic if number in old_members else right["arithmetic"]
-        )
+        assert own["arithmetic"] == (folder.arithmetic if number in old_members else right["arithmetic"])
 
 
 @pytest.mark.xfail(reason="today's compiler takes another route", raises=AssertionError, strict=True)
@@ -246,10 +250,10 @@ def test_such_a_program_goes_on_with_keep_program_and_its_result_warns(name, tmp
     folder.assert_nothing_was_computed_or_lost()
 
     new = folder.run(*options)
-    assert new["gate_index"] == folder.before.runs["r1"].spec.gate_count
+    assert new["gate_index"] == folder.before.runs[folder.job].spec.gate_count
     assert UNCHECKED_PROGRAM in new["warnings"]
     assert [each["gate_index"] for each in new["arithmetic_changes"]] == [
-        folder.before.saved["r1"].manifests[0].gate_index
+        folder.before.saved[folder.job].manifests[0].gate_index
     ]
     again = folder.run("--keep-program")
     assert (again["state_digest"], again["warnings"]) == (new["state_digest"], new["warnings"])
@@ -269,7 +273,7 @@ def test_keep_program_does_not_pass_a_finished_run_off_as_that_of_another_circui
 def test_python_has_the_same_option(tmp_path):
     folder = OldFolder("24e3b521", "half-plain", tmp_path)
     run = partial(run_in_python, tmp_path / "chain.qasm", 8, dir=tmp_path / "half-plain", progress=False)
-    if is_other := folder.before.runs["r1"].arithmetic != own_arithmetic():
+    if is_other := folder.before.runs[folder.job].arithmetic != own_arithmetic():
         with pytest.raises(BadInput, match="`new_arithmetic`"):
             run()
     with warnings.catch_warnings(action="ignore"):  # Of its truncation.

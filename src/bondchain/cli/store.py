@@ -60,8 +60,8 @@ def _remarks(found: list[CoordinatorStatus]) -> Iterator[str]:
     for each in found:
         if each.warning:
             yield f"warning: {each.warning}."
-        if each.why_tokens_wait:
-            yield f"warning: {each.name}: {each.why_tokens_wait}."
+    for why in filter(None, (each.why_tokens_wait for each in found)):
+        yield f"warning: {', '.join(each.name for each in found if each.why_tokens_wait == why)}: {why}."
     for each in found:
         if each.restored:
             yield f"note: {each.restored}. It has forgotten what came between."
