@@ -27,9 +27,10 @@ That was also most of the failing seeds of [release 0.3](../testing/last-checks-
 | Option | Verdict |
 |---|---|
 | Drop only the rule that spares an unsaved result | 20 lines fewer, and it is the rule that those two seeds met. But a missing note, or any swap of stores, would still keep a deleted job until a prune |
-| **Drop all of them** | Chosen. Each deletion leaves a tombstone, and each disk moves the job to its trash as soon as it hears. No machine writes two sectors after each commit any more |
+| Drop all of them (5a330d4a) | 459 lines fewer, and the seeds that swap stores pass. But `test_a_full_disk_that_is_ahead_can_still_be_freed` does not: a full disk keeps no trash, so a result that was plainly a newer store's was lost |
+| **Decide once, from what is in sight** | Chosen. A job gets no tombstone if it has adopted another store's work, or a disk in reach has further work with numbers that this store never gave (`Tidier.is_further_elsewhere`). A store that was never put back shows neither. Nothing waits, and no machine writes two sectors after each commit |
 
-The price: where there was a sign of a newer store, its work on a deleted job stayed until a prune. It now stays for 30 days, or until room is short, as P73a says of any deletion.
+The price: a newer store's work that only notes or a late disk would have shown stayed until a prune. It now stays for 30 days, or until room is short, as P73a says of any deletion.
 A tombstone still says which runs were done if the job has no tag, because nothing else can compare a store with a backup from before release 0.2.
 
 ## What it does not do

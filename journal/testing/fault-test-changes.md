@@ -1312,9 +1312,9 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | Meant as strict: each saved point is still compared with the reference's. Not yet read by a second model |
 | `test_a_node_that_cannot_load_does_not_hold_up_the_last_checkpoint` | It runs at ten depths, not one. Each run must finish. It must restart once wherever the node joins before the last checkpoint is named, and at least one must | With fewer tasks in a reading, the node joined too late at depth 10 to be in the way. The test had never checked that | Meant as strict. Not yet read by a second model |
 | `test_packets.py` | It also lies about the packets of a local series | They are new | Stricter. It found that the loop trusted a guest's count of readings. Not yet read by a second model |
-| The tests of a deletion under a backup in `test_adoption.py`, `test_deleted_jobs.py`, `test_work_to_adopt.py` and `test_a_full_disk_that_is_ahead_can_still_be_freed` | They demanded that the newer store's files never move. They now demand that each copy is back on its disk within 20 s of that store's return, with nothing computed again. The observer is told of the deletion. The cases that differed only in the machines' notes are one | [The guards are gone](../saving/trash.md#the-guards-are-gone) | The same loss is caught. Weaker in that the files may wait in the trash, as P73a allows. Not yet read by a second model |
+| The tests of a deletion under a backup in `test_adoption.py`, `test_deleted_jobs.py` and `test_work_to_adopt.py` | They demanded that the newer store's files never move. They now demand that each copy is back on its disk within 20 s of that store's return, with nothing computed again. The observer is told of the deletion. The cases that differed only in the machines' notes are one. A new test demands that work in sight never moves | [The guards are gone](../saving/trash.md#the-guards-are-gone) | The same loss is caught. Weaker in that the files may wait in the trash, as P73a allows. Not yet read by a second model |
 | `test_with_only_one_witness_it_waits_for_a_day`, `test_under_a_copy_neither_a_day_nor_a_word_...`, two tests of mount points in `test_draining.py`, and `test_folder_note.py` | The first now demands that the disk is freed at once, and the second that the circuit comes back. Those of mount points no longer tamper with notes. The last is gone with its module | The same | As above |
-| The end of every seed, and the audit's `OF_NO_RUN` | No deleted job may stay until a prune, even if another store has got further with it. No file `progress-*` is allowed | The same | Stricter |
+| The audit's `OF_NO_RUN` | No file `progress-*` is allowed | The same | Stricter |
 | `OtherStores.check_adoptions` | A run need not adopt what an operator has told the present leader to prune | Seed 9000000000000000043 at d9bfca13 pruned another store's result while one of its holders was off. That disk came back with it, and the leader rightly left it, as its order to erase the file could yet arrive. Nothing was lost that the operator had not erased, and the real `store prune` would have spared the file | As strict for all else, and any later leader must still adopt it: `test_pruned_work_that_a_late_disk_still_has_is_adopted_only_by_the_next_leader`. Not yet read by a second model |
 | `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Stricter. The case with no sign fails if a deletion erases, and if nothing is taken back from the trash. Both were planted. Read by a model that did not write the change |
 | The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | As strict but for what P73a now allows. Its trash is a stand-in, so the real one's order and room are held only by `tests/runtime/test_trash.py`. Read by a model that did not write the change |

@@ -1,6 +1,6 @@
-"""A deleted job's files go to the trash unasked, whatever is among them. A newer store takes them back."""
+"""A deleted job's files go to the trash unasked, unless it is plain that a newer store has got further."""
 
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import pytest
 
@@ -158,3 +158,21 @@ def test_machines_that_have_left_without_a_mark_hold_up_no_deletion(state):
         assert holders(cluster) and command(cluster, Delete("r1")) == "r1"
         cluster.world.run_for(20)
         assert not holders(cluster)
+
+
+@pytest.mark.parametrize("job", ["a plain run", "a series", "a ladder", "a list"])
+@pytest.mark.parametrize("has_adopted", [False, True])
+def test_a_newer_stores_result_that_is_in_sight_does_not_depend_on_the_trash(job, has_adopted):
+    with swaps(job) as told:
+        told.save_more(1)
+        told.suspend()
+        backup = told.back_up()
+        told.finish()
+        with nullcontext() if has_adopted else without_adoption():
+            newer = told.put_back(backup, is_restored=False)
+            told.cluster.world.run_for(20)
+            delete(told.cluster)
+        told.cluster.world.run_for(20)
+        assert not any(machine.volume.trash for machine in told.cluster.machines.values())
+        told.put_back(newer)
+        assert not told.missing()

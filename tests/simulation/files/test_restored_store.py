@@ -178,10 +178,9 @@ def test_a_full_disk_that_is_ahead_can_still_be_freed():
         command(cluster, Cancel("r1"))
         command(cluster, Delete("r1"))
         cluster.world.run_for(30)
-        assert not cluster.files("r1/")
-        told.restart_with(told.newer)
-        cluster.world.run_for(20)
         assert not told.lost()
+        prune(cluster, strays=True)
+        cluster.until(lambda: not cluster.files("r1/"))
 
 
 def test_a_store_that_is_not_behind_keeps_nothing_more_however_often_it_restarts():

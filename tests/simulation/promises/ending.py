@@ -56,6 +56,8 @@ def _needs_no_word(cluster, folder):
     """Is it a working copy of a known job, of a deleted job, or named by the leader itself?"""
     ledger, leader, job = cluster.observer.ledger, cluster.leader(), job_of(run_of(folder))
     if job not in ledger.runs:
+        if (others := cluster.observer.other_stores) and others.has_got_further_elsewhere(job):
+            return False  # Those files must stay, as strays.
         return job in cluster.observer.deleted_by_owners or (leader and job.endswith(leader.core.roster.tag))
     return folder.endswith("/work") or (leader and f"-{leader.core.roster.tag}" in folder.partition("/")[2])
 

@@ -36,7 +36,7 @@ class OtherStores:
         self.shelf = []
         self.pruned = {}  # The folders and files that an operator has let go, each with the last term's tag.
         self._submissions = {}  # By id, in any store.
-        self._deleted = set()  # The jobs that an owner has asked to delete.
+        self._deleted = {}  # The jobs that an owner has asked to delete, and the store's work at that time.
         self._furthest_layers = {}  # By run: of any checkpoint that the serving store has had since the swap.
         self._over_since_s = {}  # By job: since when the serving store has had it done or cancelled.
         self._finished = set()  # The runs that it has had done, of jobs that keep no state.
@@ -45,7 +45,16 @@ class OtherStores:
         self._earlier_orders = []  # The same for each store that has served, and the files that it needed.
 
     def see_delete(self, job):
-        self._deleted.add(job)
+        self._deleted[job] = work_of(self._cluster.observer.ledger)
+
+    def has_got_further_elsewhere(self, job):
+        """Has a shelved store confirmed work of this deleted job that its owner had not seen?"""
+        for store in self.shelf if job in self._deleted else ():
+            (other := Ledger()).apply(store.keys)
+            work = ((what, amount) for what, amount in work_of(other).items() if job_of(what[0]) == job)
+            if any(amount > self._deleted[job].get(what, 0) for what, amount in work):
+                return True
+        return False
 
     def is_deleted(self, name):
         """Has an owner asked any store to delete this file's job?"""

@@ -283,7 +283,14 @@ class Term:
                 if extended := call_log.job_extended_since(ask.command, ask.ticket, ledger):
                     own, answer = {}, extended
                 else:
-                    own, answer = carry_out(ask.command, ledger, self._clock.wall_s, is_answering, tag)
+                    own, answer = carry_out(
+                        ask.command,
+                        ledger,
+                        self._clock.wall_s,
+                        is_answering,
+                        tag,
+                        self.tidier.is_further_elsewhere,
+                    )
                 if checked(own) and ask.ticket:
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                     own = call_log.logged(ask.command, ask.ticket, own, ledger)

@@ -10,7 +10,8 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
     - this leader has seen its job done or cancelled for a day;
     - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py).
 
-Strays go only at `store prune --strays`.
+Strays go only at `store prune --strays`. A deleted job's files become strays if the disks show just then that
+another store has got further with it: its owner has not seen that work, and a full disk keeps no trash.
 
 An operator who prunes says that no other store will serve. This one still needs what its jobs may adopt.
 
@@ -31,8 +32,8 @@ from bondchain.protocol.cluster.thinning import Thinning
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
-from bondchain.protocol.ledger import Ledger, files_of
-from bondchain.protocol.names import job_of
+from bondchain.protocol.ledger import Ledger, Run, files_of
+from bondchain.protocol.names import job_of, tag_of
 from bondchain.protocol.restoration import SignsOfNewerStore
 
 LEFTOVERS_STAY_S = 24 * 3600.0
@@ -169,6 +170,27 @@ class Tidier:
                 files.update(each for each in listed if each in paths or folder_of(each) in paths)
         return files
 
+    def is_further_elsewhere(self, job: str) -> bool:
+        """Is it plain that another store has got further with this job? In doubt, the trash suffices."""
+        ledger = self._ledger
+        if job not in ledger.runs or tag_of(job) == self._roster.tag:
+            return False
+        if any(map(_rests_on_another_store, ledger.runs_in(job))):
+            return True
+        if ledger.job(job).phase == "done" and ledger.job(job).spec.ladder is None:
+            return False  # Only a ladder can be extended.
+
+        def is_further(path: str) -> bool:
+            if (saved := ledger.saved.get(run_of(path))) is None:
+                return True
+            folder = CheckpointName.parse(path)
+            is_reached = folder and folder.layer is not None and folder.layer <= saved.furthest_layer
+            is_open = ledger.runs[run_of(path)].phase != "done"
+            return is_open and not is_reached and may_be_further_on(saved, path) and self.signs.point_to(path)
+
+        found = [*self.leftovers(job).items(), *self.strays(job).items()]
+        return any(is_further(path) for name, paths in found if self._is_trusted(name) for path in paths)
+
     def is_erasing(self, job: str | None = None) -> bool:
         """Has a listed machine yet to erase something that is condemned, or a dead file of this job?"""
         return any(
@@ -244,6 +266,11 @@ class Tidier:
         saved = self._ledger.saved.get(run_of(listed))
         holders = saved.copies.get(name, ()) if saved and name != listed else ()
         return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
+
+
+def _rests_on_another_store(run: Run) -> bool:
+    """It has adopted that store's work, and has not gone on to compute its own result."""
+    return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
 
 
 def _paths_of(job: str | None, by_run: dict[str, tuple[str, ...]]) -> tuple[str, ...]:
