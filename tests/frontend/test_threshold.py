@@ -169,7 +169,8 @@ def test_the_primitives_take_a_threshold_in_place_of_a_cap():
 @pytest.mark.parametrize(
     ("options", "words"),
     [
-        *(({"threshold": bad}, "threshold cannot be") for bad in (-1e-9, 2, np.nan, np.inf, "fine")),
+        *(({"threshold": bad}, "threshold cannot be") for bad in (-1e-9, 2, np.nan, np.inf, "fine", True)),
+        pytest.param({"threshold": 10**400}, "threshold cannot be", id="no float"),
         ({"threshold": 0}, "needs a bond cap"),
         ({"threshold": 1e-8, "tolerance": 1e-3}, "tolerance cannot be given with a threshold"),
     ],
@@ -217,6 +218,7 @@ def test_folders_keys_and_reports_tell_thresholds_apart(tmp_path):
     ladder = result_of("run", path, tmp_path, "--threshold=1e-5", *in_folder)
     assert ladder["state_digest"] == expected["state_digest"]
     assert "--threshold 1e-05" in " ".join(command(bondchain.load(tmp_path / "run.json")))
+    assert "0.00016 at cap 64, 1e-05 at cap 128" in say("run", path, "--threshold=1e-5", *in_folder).stdout
     for other in ["--threshold=2e-5"], [], ["--threshold=1e-5", "--max-bond=64,128,256"]:
         assert "own --dir" in say("run", path, *in_folder, *other).stderr
     extended = result_of("run", path, tmp_path, "--threshold=1e-5", *in_folder, "--max-bond=32,64,128")

@@ -328,11 +328,13 @@ def _convert(name: str, kind: Any, value: Any) -> Any:
         return tuple(_convert(name, item_kinds[0], item) for item in (value if is_several else [value]))
     if kind is int and not isinstance(value, Integral):
         raise BadInput(f"{name} cannot be {value!r}.", "give a whole number.")
+    if kind is float and isinstance(value, bool | np.bool_) and value:
+        raise BadInput(f"{name} cannot be {value!r}.", "it is no switch: give a number.")
     if kind is bool and (np.ndim(value) or value not in (True, False)):
         raise BadInput(f"{name} cannot be {value!r}.", "give True or False.")
     if kind is str and np.ndim(value) == 1 and len(value) and all(bit in (0, 1) for bit in value):
         return "".join(str(int(bit)) for bit in value)
     try:
         return kind(value)
-    except (TypeError, ValueError):
+    except (TypeError, ValueError, OverflowError):
         raise BadInput(f"{name} cannot be {value!r}.", f"give a {kind.__name__}.") from None

@@ -361,9 +361,15 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
         "in single precision": f"{result.counts.single_precision_gates:,}",
         **({"warm gates": f"{result.counts.warm_gates:,}"} if result.counts.warm_gates else {}),
         "truncation": result.settings.truncation,
-        **({"threshold": f"{result.settings.threshold:g}"} if result.settings.threshold else {}),
+        **({"threshold": _thresholds(result)} if result.settings.threshold else {}),
         "reading": result.reading,
     }
+
+
+def _thresholds(result: ResultFields) -> str:
+    """The caps of a ladder have different ones, and those may be all that tells its columns apart."""
+    by_cap = (f"{rung.settings.threshold or 0:g} at cap {rung.max_bond}" for rung in result.ladder)
+    return ", ".join(by_cap) or f"{result.settings.threshold:g}"
 
 
 def notes(result: ResultFields) -> list[str]:
