@@ -299,6 +299,19 @@ def test_columns_that_name_no_parameter_are_passed_over_and_listed(saved):
     assert len(told) == 1 and told[0].endswith("passed over: run, note, more.")
 
 
+@pytest.mark.parametrize(("separator", "note"), [(",", "x; y"), ("\t", "x, y"), ("\t", "x; y")])
+def test_a_note_may_have_another_separator_in_it(saved, separator, note):
+    rows = ["b", "a", "note"], ["-0.3", "0.2", note], ["9e-5", "0.8", "z"]
+    path = saved("\n".join(map(separator.join, rows)))
+    assert read_parameters(path, lambda: ["a", "b"], print).tolist() == VALUES
+
+
+@pytest.mark.parametrize("text", ["   a  b  cost (eV)\n0  0.2  -0.3  7\n", "  a (rad)  b\n0  0.2  -0.3\n"])
+def test_a_name_of_two_words_does_not_shift_the_columns_of_a_printed_data_frame(saved, text):
+    with pytest.raises(BadInput, match="a part of another's name"):
+        read_parameters(saved(text), lambda: ["a", "b"])
+
+
 def test_letter_case_counts_where_it_tells_parameters_or_columns_apart(saved):
     assert read_parameters(saved("a,A\n1,2\n"), lambda: ["A", "a"]).tolist() == [[2, 1]]
     assert read_parameters(saved("A,a\n1,2\n"), lambda: ["a"], print).tolist() == [[2]]

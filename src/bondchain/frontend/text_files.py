@@ -121,7 +121,7 @@ def read_parameters(
     if (data := _content(path)).startswith(np.lib.format.MAGIC_PREFIX):
         return _array(path, data)
     lines = list(_lines(path, data))
-    rows = _rows(path, [(number, _without_comment(path, number, line)) for number, line in lines])
+    separator, rows = _rows(path, [(number, _without_comment(path, number, line)) for number, line in lines])
     first = next((row for row in rows if row.cells), None)
     heading = first if first and all(map(_is_a_name, filter(None, first.cells))) else None
     rows = _without_padding(path, [row for row in rows if not heading or row.line > heading.line])
@@ -132,6 +132,11 @@ def read_parameters(
         table = np.array([_numbers(path, row, heading, columns) for row in rows])
         used = set(columns)
         if unused := [name[:40] for at, name in enumerate(heading.cells) if name and at not in used]:
+            if separator == " ":
+                raise BadInput(
+                    f"{path}:{heading.line}: {unused[0]!r} may be a column, or a part of another's name.",
+                    "separate the columns by commas or tabs, or keep only those of the parameters.",
+                )
             tell(f"{path}: these columns name no parameter, and are passed over: {', '.join(unused[:8])}.")
         return table
     table = np.array([_numbers(path, row, rows[0], range(len(rows[0].cells))) for row in rows])
@@ -191,10 +196,13 @@ def _without_comment(path: Path, number: int, line: str) -> str:
     return before.rstrip(_SEPARATORS) if mark else line
 
 
-def _rows(path: Path, lines: list[tuple[int, str]]) -> list[_Row]:
-    """Without the empty lines, and the empty cells at the ends of rows."""
+def _rows(path: Path, lines: list[tuple[int, str]]) -> tuple[str, list[_Row]]:
+    """The separator, and the rows without the empty lines and without the empty cells at their ends.
+
+    The first line that has a separator decides, since notes further down may have others in them.
+    """
     filled = [line.strip() for _, line in lines if line.strip(_SEPARATORS)]
-    separator = next((each for each in _SEPARATORS if any(each in line for line in filled)), ",")
+    separator = next((each for line in filled for each in _SEPARATORS if each in line), ",")
     # A tab before a line is an empty first cell, as pandas writes above its index, unless all lines have one.
     is_indented = all(line.startswith("\t") for _, line in lines if line.strip())
     rows, blanks = [], " " if separator == "\t" and not is_indented else None
@@ -210,7 +218,7 @@ def _rows(path: Path, lines: list[tuple[int, str]]) -> list[_Row]:
             cells.pop()
         if cells or separator in line.strip(" ") or '"' in line:
             rows.append(_Row(number, cells, len(given) - len(cells)))
-    return rows
+    return separator, rows
 
 
 def _without_padding(path: Path, rows: list[_Row]) -> list[_Row]:
