@@ -93,6 +93,14 @@ def test_the_kernel_chooses_single_precision_by_the_rule(bond, threshold, later_
     assert not apply_gate(left, right, matrix, 0, under(threshold, precision="double"))[1].tensor.is_single
 
 
+@pytest.mark.parametrize(("bond", "is_tried"), [(32, False), (128, True)])
+def test_vain_tries_hold_a_bond_back_only_until_it_is_wider(bond, is_tried):
+    left, right, matrix = random_gate(bond, bond, bond)
+    right = replace(right, single_precision_misses=4.0)
+    assert may_drift((bond, bond), right, under(1e-7), 0) == is_tried
+    assert apply_gate(left, right, matrix, 0, under(1e-7))[1].tensor.is_single == is_tried
+
+
 @pytest.mark.parametrize("angle", 10.0 ** np.arange(-7, -1.9, 0.5))
 @pytest.mark.parametrize("seed", range(3))
 def test_single_precision_neither_hides_nor_drops_a_light_state_beside_a_heavy_one(seed, angle):
@@ -110,6 +118,25 @@ def test_single_precision_neither_hides_nor_drops_a_light_state_beside_a_heavy_o
     by_lenders, _ = lent((*old, matrix), under(2e-8), 3, discarded=0.0)
     whole = advance(*as_program((*old, matrix), 0.0), under(2e-8))
     assert bits(by_lenders) == bits(whole) if by_lenders else whole[1].single_precision_misses
+
+
+@pytest.mark.parametrize("kind", ["dense", "Z2", "U(1)"])
+def test_each_gate_of_a_quench_in_single_precision_owns_up_to_its_loss_and_to_little_more(kind):
+    rng, sites = np.random.default_rng(0), [zero_site(index, "01" * 8) for index in range(16)]
+    terms = {"dense": ("XX", "YZ", "ZI"), "Z2": ("XX", "ZZ", "ZI"), "U(1)": ("XX", "YY", "ZZ")}[kind]
+    hamiltonian, losses = sum(np.kron(*(PAULIS.get(each, np.eye(2)) for each in two)) for two in terms), []
+    for layer in range(30):
+        for bond in range(layer % 2, 15, 2):
+            old, matrix = sites[bond : bond + 2], expm(-1j * rng.uniform(0.15, 0.25) * hamiltonian)
+            sites[bond : bond + 2] = new = apply_gate(*old, matrix, layer, under(3e-8))
+            if new[1].tensor.is_single:
+                losses.append((true_loss(old, matrix, new), new[1].discarded - old[1].discarded))
+                gate, lost = (*old, matrix), old[1].discarded
+                by_lenders, _ = lent(gate, under(3e-8), 3, discarded=lost)
+                assert by_lenders[1].discarded == new[1].discarded
+    true, counted = np.transpose(losses)
+    assert np.sum((true > 1e-9) & (true < 1e-6)) > 10
+    assert np.all(true <= counted + 1e-11) and np.all(counted <= 1.25 * true + 1e-9)
 
 
 @pytest.mark.parametrize("rule", RULES)

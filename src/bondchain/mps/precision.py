@@ -58,10 +58,11 @@ def may_drift(outer_bonds: tuple[int, int], right: Site, truncation: Truncation,
     """Whether a gate is tried in single precision for its threshold, if its bond has so many gates after it.
 
     It stands if its new bond is at least half of what hides single precision, and if it passes the kernel's
-    checks of its vectors, of their weights and of what it has really lost.
+    checks of its vectors, of their weights and of what it has really lost. Each vain try doubles the weight
+    that must hide the next.
     """
     bond = len(right.schmidt)
-    is_hidden = truncation.least_weight(bond) >= HIDING_WEIGHT
+    is_hidden = truncation.least_weight(bond) * 0.5**right.single_precision_misses >= HIDING_WEIGHT
     fills_registers = right.tensor.data.size >= 2 * HIDDEN_SINGLE_FROM * bond
     blur = single_blur(max(bond, *outer_bonds))
     return (

@@ -98,11 +98,13 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
 }
 
 /* Does the threshold hide single precision here, and can the bond afford this blur in all its gates from now on?
- * So it spends its drift on its last gates, which are the dearest if it grows. */
+ * So it spends its drift on its last gates, which are the dearest if it grows. Each vain try doubles the weight
+ * that must hide it, so those of a narrow bond do not hold it back once it is wide. */
 static bool may_drift(Tensor right, const Batch *b, const Record *bond, double blur, double later_gates) {
     bool fills_registers = right.entry_count >= 2 * HIDDEN_SINGLE_FROM * right.left;
     bool is_affordable = bond->blurred + blur * (1 + LATER_BLUR * later_gates) <= b->most_drift;
-    return hides_single(b->threshold, right.left) && fills_registers && is_affordable;
+    double threshold = ldexp(b->threshold, -(int)MIN(bond->single_misses, 64));
+    return hides_single(threshold, right.left) && fills_registers && is_affordable;
 }
 
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
@@ -116,8 +118,9 @@ static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, cons
     else
         blur = single_blur(b->max_bond);
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + blur) - bond->discarded;
-    if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= age(bond) &&
-        (settings.drift || may_suit_single(left, right, matrix, b->max_bond, settings.least_discarded))) {
+    bool has_failed_often = (bond->single_misses - 1) * CLOCKS_PER_MISS > age(bond);
+    if (b->allows_single && (settings.drift || (!has_failed_often && may_suit_single(left, right, matrix, b->max_bond,
+                                                                                     settings.least_discarded)))) {
         Outcome out = apply_gate_in_single(left, right, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out.blur = blur, out;
         bond->single_misses++;

@@ -53,7 +53,7 @@
 typedef struct {
     Split split;
     Work lasting, passing; /* Its memory: see needs.c. */
-    double *uncut_weights; /* The squared norm of each row of its matrix. Only compensation.c needs them. */
+    double *uncut_weights; /* The squared norm of each row of its matrix. Only if `weighs_rows`. */
     bool is_to_merge, has_failed;
 } Part; /* The arithmetic of one component. */
 
@@ -73,6 +73,7 @@ typedef struct {
     double seen_loss;    /* The share that its weights say it discards. */
     double *row_factors; /* Scratch memory for compensation.c. */
     bool is_loss_unseen; /* Its weights cannot resolve it, so residual.c measures it. */
+    double least_heavy, light_loss; /* What tells the heavy rows from the light ones there, and what those lost. */
     Outcome out;
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
@@ -80,6 +81,9 @@ typedef struct {
 INLINE int thread_count(const Gate *g) {
     return MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
 }
+
+/* compensation.c and residual.c need the norms that the pair's rows had before the cut. */
+INLINE bool weighs_rows(const Gate *g) { return g->settings.compensates || (IS_SINGLE && g->settings.threshold); }
 
 /* The memory for copies of those old sites that have the other precision. */
 INLINE Size input_doubles(const Gate *g) {
@@ -237,7 +241,7 @@ INLINE Size largest_bond(const Gate *g) {
 
 INLINE void weigh_matrix(Work work, const Gate *g, Part *part) {
     Split *s = &part->split;
-    double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
+    double *of_rows = weighs_rows(g) ? part->uncut_weights : s->weights; /* Those are not yet in use. */
     find_row_norms(work, of_rows, s->matrix);
     for (Size i = s->matrix.rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
 }
@@ -301,7 +305,9 @@ static bool choose_kept(Gate *g) {
     }
     double unseen = unseen_weight(g);
     g->is_loss_unseen = unseen > 0 && tail < SEEN_PER_UNSEEN * unseen;
-    g->out.discarded = fmax(tail, unseen) / total, g->seen_loss = tail / total, g->kept_weight = total - tail;
+    bool adds_unseen = IS_SINGLE && g->settings.drift; /* There it may matter even beside a loss that is seen. */
+    g->out.discarded = (adds_unseen ? tail + unseen : fmax(tail, unseen)) / total;
+    g->seen_loss = tail / total, g->kept_weight = total - tail;
 
     /* A bond that has shrunk to less than half of what hides single precision needs finer weights. */
     if (IS_SINGLE && g->settings.drift && hides_single(threshold, 2 * kept)) return true;

@@ -18,7 +18,7 @@
 
 typedef struct {
     double count, is_by_gram, weight, rest;
-    double weights[]; /* As many as the component may keep. Then, for compensation.c, one for each row. */
+    double weights[]; /* As many as the component may keep. Then, if `weighs_rows`, one for each row. */
 } Weighing;
 
 typedef struct {
@@ -37,7 +37,7 @@ typedef struct {
 } LentPart;
 
 INLINE Size weighing_bytes(const Gate *g, const Component *c) {
-    return sizeof(Weighing) + (c->count + g->settings.compensates * c->rows) * sizeof(double);
+    return sizeof(Weighing) + (c->count + weighs_rows(g) * c->rows) * sizeof(double);
 }
 
 /* ---- Rows that slices exchange ---- */
@@ -92,7 +92,7 @@ static Route weigh_loan(Work gap, Gate *g, Errand e) {
         Weighing *w = (Weighing *)next;
         *w = (Weighing){part->split.count, part->split.is_by_gram, part->split.weight, part->split.rest};
         memcpy(w->weights, part->split.weights, part->split.count * sizeof(double));
-        if (g->settings.compensates) memcpy(w->weights + c->count, part->uncut_weights, 8 * c->rows);
+        if (weighs_rows(g)) memcpy(w->weights + c->count, part->uncut_weights, 8 * c->rows);
         next += weighing_bytes(g, c);
     }
     return SUCCESS;

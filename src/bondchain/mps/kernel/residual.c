@@ -3,10 +3,14 @@
  * A Gram matrix finds the loss as a difference of weights, which cannot tell an amplitude of 1e-8 from none, or
  * one of 4e-4 in single precision. The *residual* is a difference of amplitudes: the pair, merged once more from
  * the old sites, less the product of the new ones. It reads only finished sites, so a lent gate's owner finds
- * the same. */
+ * the same.
+ *
+ * It takes a third of a gate's time, and a fine threshold needs it in most gates. But the rounding of a difference
+ * is in proportion to each row's weight. So in single precision only the few *heavy* rows get a residual. */
 
 #define RESIDUAL_ROWS 96 /* Of a tile. The bits depend on both. */
 #define RESIDUAL_COLUMNS 128
+#define LIGHT_OFF_PER_SEEN 0.02 /* The light rows' rounding may be this share of the loss that is seen. */
 #define LOST_PER_SEEN 2 /* Single precision may lose so many times what its weights say, */
 #define HIDDEN_STATES 4 /* and the weight of so many states at the threshold. */
 
@@ -15,6 +19,30 @@ typedef struct {
     Size tiles_down;
     double *weights; /* What each task has found. */
 } Residual;
+
+/* The weight of the left bond's states from the first in each sector that is below `least_heavy`, with what
+ * the cut has taken from them if that is asked for. */
+static double light_weight(const Gate *g, double *loss) {
+    double weight = 0;
+    bool is_light = false;
+    FOR_EACH_LEFT_STATE {
+        double own = g->left.schmidt[state] * g->left.schmidt[state];
+        if (!(is_light = (a && is_light) || own < g->least_heavy)) continue;
+        double before = (uncut_weight(g, first, a) + uncut_weight(g, first + 1, a)) / g->kept_weight;
+        weight += own * before;
+        if (loss) *loss += own * (before - squared_norm(first->down, new_row(g, first, a)));
+    }
+    return weight;
+}
+
+/* Choose the light rows, and find their loss with the most that its rounding can hide. */
+static void weigh_light_rows(Gate *g) {
+    double most = LIGHT_OFF_PER_SEEN * g->seen_loss / UNSEEN_IN_SINGLE, loss = 0;
+    if (!(most > 0)) return;
+    for (g->least_heavy = most / 16; light_weight(g, NULL) > most;) g->least_heavy /= 2;
+    double weight = light_weight(g, &loss);
+    g->light_loss = MAX(0, loss + UNSEEN_IN_SINGLE * weight);
+}
 
 /* Do these strips cross in a component that has dropped some of its states? */
 INLINE bool are_cut(const Strip *row, const Strip *column) {
@@ -58,7 +86,10 @@ static void residual_task(Work work, void *input, Size index) {
     const Residual *r = input;
     const Plan *plan = &r->gate->plan;
     PairTile t = {.sector = index / r->tiles_down, .top = index % r->tiles_down * RESIDUAL_ROWS};
-    t.height = MIN(RESIDUAL_ROWS, plan->left->lists[t.sector] - t.top), r->weights[index] = 0;
+    const double *schmidt = schmidt_of_sector(r->gate, t.sector);
+    Size heavy_count = 0, count = plan->left->lists[t.sector];
+    while (heavy_count < count && schmidt[heavy_count] * schmidt[heavy_count] >= r->gate->least_heavy) heavy_count++;
+    t.height = MIN(RESIDUAL_ROWS, heavy_count - t.top), r->weights[index] = 0;
     if (t.height <= 0) return;
     for (; t.right_sector < plan->right->right_count; t.right_sector++) {
         int wanted = 0;
@@ -82,7 +113,8 @@ static void sum_residual(Work work, void *input, Size task_count) {
     g->right_reals = as_reals(&work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     r->weights = take_doubles(&work, task_count);
     share(work, task_count, residual_task, r);
-    double weight = 0, rounding = IS_SINGLE ? g->settings.drift * g->settings.drift : ROUNDING_SHARE * 2 * g->right.right;
+    double weight = g->light_loss;
+    double rounding = IS_SINGLE ? g->settings.drift * g->settings.drift : ROUNDING_SHARE * 2 * g->right.right;
     for (Size i = 0; i < task_count; i++) weight += r->weights[i];
     g->out.discarded = weight > rounding ? weight : 0;
 }

@@ -175,7 +175,7 @@ static Work set_out(Work work, Gate *g) {
         Part *part = part_of(g, c);
         part->split.row_weights = take_doubles(&front, c->rows),
         part->split.weights = take_doubles(&front, c->rows);
-        if (g->settings.compensates) part->uncut_weights = take_doubles(&front, c->rows);
+        if (weighs_rows(g)) part->uncut_weights = take_doubles(&front, c->rows);
         part->is_to_merge = false;
         if (g->needs.manner != TWICE) part->lasting = take_work(&work, c->lasting_doubles);
     }
@@ -211,6 +211,7 @@ static Route write_components(Work gap, Gate *g) {
 }
 
 static void finish_sites(Gate *g) {
+    if (IS_SINGLE && g->settings.drift && g->is_loss_unseen) weigh_light_rows(g);
     if (g->settings.compensates && has_cut_beyond_cutoff(g)) compensate(g);
 }
 
@@ -242,7 +243,7 @@ static Demand demand_of(Gate *g, Route route) {
     Size side = 0;
     for (Component *c = plan->components; c < plan->components + plan->count; c++) {
         measure_component(c, route);
-        d.front_doubles += (2 + g->settings.compensates) * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
+        d.front_doubles += (2 + weighs_rows(g)) * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
     }
     if (g->settings.compensates) d.front_doubles += ROUND_UP(g->left.left, 8);
     d.input_doubles = input_doubles(g);

@@ -103,7 +103,8 @@ class OwnGate:
         is_single, compensates = bool(paused.is_single), self.truncation.rule == "compensated"
         sent_bytes = 8 if is_single or left.is_single else 16, 8 if is_single or right.is_single else 16
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
-        return GateTry(is_single, paused.route, compensates, max_bond, patterns, sent_bytes)
+        weighs_rows = compensates or (is_single and bool(self.truncation.threshold))
+        return GateTry(is_single, paused.route, compensates, weighs_rows, max_bond, patterns, sent_bytes)
 
     def finish(self, failed_count: int, weights: Array, written: Sequence[BlockTensor]) -> SitePair | None:
         """None if the new sites fail the kernel's last check."""

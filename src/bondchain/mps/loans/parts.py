@@ -27,6 +27,7 @@ class GateTry(NamedTuple):
     is_single: bool
     route: int
     compensates: bool
+    weighs_rows: bool  # As in kernel/gate.c.
     max_bond: int
     patterns: tuple[Pattern, Pattern]
     sent_entry_bytes: tuple[int, int]
@@ -166,7 +167,7 @@ class GatePart:
     @property
     def weighing_lengths(self) -> list[int]:
         """The doubles of each component's Weighing in kernel/loan.c."""
-        return [4 + own.most_kept + self.attempt.compensates * own.rows for own in self.components]
+        return [4 + own.most_kept + self.attempt.weighs_rows * own.rows for own in self.components]
 
     def merged_states(self, sector: int) -> slice:
         """The states of a left sector whose rows this slice merges. They are whole tiles of the merge."""
