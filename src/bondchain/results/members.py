@@ -20,6 +20,7 @@ A point of a sweep first gets a program of its own: see protocol/leader/point_pr
 
 import io
 import math
+import sys
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
@@ -45,6 +46,7 @@ from bondchain.readout.request import (
     share_of_sample_limit,
     share_of_size_limit,
 )
+from bondchain.results.fields import MOST_SWEPT, Origin
 from bondchain.results.ladder import Ladder
 from bondchain.results.shot_trial import try_first_shot
 
@@ -71,6 +73,8 @@ COMMON_TIME_SHARE = (
 WALK_STEP_S = 2e-9  # For each entry of a site's tensor, in one sample or one character of the request.
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
+Name = Annotated[str, Meta(max_length=255)]
+Number = Annotated[float, Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 
 
 class LargeLadder(BadInput):
@@ -78,12 +82,13 @@ class LargeLadder(BadInput):
 
 
 class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    name: Annotated[str, Meta(max_length=255)]
+    name: Name
     size_bytes: Count  # Of its program.
     request: Count  # Its place among the list's requests.
     seed: int | None = None
     ladder: Ladder | None = None
     shape: Count | None = None  # Its place among the list's shapes, if it is a point of a sweep.
+    swept: Annotated[dict[Name, Number], Meta(max_length=MOST_SWEPT)] = {}  # As in `Origin`.
     # The rest is found from its program, whatever a client says.
     site_count: int = 0
     gate_count: int = 0
@@ -97,6 +102,10 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     first_shot: int = 0  # from this one on. The program lies in the file only once, for shot 0.
     common_count: float = 0.0  # See shot_trial.py, for this and the next.
     rare_share: float = 1.0
+
+    @property
+    def origin(self) -> Origin:
+        return Origin(self.name, swept=self.swept)
 
     @property
     def shots(self) -> range:
@@ -119,6 +128,7 @@ class ListedCircuit(NamedTuple):
     shape: bytes = b""
     typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are to be left out.
+    swept: tuple[tuple[str, float], ...] = ()  # The items of `Member.swept`.
 
 
 class PointProgram(Struct, frozen=True, array_like=True):
@@ -213,7 +223,8 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         file.seek(self._ends[number] - member.size_bytes)
         request = replace(self.requests[member.request], seed=member.seed)
         shape = b"" if member.shape is None else self.shapes[member.shape]
-        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes), shape=shape)
+        data, swept = file.read(member.size_bytes), tuple(member.swept.items())
+        return ListedCircuit(member.name, request, member.ladder, data, shape=shape, swept=swept)
 
 
 def decode_list(data: bytes) -> MemberList:
@@ -242,7 +253,7 @@ def write_list(
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
     mistaken_count = 0
-    for name, request, ladder, data, _, shape, typical_program, _ in circuits:
+    for name, request, ladder, data, _, shape, typical_program, _, swept in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
@@ -259,7 +270,7 @@ def write_list(
             if identity is not None:
                 request = request.seeded(f"{identity} {len(members)}", program.is_dynamic)
             member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
-        members.append(member)
+        members.append(replace(member, swept={shown_name(key): value for key, value in swept}))
     is_mistaken = mistaken_count == len(members) or UNSET
     are_costs_guessed = bool(truncation and truncation.threshold)
     members = _with_shots_in_groups(_with_large_ones_marked(members, are_costs_guessed))
@@ -425,6 +436,8 @@ class ListOutline(Struct, frozen=True):
     shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows. One that has a run keeps its place.
     has_shapes: bool = False
     is_noise_mistaken: bool | UnsetType = UNSET  # As in `MemberList`.
+    # If members are groups of shots: how many shots all have, and how many the first member has.
+    shot_counts: tuple[int, int] | UnsetType = UNSET
 
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:
@@ -445,6 +458,7 @@ class ListOutline(Struct, frozen=True):
     @classmethod
     def of(cls, listed: MemberList) -> "ListOutline":
         members = listed.members
+        shot_count = sum(member.shot_count for member in members)
         return cls(
             len(members),
             max(member.site_count for member in members),
@@ -454,4 +468,5 @@ class ListOutline(Struct, frozen=True):
             listed.is_one_circuit,
             has_shapes=bool(listed.shapes),
             is_noise_mistaken=listed.is_noise_mistaken,
+            shot_counts=(shot_count, members[0].shot_count) if shot_count else UNSET,
         )
