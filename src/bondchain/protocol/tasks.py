@@ -98,11 +98,11 @@ class Advanced(NamedTuple):
     spent: Spent
 
 
-class RunReadingStep(ComputeTask):
-    """Gives what `Reader.run` returns."""
+class RunReadingSteps(ComputeTask):
+    """Gives a list of what `Reader.run` returns for each."""
 
     reader: Reader
-    step: Step
+    steps: list[Step]
     threads: int
 
 
@@ -245,10 +245,10 @@ class WriteShard(WriteWork):
     layer: int = 0
 
 
-class WritePoint(WriteWork):
-    """Gives the file's name."""
+class WritePoints(WriteWork):
+    """Write consecutive points into one file. Gives its name."""
 
-    point: Point
+    points: tuple[Point, ...]
     attempt: int
     tag: str = ""  # The attempt's.
 
@@ -339,7 +339,7 @@ class WriteMark(Task):
 
 
 class RecordDrain(Task):
-    """Write the file DRAINED, unless the disk has files of runs beyond those that are known. Gives its id."""
+    """Write the file DRAINED, if the folder is formatted and has only known files of runs. Gives its id."""
 
     drain_id: str
     known: frozenset[str]
@@ -405,7 +405,7 @@ class Consultation(NamedTuple):
     decision: Decision
     saved: dict[int, tuple[SavedPoint, ...]]  # By member: the points that the decision is about.
     policy: Policy
-    read: dict[str, Point]  # The same points, by file. Empty if they are too large to keep.
+    read: dict[str, list[Point]]  # The same points, by file. Empty if they are too large to keep.
 
 
 class ConsultPolicy(Task):
