@@ -156,7 +156,8 @@ def test_trajectories_follow_those_without_a_threshold_and_keep_their_bits_on_no
 def test_the_primitives_take_a_threshold_in_place_of_a_cap():
     circuit = joined(steps("U(1)", 6, np.random.default_rng(0)))
     (pub,) = Estimator(threshold=1e-3).run([(circuit, OPERATORS)]).result()
-    alone = bondchain.run(circuit, None, OPERATORS, threshold=1e-3, precision="double", progress=False)
+    as_its_defaults = {"precision": "double", "exact_readout": True, "progress": False}
+    alone = bondchain.run(circuit, None, OPERATORS, threshold=1e-3, **as_its_defaults)
     assert pub.data.evs == pytest.approx(alone.values, abs=1e-6) and alone.truncation_error > 1e-5
     with pytest.raises(BadInput, match="tolerance cannot be given with a threshold"):
         Estimator(threshold=1e-3).run([(circuit, OPERATORS)], precision=0.01).result()

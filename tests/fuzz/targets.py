@@ -159,6 +159,10 @@ def blocks(seed: int) -> str:
     assert_follows_the_rule(left, right, matrix, truncation, threads=rng.choice([1, 3]))
     gate = *after_truncation(left, right, matrix), 0, truncation
     assert bits(apply_gate(*gate, threads=1)) == bits(apply_gate(*gate, threads=4))
+    truncation = Truncation(rng.choice([truncation.max_bond, 2**20]), threshold=10 ** rng.uniform(-10, -2))
+    assert_follows_the_rule(left, right, matrix, truncation)
+    gate = left, right, matrix, 0, truncation
+    assert bits(apply_gate(*gate, threads=1)) == bits(apply_gate(*gate, threads=4))
     return COMPARED
 
 
