@@ -96,13 +96,13 @@ class Family(NamedTuple):
 
 _kicked, _tilted = partial(_ising, 1.0, 1.3, 0.7), partial(_ising, 0.6, 0.84, 0.54)
 FAMILIES = {
-    "strong": Family("none", partial(free, "strong", 32), 20, 1000, 3e-8),
-    "ising": Family("Z2", partial(free, "ising", 40), 31, 1000, 1e-8),
-    "grid": Family("U(1)", partial(free, "grid", 36), 9, 1000, 4e-9),
-    "hubbard": Family("U(1) x U(1)", partial(free, "hubbard", 64), 8, 3000, 2e-9),
-    "hot_spot": Family("U(1)", partial(free, "hot_spot", 120), 11, 2000, 1e-9),
-    "tilted": Family("none", partial(interacting, _tilted, "0011" * 6), 31, 1000, 2e-8),
-    "kicked": Family("none", partial(interacting, _kicked, "0" * 24), 20, 1000, 2e-8),
-    "square": Family("Z2", partial(interacting, _square, "0" * 24), 15, 1000, 3e-8),
-    "xxz": Family("U(1)", partial(interacting, _xxz, "01" * 12), 24, 1000, 5e-8),
+    "strong": Family("none", partial(free, "strong", 32), 20, 1000, 8e-9),
+    "ising": Family("Z2", partial(free, "ising", 40), 31, 1000, 3e-9),
+    "grid": Family("U(1)", partial(free, "grid", 36), 9, 1000, 6e-9),
+    "hubbard": Family("U(1) x U(1)", partial(free, "hubbard", 64), 8, 3000, 2e-10),
+    "hot_spot": Family("U(1)", partial(free, "hot_spot", 120), 11, 2000, 3e-10),
+    "tilted": Family("none", partial(interacting, _tilted, "0011" * 6), 31, 1000, 2e-7),
+    "kicked": Family("none", partial(interacting, _kicked, "0" * 24), 20, 1000, 1e-7),
+    "square": Family("Z2", partial(interacting, _square, "0" * 24), 15, 1000, 2e-9),
+    "xxz": Family("U(1)", partial(interacting, _xxz, "01" * 12), 24, 1000, 4e-8),
 }

@@ -26,7 +26,7 @@ from benchmarks.growing_quenches import FAMILIES
 
 MOST_ERROR = 0.02  # The caps leave about 1e-3.
 MOST_THRESHOLDS, STRIDE = 6, 3  # A third of the threshold leaves 0.6 of the error.
-QUICK_STEPS, QUICK_CAP, QUICK_THRESHOLD = 0.5, 1 / 25, 1e2  # These multiply a family's own.
+QUICK_STEPS, QUICK_CAP, QUICK_THRESHOLD = 0.5, 1 / 25, 1e4  # These multiply a family's own.
 
 # This uses nothing that release 0.3 lacks, unless it is given a threshold.
 ONE_RUN = """

@@ -16,9 +16,9 @@ SHARPNESS = 6  # The optimiser needs a smooth count of misses.
 
 
 def fit(families: dict[str, Cases]) -> dict[str, float]:
-    """The factors for a saved state and for direct losses are worst cases, and stay as they are."""
+    """The factors for a saved state and for direct losses are worst cases, and stay, as does a threshold's."""
     rng, start = np.random.default_rng(0), asdict(FACTORS)
-    del start["inherited"], start["direct"]
+    del start["inherited"], start["direct"], start["threshold"]
     cases = Cases.join([own.where(rng.choice(len(own.error), SAMPLES)) for own in families.values()])
 
     def loss(logs: np.ndarray) -> float:

@@ -48,6 +48,7 @@ class Factors:
 
     step: float = 1.5
     probe: float = 0.5
+    threshold: float = 2.0  # On both. Under a threshold, f is about right, whereas for caps it is too large.
     exponent: float = 0.35  # That of f, for a long string,
     local_exponent: float = 0.25  # and what is added to it for a single qubit.
     lost_branch: float = 2.0
@@ -94,6 +95,7 @@ def error_of_the_cap(seen: Evidence, factors: Factors = FACTORS, most_exponent: 
     exponent = np.minimum(factors.exponent + factors.local_exponent * seen.locality, most_exponent)
     fraction = np.minimum(seen.ratio**exponent, MOST_FRACTION)
     rest = np.hypot(factors.step * seen.step, factors.probe * seen.probe) * fraction / (1 - fraction)
+    rest *= np.where(seen.has_threshold, factors.threshold, 1)
     lost_branch = factors.lost_branch * seen.scale * seen.reweighting
     fading = factors.fading * seen.carried_weight * seen.size
     # The sign of a blocking bond is a larger cap that discards nearly as much as the smaller.

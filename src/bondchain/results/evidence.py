@@ -49,6 +49,7 @@ class Evidence:
 
     step: Array  # How far the value moved between the caps.
     probe: Array  # How far the two-qubit Paulis around it moved.
+    has_threshold: Array  # Whether the rungs differ in a threshold, and not only in their caps.
     size: Array  # A bound on the value's distance from 0 at either cap, leaving out a constant term.
     locality: Array  # 1 over the number of qubits that it spans.
     ratio: Array  # The weight that the larger cap discarded nearby, over the smaller cap's. At most 1.
@@ -102,7 +103,7 @@ class Comparison:
         self.terms = Terms(larger.settings.request, larger)
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
-        self._cutoff = larger.settings.cutoff
+        self._cutoff, self._has_threshold = larger.settings.cutoff, bool(larger.settings.threshold)
         self._history = larger.probes
         self._has_start_state = bool(larger.settings.request.start_digest)
 
@@ -160,6 +161,7 @@ class Comparison:
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
+            has_threshold=np.full(len(step), self._has_threshold),
             size=np.abs(larger.values - terms.constants) + step,
             locality=terms.mean(1 / (terms.last - terms.first + 1)),
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
