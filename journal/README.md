@@ -52,6 +52,7 @@ Release 0.3 added these:
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
 | [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
+| [no-whole-sites.md](gate/no-whole-sites.md) | The residual, compensation and the reweighting as sums of what components report |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 
 | From circuit to program: `compiler/` | |
@@ -117,6 +118,7 @@ Release 0.3 added these:
 | [tls.md](network/tls.md) | One transport, TLS 1.3, with a certificate for each machine |
 | [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [lending.md](network/lending.md) | A borrower recalls what is not delivered, and deals its parts a few at a time |
+| [groups.md](network/groups.md) | Headers travel and blocks stay: the design that is to replace lending |
 | [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
 | Spreading the work: `balancing/` | |
@@ -138,6 +140,7 @@ Release 0.3 added these:
 | Saving a run: `saving/` | |
 |---|---|
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
+| [frequent-checkpoints.md](saving/frequent-checkpoints.md) | Large sites are saved every layer or two, with two checkpoints pending, and a restart keeps the cuts |
 | [long-gates.md](saving/long-gates.md) | A gate of minutes is judged by its count of work, and is stopped when somebody waits |
 | [large-horizon.md](saving/large-horizon.md) | A site that is too large to be retained waits at a horizon of its own |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
@@ -189,6 +192,7 @@ Release 0.3 added these:
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [quicker-ci.md](testing/quicker-ci.md) | Stages side by side, cores that tests claim, the longest tests first, and kept object files |
+| [scenes-under-any-draw.md](testing/scenes-under-any-draw.md) | Scenes that held only under one seed, and how to find them |
 | [same-stories-on-any-processor.md](testing/same-stories-on-any-processor.md) | How the last bits of numbers reached the simulator's schedules, and why they no longer do |
 | [races-in-the-tests-of-the-service.md](testing/races-in-the-tests-of-the-service.md) | A search for them in the tests of the service and the runtime, with delays at chosen places |
 | [races-in-scenes-and-commands.md](testing/races-in-scenes-and-commands.md) | A second such search, in the tests of scenes, commands and the client |

@@ -112,6 +112,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             pass
         case tasks.LoadSites():
             return _load_sites(task, disk)
+        case tasks.WriteShard(early_names=list() as early_names):
+            return disk.write(*_file_of(task), early_names=early_names)
         case tasks.WriteWork():
             return disk.write(*_file_of(task))
         case tasks.HoldWork(write):
@@ -208,7 +210,7 @@ def _file_of(task: tasks.WriteWork) -> tuple[str, str, Callable[[IO[bytes]], obj
 
 def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
     if not (sites := task.sites):
-        raise FileNotFoundError("the shard has been saved on other machines meanwhile")
+        raise FileNotFoundError("the shard waited so long for the disk that its sites were let go")
     write_sites(watched(file, task.watch), sites, is_raw=task.is_raw)
 
 

@@ -9,6 +9,7 @@ A new file is not in any inventory yet. So whoever asks for it to be copied also
 
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
+from itertools import chain
 from typing import Any
 from zlib import crc32
 
@@ -43,6 +44,9 @@ class Replicator:
         self._since_s: dict[tuple[str, str], float] = {}
         self._backlog_s: dict[tuple[str, str], float] = {}  # The longest that the machine has had meanwhile.
         self._raced: dict[str, list[str]] = {}  # By file: the machines so slow that another was asked too.
+        self._asked: dict[
+            str, list[str]
+        ] = {}  # By large file: the machines that the last pass asked to fetch it.
         self._checks: set[tuple[str, str]] = set()  # The copies that `check` has asked about.
 
     def begin(self) -> None:
@@ -53,6 +57,10 @@ class Replicator:
         self._raced = {name: machines for name, machines in self._raced.items() if (ANYWHERE, name) in needed}
         # A copy that is listed again after an absence may be another file, and must be read again.
         self._checks = {key for key in self._checks if self._roster.machines.has(*key)}
+        self._asked = {}
+        for machine, name in self.transfers:
+            if size_of(name) > SMALL_FILE_BYTES:
+                self._asked.setdefault(name, []).append(machine)
         self.room.begin(self.transfers)
         self.transfers = {}
 
@@ -138,6 +146,14 @@ class Replicator:
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
 
+    def copy_early(self, original: FileCopy, turn: int, ring: Ring) -> None:
+        """Begin the copy that `secure` will ask for, while the original still waits for its disk."""
+        (maker, name), machines = original, self._roster.machines
+        if machines.copy_count > 1 and machines.counts(maker) and not machines.places(name):
+            prefers_other_rack = self._prefers_other_rack(name)
+            if spare := self._best_spare(name, ring, maker, turn, [], prefers_other_rack, [maker]):
+                self.bring(name, spare, original)
+
     def check(self, copies: Copies) -> bool:
         """Have these files read, and say whether all were intact. That a file is listed does not show it.
 
@@ -218,6 +234,7 @@ class Replicator:
         """The machine for the next copy: the first of the anchor's partners with the least against it.
 
         If that one is short of room, one with no more against it may stand in.
+        A machine that joins or falls silent changes everybody's partners, so a copy under way comes first.
         """
         roster, machines = self._roster, self._roster.machines
         has_rack = bool(chosen and machines.rack(chosen[0]))
@@ -233,13 +250,16 @@ class Replicator:
 
         # No later partner can beat one whose only drawback is that it lacks the file, unless it has the file.
         spares = [each for each in holders if machines.counts(each) and machines.is_apart(each, chosen)]
-        for machine in ring.partners(anchor, turn):
+        asked = [
+            each for each in self._asked.get(name, ()) if machines.is_listed(each) and machines.counts(each)
+        ]
+        for machine in chain(asked, ring.partners(anchor, turn)):
             if machines.is_apart(machine, chosen):
                 spares.append(machine)
                 if not any(drawbacks(machine)[:-1]):
                     break
         best = spares[0] if len(spares) == 1 else min(spares, key=drawbacks, default=None)
-        if best is None or best in holders:
+        if best is None or best in holders or best in asked:
             return best
 
         def will_do(machine: str) -> bool:

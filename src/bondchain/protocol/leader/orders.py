@@ -17,8 +17,9 @@ from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
+from bondchain.protocol.cluster.unneeded import is_of_dead_checkpoint
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import Transfer, run_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
@@ -162,13 +163,21 @@ class Dispatcher:
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
             marks_beside=proof_of_folder(machine) if marks else "",
-            called_off=machine.called_off,
+            called_off=machine.called_off + self._needless_fetches(node, transfers),
             to_trash=() if machine.guest else tuple(filter(self._is_deleted_run, to_delete)),
             from_trash=tuple(sorted(machine.to_take_back)[:JOBS_FROM_TRASH_PER_ORDER]),
         )
 
     def _is_deleted_run(self, path: str) -> bool:
         return path == run_of(path) and job_of(path) in self._ledger.gone
+
+    def _needless_fetches(self, keeper: Identity, transfers: Sequence[Transfer]) -> tuple[str, ...]:
+        """The copies of a checkpoint that was dropped with its attempt would hold up the restart."""
+        if not (fetches := self._roster.nodes[keeper.name].report.fetches[:PARALLEL_TRANSFERS]):
+            return ()
+        unordered = sorted({each.name for each in fetches}.difference(each.name for each in transfers))
+        ledger, tag = self._ledger, self._roster.tag
+        return tuple(name for name in unordered if is_of_dead_checkpoint(ledger, tag, name, keeper.machine))
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):
