@@ -317,7 +317,8 @@ class CoordinatorProcess:
         revocation_count = self.roster.heard_revocation_count
         status = CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state, revocation_count)
         status = replace(status, set_aside=self._set_aside, restored=last_restoration(self._cache.ledger))
-        status = replace(status, is_behind_nodes=self._core.is_behind)
+        why_tokens_wait = self.revocations.why_tokens_wait()
+        status = replace(status, is_behind_nodes=self._core.is_behind, why_tokens_wait=why_tokens_wait)
         if member is None:
             return replace(status, bearable_failures=None if self.store_trouble else 0)
         listed = {each.name for each in self.config.coordinators}
@@ -403,7 +404,7 @@ class CoordinatorProcess:
         """A message that cannot be encoded is lost, as any may be."""
         if isinstance(message, Orders):
             term_name, count = self._cache.ledger.progress
-            progress = ProgressNote(term_name, count, 0, 0) if count else None
+            progress = ProgressNote(term_name, count) if count else None
             message = replace(message, term_proof=self._proof(message.sequence_number[0]), progress=progress)
         try:
             return self._peers.post(address, message)
@@ -531,10 +532,7 @@ class CoordinatorProcess:
             founded_by = str(self._founded.path) if self._founded.is_set() else ""
             fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
             skipped = last_job_to_skip(ledger, self._founded.last_job())
-            listed = tuple(each.name for each in self.config.machines if not each.guest)
-            self._feed(
-                Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped, listed)
-            )
+            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket(), skipped))
 
     def _note_last_job(self, last_run: int) -> None:
         self._founded.note(last_job_to_note(self._cache.ledger, last_run))
