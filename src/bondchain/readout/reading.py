@@ -222,7 +222,8 @@ class Reading:
             is_long = len(walk.sites) > SHORT_WALK_SITES or len(walk.sites) == site_count
             is_long |= not isinstance(walk, PauliWalk)  # It may carry much, even over few sites.
             is_long &= not is_local  # Then no traversal tells the widest bond, for which long walks wait.
-            (self._long_walks if is_long else short_lines[walk.sites[0] // SHORT_WALK_SITES]).append(number)
+            part = walk.sites[0] // max(SHORT_WALK_SITES, 1)  # The simulator also sets that limit to 0.
+            (self._long_walks if is_long else short_lines[part]).append(number)
             lowest, highest = sorted((walk.sites[0], walk.sites[-1]))
             visits[lowest : highest + 1] += 1
         self._short_walks_from: dict[int, list[WalkState]] = defaultdict(list)  # The first of each line.
