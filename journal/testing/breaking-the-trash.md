@@ -20,6 +20,13 @@ and [a stopped folder did not look in its trash](../bugs/backups/a-stopped-folde
 | A backup from while a ladder ran, restored after the ladder had finished and been deleted | It adopted its result from the trash |
 | `run --dir`, deleted, restored, and repeated | It gave its result without computing |
 
+Those trials came before [the guards of a deletion were removed](../saving/trash.md#the-guards-are-gone). Two came after. In both, a plain copy of the store deleted a ladder that the newer store had extended, while all three workers were off.
+
+| Who deleted it | What happened |
+|---|---|
+| Today's code | The coordinator's own disk showed the extension, so nothing moved. The newer store had its whole result |
+| 0.3, which kept the files as strays | The upgrade moved them to the trash, as the changelog says. The newer store took its whole result back, which it could not have done 30 days later |
+
 A drained disk keeps its file `DRAINED` while it takes files back from its trash, though they may then be nowhere else. `machine list` says `draining` until they are copied. Whoever wipes the disk meanwhile loses what its trash held, as the file says.
 
 ## The tokens' wait
@@ -45,10 +52,13 @@ That stays: an old store may call a machine drained that has served since, and h
 
 ## What 0.3 has stored
 
+The fixed cluster was made and opened twice: with local readings, and again with frequent checkpoints too. The table has the second time.
+
 | Made by 1ff255f4 | Opened today |
 |---|---|
 | Three coordinators of etcd and two workers, killed. Eight finished jobs: the six, and two ladders with series and kept states | Every field of every result was the same, each command found its job, all five folders were formatted, and a revoked token stayed so |
-| Half-done jobs in that cluster | Each asked only for `--new-arithmetic`, and went on from its saved work. An extended ladder was traversed at its new cap too |
+| Six half-done jobs in that cluster: a plain run, a series, a ladder, a list, shots, and a run from a saved state | Each asked only for `--new-arithmetic`, went on from its saved work, and ended with the values of `reference --exact-readout` |
+| Its kept states and ladders, used again | An extended ladder was traversed at its new cap too, and so was a stage `--after` an old series. A worker with files of 0.3 was drained |
 | 17 folders of `run --dir`, and a cluster on one host with six finished and six begun jobs | They are now archives, for `test_run_folders.py` and `test_cluster_of_0_3.py` |
 
 A killed run of 0.3 often has more on its disk than its store has confirmed. Today's code adopts that, and finished one series and one rung so, without computing. The archive's maker removes such files, so that the tests have something to compute.
