@@ -112,6 +112,8 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             pass
         case tasks.LoadSites():
             return _load_sites(task, disk)
+        case tasks.WriteShard(early_names=list() as early_names):
+            return disk.write(*_file_of(task), early_names=early_names)
         case tasks.WriteWork():
             return disk.write(*_file_of(task))
         case tasks.HoldWork(write):
@@ -123,7 +125,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            progress = disk.note.progress(task.store_id, keeper_epoch) if task.store_id else None
             return tasks.Scanned(
                 new,
                 gone,
@@ -131,7 +132,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
                 disk.drain_id(),
                 disk.is_nearly_full(),
                 disk.free_bytes(),
-                progress,
                 trashed_jobs,
             )
         case tasks.RecordDrain(drain_id, known):
@@ -208,7 +208,7 @@ def _file_of(task: tasks.WriteWork) -> tuple[str, str, Callable[[IO[bytes]], obj
 
 def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
     if not (sites := task.sites):
-        raise FileNotFoundError("the shard has been saved on other machines meanwhile")
+        raise FileNotFoundError("the shard waited so long for the disk that its sites were let go")
     write_sites(watched(file, task.watch), sites, is_raw=task.is_raw)
 
 

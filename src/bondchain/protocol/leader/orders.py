@@ -13,12 +13,12 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write, proof_of_folder
-from bondchain.protocol.cluster.progress_notes import ProgressNotes
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
+from bondchain.protocol.cluster.unneeded import is_of_dead_checkpoint
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import Transfer, run_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
@@ -75,10 +75,9 @@ class Dispatcher:
         roster: Roster,
         runs: ActiveRuns,
         containment: Containment,
-        notes: ProgressNotes,
     ) -> None:
         self._address, self._ledger, self._roster, self._runs = address, ledger, roster, runs
-        self._containment, self._notes = containment, notes
+        self._containment = containment
         self._sent: dict[str, tuple[float, object]] = {}  # By node: when orders last went, and their content.
 
     def orders(self, runs: Iterable[str], transfers: Mapping[str, list[Transfer]]) -> list[Send]:
@@ -117,9 +116,6 @@ class Dispatcher:
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
             self._sent[name] = now_s, content
-            if file_orders:  # These can wait for a heartbeat, as they are only for the machine's notes.
-                store_id, progress = self._ledger.store_id, self._notes.to_write(identity.machine)
-                file_orders = replace(file_orders, store_id=store_id, progress=progress)
             orders = Orders(
                 sequence_number,
                 name,
@@ -162,13 +158,21 @@ class Dispatcher:
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
             marks_beside=proof_of_folder(machine) if marks else "",
-            called_off=machine.called_off,
+            called_off=machine.called_off + self._needless_fetches(node, transfers),
             to_trash=() if machine.guest else tuple(filter(self._is_deleted_run, to_delete)),
             from_trash=tuple(sorted(machine.to_take_back)[:JOBS_FROM_TRASH_PER_ORDER]),
         )
 
     def _is_deleted_run(self, path: str) -> bool:
         return path == run_of(path) and job_of(path) in self._ledger.gone
+
+    def _needless_fetches(self, keeper: Identity, transfers: Sequence[Transfer]) -> tuple[str, ...]:
+        """The copies of a checkpoint that was dropped with its attempt would hold up the restart."""
+        if not (fetches := self._roster.nodes[keeper.name].report.fetches[:PARALLEL_TRANSFERS]):
+            return ()
+        unordered = sorted({each.name for each in fetches}.difference(each.name for each in transfers))
+        ledger, tag = self._ledger, self._roster.tag
+        return tuple(name for name in unordered if is_of_dead_checkpoint(ledger, tag, name, keeper.machine))
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):
