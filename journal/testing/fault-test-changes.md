@@ -1178,7 +1178,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` | All coordinators that have the circuit are crashed, not only those that lead | The lead was rightly handed to one that had it. The assertions are the same | Not yet |
 | `test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_core` | The other run never waits at its horizon | The test looked in an instant in which that run was not using the core. The assertions are the same | Not yet |
 | `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | Not yet |
-| `long_run`, the memory scenes and seeds with entropies, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | Not yet |
+| `long_run`, the memory scenes and seeds with entropies, the scene in which gates wait for a reading, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | Not yet |
 | `test_a_small_limit_makes_a_difference_in_some_seed` | It searches 1,000 seeds, not 300 | The rarest limit showed in none of the 300. It is a census of the seeds, and checks no promise | Not yet |
 | The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | The cause is the scene's. But the check was **weaker than it need be:** one shard that was taken away excused the run's readings too. It now excuses only that shard's checkpoint, and all 24 seeds and the new scene pass. Read by a model that did not write the change |
 | `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | As strict. The 15 s are the same, and the case that it used to meet by chance has a test of its own. Read by a model that did not write the change |

@@ -40,7 +40,7 @@ def small_nodes(states, **shape):
 
 def workload(depth=12, **request):
     """With entropies it traverses the chain, which takes about twice the memory."""
-    traversed = Request(**request, exact_readout=request.get("entropies", False))
+    traversed = Request(**{"exact_readout": request.get("entropies", False)} | request)
     return Workload(QUBITS, brickwork(QUBITS, depth), traversed, BOND)
 
 

@@ -29,7 +29,7 @@ def test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node(
     real_offer, overtaking = Readings.offer, []
     monkeypatch.setattr(Readings, "offer", offer)
     with constants_set_to({"LARGE_SITE_ENTRIES": 4}), small_nodes(states, machine_count=1) as cluster:
-        cluster.submit_workload(workload(depth=40, every_layers=8), Tuning())
+        cluster.submit_workload(workload(depth=40, every_layers=8, exact_readout=True), Tuning())
         cluster.finish()
         assert cluster.run.attempt == 1
     assert bool(overtaking) != should_wait
