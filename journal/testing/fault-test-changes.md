@@ -1177,6 +1177,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | Five scenes with `needs_its_moment`: the leader's pause and the late failed write in `test_saving.py`, the suspended ladder in `test_bad_files.py`, the links of leavers in `test_spending_a_notice.py`, and the shared bytes in `test_finished_results.py` | A scene that does not come to its situation is drawn again, twelve times at most. Any other failure fails at once | [They had won a race by one seed's luck](scenes-under-any-draw.md). What is asserted in that situation is the same. In the first, the checkpoint's age was asserted and now picks the draw; status must be true in every draw | Not yet |
 | `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` | All coordinators that have the circuit are crashed, not only those that lead | The lead was rightly handed to one that had it. The assertions are the same | Not yet |
 | `test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_core` | The other run never waits at its horizon | The test looked in an instant in which that run was not using the core. The assertions are the same | Not yet |
+| `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is drawn again if a site ran ahead before the state had grown large | That is allowed, and happened in one draw of four. If gates never wait, all twelve draws miss, and it fails | Not yet |
 | `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | Not yet |
 | `long_run`, the memory scenes and seeds with entropies, the scene in which gates wait for a reading, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | Not yet |
 | `test_a_small_limit_makes_a_difference_in_some_seed` | It searches 1,000 seeds, not 300 | The rarest limit showed in none of the 300. It is a census of the seeds, and checks no promise | Not yet |
