@@ -16,7 +16,7 @@ from tests.simulation.harness.world import World
 SEEDS = range(SMALL_LIMITS_FROM, SMALL_LIMITS_FROM + 300)
 NAMES = [*(name for name, _ in limits.DRAWN.values()), *limits.FIXED]
 # Only about one seed in sixty repairs several finished runs at once, so the search begins with some that did.
-LIKELY_SEEDS = {"REPAIRS_AT_ONCE": [SEEDS[152], SEEDS[179], SEEDS[223]]}
+LIKELY_SEEDS = {"REPAIRS_AT_ONCE": [SEEDS[160], SEEDS[248]]}
 
 
 @pytest.mark.parametrize("seed", SEEDS[:100])
@@ -82,7 +82,9 @@ def traffic(seed, without=None):
 
 
 def test_the_traffic_of_a_seed_repeats():
-    assert traffic(SEEDS[0]) == traffic(SEEDS[0], "no limit")
+    """If a real clock reached a message, every limit would seem to make a difference."""
+    for seed in SEEDS[0], SEEDS[190], SEEDS[208], SEEDS[212]:  # The last three read a series.
+        assert traffic(seed) == traffic(seed, "no limit")
 
 
 @pytest.mark.parametrize("name", [name for name in NAMES if name != "CACHED_PAGES"])

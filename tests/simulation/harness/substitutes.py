@@ -15,10 +15,11 @@ from unittest.mock import patch
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from bondchain.mps.gate import advance
+from bondchain.mps.gate import advance, record_of
 from bondchain.mps.native import single_threaded
 from bondchain.mps.site import read_sites, write_sites
 from bondchain.mps.tiles import TileLoop, TilePace
+from bondchain.mps.views import site_of
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.reference.members import Bookmark, MemberRunner
@@ -63,6 +64,13 @@ def substitutes(world, limits=None, moves_per_s=None, fills_nodes=False):
 
         def take(self, most_sites):
             return [timed(site) if site.clock else site for site in super().take(most_sites)]
+
+        def take_views(self):
+            def dated(view):
+                site = replace(site_of(view), cpu_s=world.now_s, path_s=world.now_s)
+                return *view[:-2], record_of(site), view[-1]
+
+            return {reading: list(map(dated, views)) for reading, views in super().take_views().items()}
 
     constants = (limits or {}) | SHORT_WAITS | {"WIDEST_IN_TILES": tile_random.choice([2, 3, 8, 384, 384])}
     changes = {
