@@ -1165,6 +1165,22 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
+| The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | Not yet |
+| `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | Not yet |
+| All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | Not yet |
+| The simulator's observer, "pauses are reported" | At each look it makes a job's status once, not once for each of its runs. Of the 700 kept copies that are at rest, it makes a twentieth, in turn | [That took 80% of the longest seeds](quicker-ci.md). Nothing was asserted of those statuses but that they can be made. Every run with a plan is checked at every look, as before | Not yet |
+| The simulator's check "a sick disk costs only time, or is named" | A run may also wait if the sick disk is the only coordinator's, and status says that the leader needs the run's circuit there | [That wait is documented](../bugs/hangs-and-status/a-waiting-run-did-not-name-the-leaders-disk.md). Looser by that one case, which must name the disk | Not yet |
+| The audit's `lenders_cost_no_restart` | A run that is done has no attempt that a restart could end | [A later fault destroyed a reading](last-checks-of-0.3.md#the-audit). A restart before the end is a breach as before | Not yet |
+| The audit's `gentle_faults_cost_no_rollback` | An attempt with no layout event begins with the first status that shows it with nodes | [A run in batches has none](last-checks-of-0.3.md#the-audit), so its earlier end went unseen. Three forged records that resemble it are still breaches | Not yet |
+| The audit's `running_means_progress` | A change in a long task's share counts as progress. Its age does not | [A slow reading is not nothing](last-checks-of-0.3.md#the-audit). The 15 s are the same | Not yet |
+| The audit's `drain_until_it_says_so` | Its complaint quotes `machine list` | One late drain could not be explained. The 120 s are the same | Not yet |
+| Five scenes with `needs_its_moment`: the leader's pause and the late failed write in `test_saving.py`, the suspended ladder in `test_bad_files.py`, the links of leavers in `test_spending_a_notice.py`, and the shared bytes in `test_finished_results.py` | A scene that does not come to its situation is drawn again, twelve times at most. Any other failure fails at once | [They had won a race by one seed's luck](scenes-under-any-draw.md). What is asserted in that situation is the same. In the first, the checkpoint's age was asserted and now picks the draw; status must be true in every draw | Not yet |
+| `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` | All coordinators that have the circuit are crashed, not only those that lead | The lead was rightly handed to one that had it. The assertions are the same | Not yet |
+| `test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_core` | The other run never waits at its horizon | The test looked in an instant in which that run was not using the core. The assertions are the same | Not yet |
+| `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is drawn again if a site ran ahead before the state had grown large | That is allowed, and happened in one draw of four. If gates never wait, all twelve draws miss, and it fails | Not yet |
+| `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | Not yet |
+| `long_run`, the memory scenes and seeds with entropies, the scene in which gates wait for a reading, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | Not yet |
+| `test_a_small_limit_makes_a_difference_in_some_seed` | It searches 1,000 seeds, not 300 | The rarest limit showed in none of the 300. It is a census of the seeds, and checks no promise | Not yet |
 | The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | The cause is the scene's. But the check was **weaker than it need be:** one shard that was taken away excused the run's readings too. It now excuses only that shard's checkpoint, and all 24 seeds and the new scene pass. Read by a model that did not write the change |
 | `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | As strict. The 15 s are the same, and the case that it used to meet by chance has a test of its own. Read by a model that did not write the change |
 | All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | As strict: other bytes still get another name, and damage is still found. But a seed that was pinned for a bug may no longer meet it, so only the scripted scenes and the planted bugs vouch for those. Read by a model that did not write the change |
