@@ -35,7 +35,7 @@ The small generated cases had 1 to 9 qubits. They crossed these at random:
 | States imported from Aer, TeNPy and arrays, also with wrong Schmidt values | 14 | They agreed to 1e-12 |
 | Half-done runs of 0.3 and of today, `--from-checkpoint`, partial results and `after=` | 12 | Each kept its way of reading, and its values |
 | `on_series` and early stops, here, on nodes and on a shared cluster | 15 | Each call had a beginning of the final series |
-| Noise models that hit or miss | 24 | Refused, warned or run as the docs say |
+| Noise models that hit or miss | 25 | Refused, warned or run as the docs say |
 | The seven examples of 0.3 at small sizes, and the code of its README and six pages | | All ran unchanged. That of `formats.md` needs a file that the page does not make, and was not run |
 
 Of these, 610 small cases with nothing truncated, 45 truncated ones and 12 of the killed series ran on commit f817b407, whose native loop reads single qubits itself.
