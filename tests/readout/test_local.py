@@ -9,12 +9,14 @@ from bondchain.mps.basis import USERS_AXIS, basis_matrices
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import Kernel
 from bondchain.mps.tensor import BlockTensor
-from bondchain.mps.views import view_of
+from bondchain.mps.tiles import Spent, TileLoop, TilePace
+from bondchain.mps.views import Wanted, view_of
 from bondchain.readout import local, view_pool
 from bondchain.readout.point import PAIR_LETTERS, unpack
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
+from bondchain.readout.steps import Purpose, Views
 from tests.mps.oracles import PAULIS, brickwork, program_of, random_strings, untimed
 from tests.mps.symmetries import KINDS, evolved, start_bits, symmetric_brickwork
 from tests.readout.test_reading import read_in_any_order
@@ -188,4 +190,37 @@ def test_the_kernel_refuses_a_view_whose_arrays_do_not_fit(field):
     view = list(view_of(truncated("U(1)")[5], USERS_AXIS))
     view[field] = view[field][:-4]
     with pytest.raises(ValueError, match="wrong shapes"):
-        local.kernel.read_views([tuple(view)], 1, True, True, 1, 2**30)
+        local.kernel.read_views([tuple(view)], 1, 7, 1, 2**30)
+
+
+@pytest.mark.parametrize("kind", [None, *KINDS])
+def test_the_rows_of_the_native_loop_are_those_of_its_views(kind):
+    gates = symmetric_brickwork(kind, QUBITS, 12) if kind else brickwork(QUBITS, 12)
+    program, layers = program_of(QUBITS, gates), [3, 4, 5, 9]
+    start = evolved(kind, QUBITS, [], Truncation(6))
+    request = Request(("Z3",), entropies=True, every_layers=1)
+    reader = Reader(program, request)
+
+    def loop_at_the_end(wanted):
+        loop = TileLoop(program, Truncation(6), 1, layers, wanted)
+        for site in start:
+            loop.put(site, 99, 99, 99, 0, next_reading=0)
+        assert len(loop.advance(TilePace(np.inf, 0, 0, np.inf, 0), Spent(), QUBITS)) == QUBITS
+        return loop
+
+    views, rows = (
+        loop_at_the_end(Wanted.NOTHING).take_views(),
+        loop_at_the_end(reader.wanted_in_rows).take_rows(),
+    )
+    assert sorted(rows) == layers
+    for number, layer in enumerate(layers):
+        plan = reader.reading(Purpose.SERIES, layer).plan
+        found = plan.short.read_views(Views(alone=views[number]), 1).found
+        own = reader.found_in_rows(layer, rows[layer]).body.found
+        assert untimed(plan.point(layer, own)) == untimed(plan.point(layer, found))
+
+
+@pytest.mark.parametrize("more", [{"observables": ("Z0 Z1",)}, {"spectra": (3,)}, {"exact_readout": True}])
+def test_rows_do_not_serve_a_series_that_needs_more(more):
+    program = program_of(QUBITS, brickwork(QUBITS, 4))
+    assert not Reader(program, replace(Request(("Z3",), every_layers=1), **more)).wanted_in_rows

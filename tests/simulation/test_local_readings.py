@@ -36,3 +36,16 @@ def test_faults_change_only_the_speed_of_a_local_reading(monkeypatch, first_seed
     assert seen["pair"], "no pair was read across a cut"
     assert seen[True, "WalkState"], "no local reading had a walk"
     assert seen[False, "Pass"], "nothing was traversed"
+
+
+def test_faults_change_nothing_that_the_native_loop_reads_itself(monkeypatch):
+    add_rows, layer_counts = Readings.add_rows, []
+
+    def counted_rows(readings, by_layer):
+        layer_counts.append(len(by_layer))
+        add_rows(readings, by_layer)
+
+    monkeypatch.setattr(Readings, "add_rows", counted_rows)
+    for seed in range(20):
+        simulate(seed)
+    assert sum(layer_counts) > 20, "the native loop read too few values"

@@ -5,6 +5,7 @@ Python puts a site into the loop with the layers at which it wants to see it aga
 run whichever gates are ready among the sites inside, and a site comes out when it can have no more.
 
 A local reading needs no such stop. The loop keeps each old value that one needs, and gives a view of it.
+Where no reading needs two sites together, it may instead read the value itself, while that is in the cache.
 
 The loop decides only the order of gates, on which no bit depends. It knows nothing of nodes, checkpoints or
 memory. With one thread and no waiting it is deterministic, so the fault simulator runs it as it is.
@@ -20,13 +21,12 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from bondchain.mps import gate
-from bondchain.mps.basis import USERS_AXIS
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
-from bondchain.mps.views import SiteView
+from bondchain.mps.views import Rows, SiteView, Wanted
 
 LAST_RANK = 255
 
@@ -66,10 +66,18 @@ class TileLoop:
     """Any thread may call any method."""
 
     def __init__(
-        self, program: Program, truncation: Truncation, threads: int, reading_layers: Sequence[int] = ()
+        self,
+        program: Program,
+        truncation: Truncation,
+        threads: int,
+        reading_layers: Sequence[int] = (),
+        wanted: Wanted = Wanted.NOTHING,
     ) -> None:
-        """`threads` is the size of the process's pool of cores. The layers of the readings ascend."""
-        self._program, self._threads = program, threads
+        """`threads` is the size of the process's pool of cores. The layers of the readings ascend.
+
+        If anything is `wanted`, the loop gives rows with that much for them. Otherwise it gives views.
+        """
+        self._program, self._threads, self._wanted = program, threads, int(wanted)
         row_length = program.site_count + 2  # There is an absent site beyond each end.
         self._memory = np.zeros(kernel.loop_bytes(row_length), np.uint8)
         self._address = self._memory.ctypes.data
@@ -79,7 +87,8 @@ class TileLoop:
         self._reading_numbers = {layer: number for number, layer in enumerate(reading_layers)}
         self._borrowed: dict[int, tuple[Site, object]] = {}  # The kernel points into their arrays.
         self.counts = TileCounts.from_buffer(self._memory.data)
-        weakref.finalize(self, _empty, self._memory, program.site_count, self._borrowed).atexit = False
+        borrowed = self._borrowed, self._reading_layers
+        weakref.finalize(self, _empty, self._memory, program.site_count, wanted, borrowed).atexit = False
 
     def put(
         self,
@@ -112,19 +121,22 @@ class TileLoop:
             assert next_reading >= 0 and self._reading_layers.item(next_reading) > next_layer
             reading_address = self._readings_address + self._reading_layers.itemsize * next_reading
         fields = gate.site_for_kernel(site, page)
-        self._borrowed[index] = site, fields
-        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, reading_address)
+        self._borrowed[index] = site, (fields, page.axes)
+        for_readings = reading_address, page.axes, self._wanted
+        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, *for_readings)
 
     def take_views(self) -> dict[int, list[SiteView]]:
         """By the number of the reading, the old values that have been kept for it."""
         views: dict[int, list[SiteView]] = defaultdict(list)
-        has_bases, numbers = self._program.header.final_axes, self._reading_numbers
-        for layer, count, clock, index, table, data, schmidt, record in kernel.take_old_values(self._address):
-            axis = self._program.axis(index, clock) if has_bases else USERS_AXIS
-            view, first = (index, table, data, schmidt, record, axis), numbers[layer]
+        for layer, count, view in () if self._wanted else kernel.take_old_values(self._address):
+            first = self._reading_numbers[layer]
             for number in range(first, first + count):
                 views[number].append(view)
         return views
+
+    def take_rows(self) -> dict[int, Rows]:
+        """By the layer of the reading, what has been read for it."""
+        return _take_rows(self._address) if self._wanted else {}
 
     def advance(self, pace: TilePace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
@@ -188,9 +200,15 @@ def run_to_end(
     return sorted(finished, key=lambda site: site.index)
 
 
-def _empty(memory: Array, site_count: int, borrowed: object) -> None:
+def _take_rows(address: int) -> dict[int, Rows]:
+    of_sites, of_blocks = defaultdict[int, bytearray](bytearray), defaultdict[int, bytearray](bytearray)
+    kernel.take_old_rows(address, of_sites, of_blocks)
+    return {layer: Rows(bytes(each), bytes(of_blocks[layer])) for layer, each in of_sites.items()}
+
+
+def _empty(memory: Array, site_count: int, wanted: Wanted, borrowed: object) -> None:
     """A loop's new tensors are freed only by taking them out. Until then, it points into `borrowed`."""
     kernel.call_back(address := memory.ctypes.data, 0, site_count, 0)
     while kernel.take_site(address):
         pass
-    kernel.take_old_values(address)
+    (_take_rows if wanted else kernel.take_old_values)(address)

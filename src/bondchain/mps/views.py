@@ -4,7 +4,8 @@ A series may read every site at every layer, and Python takes longer to make a `
 for a small gate. So a view is a plain tuple, which the native loop makes and the kernel reads as it is.
 """
 
-from typing import Final
+from enum import IntFlag
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -19,6 +20,22 @@ SiteView = tuple[int, bytes, Array, bytes, bytes, Axis]
 INDEX: Final = 0
 ENTRIES: Final = 2
 SCHMIDT: Final = 3
+
+
+class Wanted(IntFlag):
+    """Of a site by itself. As in kernel/local.c."""
+
+    NOTHING = 0
+    TOTALS = 1
+    BLOCK_WEIGHTS = 2
+    ENTROPY = 4
+
+
+class Rows(NamedTuple):
+    """What the kernel has read of some sites, each by itself. readout/local.py decodes them."""
+
+    of_sites: bytes
+    of_blocks: bytes
 
 
 def view_of(site: Site, axis: Axis) -> SiteView:

@@ -31,7 +31,7 @@ from bondchain.mps.native import kernel
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.mps.views import INDEX, SCHMIDT, site_of
+from bondchain.mps.views import INDEX, SCHMIDT, Rows, Wanted, site_of
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.short_strings import (
     SUMMARY_COLUMNS,
@@ -45,7 +45,7 @@ from bondchain.readout.short_strings import (
 from bondchain.readout.steps import Crossed, PartialResult, StepDone, Topic, Views
 from bondchain.system.claims import claim, granted_bytes, spend
 
-# As in kernel/module.c and kernel/local.c.
+# As in kernel/local.c and kernel/module.c.
 _SITE_ROW = np.dtype(
     [("index", float), ("entropy", float), ("axis", float, 3), ("summary", float, 1 + len(RUNNING_TOTALS))]
 )
@@ -63,6 +63,10 @@ class LocalReader(ShortStrings):
         self._qubit_sites, self._pair_sites = np.array([*self.qubits], int), np.array([*self.pairs], int)
         self._all_sites = list(range(header.site_count))
         self._probed_sites = np.array(self._probed_bonds, int)
+        self.wanted = (
+            Wanted.TOTALS | Wanted.BLOCK_WEIGHTS * bool(self.qubits) | Wanted.ENTROPY * request.entropies
+        )
+        self.needs_only_rows = not (self.pairs or self._spectrum_bonds or takes_digests)
 
     def visits(self, index: int) -> int:
         return 0
@@ -70,16 +74,12 @@ class LocalReader(ShortStrings):
     def read_views(self, views: Views, threads: int) -> StepDone:
         alone, pairs = views.alone, zip(views.lefts, views.rights, strict=True)
         given = alone + [view for pair in pairs for view in pair]
-        wanted = bool(self.qubits), bool(self._entropy_bonds)
         *rows, failure = kernel.on_a_core(
-            threads, kernel.read_views, given, len(alone), *wanted, threads, granted_bytes()
+            threads, kernel.read_views, given, len(alone), self.wanted, threads, granted_bytes()
         )
         raise_if_failed(failure)
         of_sites, of_blocks, of_pairs = rows
-        found = []
-        if alone:
-            found.append(PartialResult(Topic.SUMMARIES, alone[0][INDEX], len(alone), of_sites))
-            found.append(PartialResult(Topic.QUBITS, alone[0][INDEX], 0, of_blocks))
+        found = results_of(Rows(of_sites, of_blocks)) if alone else []
         if views.lefts:
             found.append(PartialResult(Topic.PAIRS, views.lefts[0][INDEX], len(views.lefts), of_pairs))
         for view in alone if self._takes_digests else ():
@@ -120,6 +120,15 @@ class LocalReader(ShortStrings):
             by_site = np.sqrt(x * x + y * y + z * z) / 2  # As a weight, which moves a Pauli by twice itself.
             shifts = np.maximum(by_site[self._probed_sites], by_site[self._probed_sites + 1])
         return self._in_one_row(followed[self._qubit_sites], pairs, axes[self._qubit_sites], shifts)
+
+
+def results_of(rows: Rows) -> list[PartialResult]:
+    indices = np.frombuffer(rows.of_sites, _SITE_ROW)["index"]
+    first = int(indices[0])
+    return [
+        PartialResult(Topic.SUMMARIES, first, len(indices), rows.of_sites),
+        PartialResult(Topic.QUBITS, first, 0, rows.of_blocks),
+    ]
 
 
 def own_halves(site: Site) -> list[Crossed]:

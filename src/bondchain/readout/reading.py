@@ -26,10 +26,10 @@ from bondchain.mps.native import kernel
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.mps.views import ENTRIES, INDEX, SCHMIDT, SiteView, view_of
+from bondchain.mps.views import ENTRIES, INDEX, SCHMIDT, Rows, SiteView, Wanted, view_of
 from bondchain.readout import steps
 from bondchain.readout.environment import OUTERMOST, product_cost_s
-from bondchain.readout.local import LocalReader, own_halves
+from bondchain.readout.local import LocalReader, own_halves, results_of
 from bondchain.readout.memory import Keeping, allows_large_sites, is_large
 from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.pauli_strings import PauliWalk
@@ -119,6 +119,13 @@ class Reader:
         # Before the last layer, a view is all that readings need of any other site.
         earlier = [each for each in self._readings.values() if each.purpose != Purpose.FINAL]
         self.resting_sites = frozenset[int]().union(*(each.resting_sites for each in earlier))
+        # Where even less will do, this says what the rows must have (mps/views.py).
+        self.wanted_in_rows = Wanted.NOTHING
+        for short in (each.plan.short for each in earlier):
+            if not (isinstance(short, LocalReader) and short.needs_only_rows):
+                self.wanted_in_rows = Wanted.NOTHING
+                break
+            self.wanted_in_rows |= short.wanted
         self.memory_factor = max(each.memory_factor for each in self._finals)
 
     def reading(self, purpose: Purpose, layer: int) -> "Reading":
@@ -142,6 +149,10 @@ class Reader:
     def begin_with_views(self, layer: int, views: list[SiteView]) -> Piece:
         """The same for any number of sites that are not among the `resting_sites`, before the last layer."""
         return Piece(layer, self._planned_purpose(layer), views[0][INDEX], Views(views))
+
+    def found_in_rows(self, layer: int, rows: Rows) -> Piece:
+        """What the steps would have found in the views of such sites."""
+        return Piece(layer, self._planned_purpose(layer), 0, steps.PartialResults(results_of(rows)))
 
     def kept_bytes(self, tensor: BlockTensor) -> int:
         """About the most that a reading keeps for this site, beside the site itself."""

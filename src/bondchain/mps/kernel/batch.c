@@ -48,14 +48,9 @@ typedef struct {
     bool is_new;
     const uint32_t *next_reading; /* If set, the layer of the next reading that the loop is to serve. */
     struct OldValue *_Atomic *old_values;
+    const char *axes; /* Of its basis, before each step. NULL if it is the user's. */
+    int wanted;       /* If any, the loop reads this much of each old value, and keeps no tensor. */
 } Site;
-
-/* A site as some readings need it, after a gate has replaced it. These make a list, which Python takes. */
-typedef struct OldValue {
-    struct OldValue *next;
-    Site site;          /* Its `next_reading` is the first of those readings. */
-    Size reading_count;
-} OldValue;
 
 typedef struct {
     Size max_bond;
@@ -303,19 +298,33 @@ static bool meet(const Site *left, const Site *right) {
            right->bonds[right->step] == left->index && left->layers[left->step] == right->layers[right->step];
 }
 
+#include "local.c"
+
+/* A site as some readings need it, after a gate has replaced it. These make a list, which Python takes. */
+typedef struct OldValue {
+    struct OldValue *next;
+    Site site;          /* Its `next_reading` is the first of those readings. */
+    Size reading_count, block_count;
+    SiteRow row; /* With nothing wanted, only its axis counts. */
+    BlockWeight blocks[];
+} OldValue;
+
 /* Returns false if memory ran out. The old value stays NULL if no reading lies between the site and this gate. */
 static bool note_old_value(const Site *s, Size layer, OldValue **old) {
     if (!s->next_reading || *s->next_reading > layer) return true;
-    if (!(*old = malloc(sizeof(OldValue)))) return false;
+    if (!(*old = malloc(sizeof(OldValue) + s->tensor.table->block_count * sizeof(BlockWeight)))) return false;
+    double axis[] = {0, 0, 1};
+    if (s->axes) memcpy(axis, s->axes + s->step * sizeof axis, sizeof axis);
     **old = (OldValue){.site = *s};
+    (*old)->block_count = read_alone(&s->tensor, s->index, &s->record, axis, s->wanted, &(*old)->row, (*old)->blocks);
     while (s->next_reading[(*old)->reading_count] <= layer) (*old)->reading_count++;
     return true;
 }
 
-/* Once the gate has succeeded, the list takes over the site's old tensor. */
+/* Once the gate has succeeded, the list takes over the site's old tensor, unless that has been read. */
 static void keep_old_value(Site *s, OldValue *old) {
     if (!old) return;
-    s->is_new = false, s->next_reading += old->reading_count;
+    s->is_new &= s->wanted > 0, s->next_reading += old->reading_count;
     for (old->next = *s->old_values; !atomic_compare_exchange_weak(s->old_values, &old->next, old);) continue;
 }
 

@@ -10,6 +10,14 @@ typedef struct {
     Complex flip; /* Its overlap with the block between the same sectors that has the qubit at 1. */
 } BlockWeight;
 
+/* What a site tells by itself, beside the weights of its blocks. */
+typedef struct {
+    double index, entropy, axis[3], left_bond;
+    char totals[sizeof(Record) - offsetof(Record, discarded)];
+} SiteRow;
+
+enum { TOTALS = 1, BLOCK_WEIGHTS = 2, ENTROPY = 4 }; /* As `Wanted` in views.py. */
+
 /* The blocks of one left sector of a tensor. They lie side by side, as one matrix. */
 typedef struct {
     const Tensor *tensor;
@@ -81,6 +89,15 @@ static double entropy_bits(const Tensor *site) {
         if (weight > 1e-300) entropy -= weight * log2(weight);
     }
     return MAX(entropy, 0);
+}
+
+/* Returns the count of the BlockWeights. */
+static Size read_alone(const Tensor *site, Size index, const void *record, const double axis[3], int wanted,
+                       SiteRow *row, BlockWeight *blocks) {
+    *row = (SiteRow){index, wanted & ENTROPY ? entropy_bits(site) : 0, {axis[0], axis[1], axis[2]}, site->left};
+    memcpy(row->totals, (const char *)record + offsetof(Record, discarded), sizeof row->totals);
+    if (!(wanted & BLOCK_WEIGHTS)) return 0;
+    return weigh_blocks(site, index, blocks), site->table->block_count;
 }
 
 /* Adds to out[left ket][left bra][right ket][right bra], unless the right ket is above the right bra. The two

@@ -24,7 +24,7 @@ from bondchain.mps.memory import WIDEST_UNPLANNED, any_gate_bytes, gate_need
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import LAST_RANK, TileLoop, TilePace
-from bondchain.mps.views import SiteView
+from bondchain.mps.views import Rows, SiteView, Wanted
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER, Cut
 from bondchain.protocol.messages import TrackedSite
@@ -55,13 +55,14 @@ class GateQueue:
         program: Program,
         reading_layers: list[int],
         resting_sites: Container[int],
+        wanted_in_rows: Wanted,
     ) -> None:
         """The resting sites must come out for each reading."""
         self._reading_layers, self._resting_sites = reading_layers, resting_sites
         self._attempt, self._name, self._threads = attempt, attempt.node.name, attempt.node.threads
         self._program, self._truncation = program, attempt.inputs.truncation
         self._suspect_layers = range(*attempt.plan.suspect_layers)
-        self._loop = TileLoop(program, self._truncation, self._threads, reading_layers)
+        self._loop = TileLoop(program, self._truncation, self._threads, reading_layers, wanted_in_rows)
         # Each site is in one of these three, under its index.
         self._in_loop: dict[int, TrackedSite] = {}
         self._in_pairs: dict[int, TrackedSite] = {}  # Its gate waits for a task of its own.
@@ -232,6 +233,10 @@ class GateQueue:
         """Give up those old values, by the number of the reading."""
         return self._loop.take_views()
 
+    def take_rows(self) -> dict[int, Rows]:
+        """Or what the loop has read of them, by layer."""
+        return self._loop.take_rows()
+
     def take_back(self, task: RunGate) -> list[TrackedSite]:
         """Give up the sites of a gate that was stopped."""
         return _take_from(self._in_tasks, [task.left, task.right])
@@ -252,6 +257,7 @@ class GateQueue:
         self._loop.call_back(self._sites)
         self._loop.take(self._program.site_count)
         self._loop.take_views()
+        self._loop.take_rows()
         self._in_loop, self._in_pairs, self._in_tasks, self._pairs = {}, {}, {}, []
 
     def tick(self) -> None:

@@ -17,7 +17,7 @@ from collections.abc import Iterable
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.views import SiteView
+from bondchain.mps.views import Rows, SiteView
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
@@ -131,6 +131,10 @@ class Readings:
     def add_views(self, by_reading: dict[int, list[SiteView]]) -> None:
         """Those that the native loop has kept. They are read at once, so they are not counted as memory."""
         self.add(self._reader.begin_with_views(self.layers[at], views) for at, views in by_reading.items())
+
+    def add_rows(self, by_layer: dict[int, Rows]) -> None:
+        """Those that the native loop has read."""
+        self.add(self._reader.found_in_rows(layer, rows) for layer, rows in by_layer.items())
 
     def add_bra(self, sites: Iterable[tuple[int, BraSite]]) -> None:
         self.queue.add_bra(sites)

@@ -64,7 +64,9 @@ class NodeSites:
         self._backlog: deque[TrackedSite] = deque()
         self._opening_s_at_tick = program.opening_s
         self.readings = Readings(attempt, links, program, reader)
-        self.gates = GateQueue(attempt, program, self.readings.layers, reader.resting_sites)
+        self.gates = GateQueue(
+            attempt, program, self.readings.layers, reader.resting_sites, reader.wanted_in_rows
+        )
         self.saver = Saver(attempt, links, program)
         self.points = Points(attempt, self.readings.layers)
         # All through the attempt, sites stop at both ends of the suspect layers (gates.py).
@@ -76,6 +78,7 @@ class NodeSites:
     def _place_all(self, tracked_sites: list[TrackedSite]) -> None:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
         self.readings.add_views(self.gates.take_views())
+        self.readings.add_rows(self.gates.take_rows())
         self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: dict[str, list[TrackedSite]] = defaultdict(list)
         self._place_in_time(tracked_sites[:SITES_AT_ONCE], leaving)
