@@ -11,6 +11,7 @@ from bondchain.protocol.node.retained import RetainedSites
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.large_bonds import large_bonds
+from tests.simulation.harness.large_sites import WIDE_SITES_ARE_NOT_RETAINED
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.processes import NodeProcess
@@ -18,7 +19,7 @@ from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LONG_GATES_FROM, simulate
 from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import Breach
-from tests.simulation.large_losses import WIDE_SITES_ARE_NOT_RETAINED, large_job
+from tests.simulation.large_losses import large_job
 
 GATE_S = 120.0
 AGES_S = 20_000.0
@@ -29,7 +30,8 @@ def long_run(gate_s=GATE_S, depth=5, tuning=None, machine_count=3):
     shape = {"machine_count": machine_count, "memory_bytes": 2**37, "grace_s": 10.0, "tick_s": 0.3}
     with scene(beside=large_bonds(gate_s), **shape) as cluster:
         cluster.world.run_for(3)
-        workload = Workload(8, brickwork(8, depth), Request(), 4)
+        request = Request(exact_readout=True)  # A local reading has no long steps.
+        workload = Workload(8, brickwork(8, depth), request, 4)
         cluster.submit_workload(workload, tuning or Tuning(balance=False))
         cluster.until(lambda: cluster.run and cluster.run.plan)
         yield cluster
@@ -202,6 +204,7 @@ def test_faults_change_only_the_speed_where_some_sites_are_too_large_to_retain(f
     assert tally["history: checkpoint"]
 
 
-@pytest.mark.xfail(reason="a link that carries gigabytes for a drain is called very slow", raises=Breach)
+# Not strict: each change to the protocol gives the seed another story, and only some meet the bug.
+@pytest.mark.xfail(reason="a link with gigabytes to carry is called very slow", raises=Breach, strict=False)
 def test_drains_in_turn_cost_no_rollback():
     simulate(LONG_GATES_FROM + 770_056)

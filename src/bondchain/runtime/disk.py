@@ -33,10 +33,10 @@ from bondchain.protocol.files import (
     folder_of,
     run_of,
     size_of,
+    unsynced_name,
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
-from bondchain.runtime.folder_note import FolderNote
 from bondchain.runtime.hang_timer import HangTimer, ReadHangs, ReadTimer, TimedFile, TimedReads
 from bondchain.runtime.trash import NO_ROOM, Trash, ample_bytes
 from bondchain.runtime.watched_file import watched
@@ -49,6 +49,7 @@ CHUNK_BYTES = 2**20
 SYNC_ALL_FROM_FOLDERS = 256
 SYNCFS_REPORTS_ERRORS = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [5, 8]
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
+WRITE_OUT_CHUNKS, SYNC_FILE_RANGE_WRITE = 32, 2  # A copy is handed to the disk after so many, with this flag.
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 CREATE_RETRIES = 8
 PROBE_BYTES = 2**16  # A full disk may still take a file that fits in its inode.
@@ -193,6 +194,13 @@ class FileSystem:
             os.fsync(file.fileno())
         self.changes.see_synced_file()
 
+    def begin_sync(self, file: IO[bytes]) -> None:
+        """Have the disk begin on what the file has so far. That makes nothing durable. It shortens `sync`."""
+        file.flush()
+        with self.changes.timing(WRITE_OUT_CHUNKS * CHUNK_BYTES):
+            whole = ctypes.c_int64(0), ctypes.c_int64(0)  # An offset and a length. `sync` reports any error.
+            ctypes.CDLL(None).sync_file_range(file.fileno(), *whole, SYNC_FILE_RANGE_WRITE)
+
     def sync_folder(self, folder: str) -> None:
         """Make the folder's entries durable, and the way to it."""
         path = self.root / folder
@@ -267,10 +275,8 @@ class FileSystem:
 class Disk:
     """Calls block, raise OSError, and return only when their effect is durable."""
 
-    def __init__(
-        self, system: FileSystem, fetch: Fetch | None = None, note: FolderNote | None = None
-    ) -> None:
-        self._system, self._fetch, self.note = system, fetch, note or FolderNote("")
+    def __init__(self, system: FileSystem, fetch: Fetch | None = None) -> None:
+        self._system, self._fetch = system, fetch
         self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
 
     @property
@@ -354,12 +360,29 @@ class Disk:
         except OSError:
             self._unmovable.add(name)
 
-    def write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object], expected: str = "") -> str:
-        """Make a file, and return its name. If that is not the `expected` one, the file is not kept."""
-        assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
-        return self.with_room(lambda: self._write(folder, suffix, fill, expected))
+    def write(
+        self,
+        folder: str,
+        suffix: str,
+        fill: Callable[[IO[bytes]], object],
+        expected: str = "",
+        early_names: list[str] | None = None,
+    ) -> str:
+        """Make a file, and return its name. If that is not the `expected` one, the file is not kept.
 
-    def _write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object], expected: str) -> str:
+        `early_names` gets the name before the wait for the disk. Until then the file has its `unsynced_name`.
+        """
+        assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
+        return self.with_room(lambda: self._write(folder, suffix, fill, expected, early_names))
+
+    def _write(
+        self,
+        folder: str,
+        suffix: str,
+        fill: Callable[[IO[bytes]], object],
+        expected: str,
+        early_names: list[str] | None,
+    ) -> str:
         partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:
@@ -367,6 +390,10 @@ class Disk:
                 name = f"{folder}/{content_name(file, suffix, like=expected)}"
                 if expected not in ("", name):
                     raise FetchError(f"the copy of {expected} arrived damaged")
+                if early_names is not None:
+                    self._system.rename(partial, unsynced_name(name))
+                    partial = unsynced_name(name)
+                    early_names.append(name)
                 self._system.sync(file)
                 self._system.rename(partial, name)
         except BaseException:
@@ -438,10 +465,17 @@ class Disk:
         try:
             self.open(name).close()
         except (FileNotFoundError, Corrupt):
-            self.write(folder, suffix_of(name), lambda file: file.writelines(self.read(transfer)), name)
+            self.write(folder, suffix_of(name), lambda file: self._copy_into(file, transfer), name)
         else:
             if not is_listed:
                 self._system.sync_folder(folder)  # Its writer may have died before it did.
+
+    def _copy_into(self, file: IO[bytes], transfer: Transfer) -> None:
+        """The disk works while the link does."""
+        for count, chunk in enumerate(self.read(transfer), start=1):
+            file.write(chunk)
+            if count % WRITE_OUT_CHUNKS == 0:
+                self._system.begin_sync(file)
 
     def load(self, sources: Sequence[Transfer]) -> bytes:
         """A file's bytes, from the first source that has them intact. It needs no room on this disk."""

@@ -34,9 +34,9 @@ class OtherStores:
     def __init__(self, cluster, day_s):
         self._cluster, self._world, self._day_s = cluster, cluster.world, day_s
         self.shelf = []
-        self.pruned = set()  # The folders and files that an operator has let go.
+        self.pruned = {}  # The folders and files that an operator has let go, each with the last term's tag.
         self._submissions = {}  # By id, in any store.
-        self._deleted = {}  # The jobs that an owner has asked to delete, and the store's work at that time.
+        self._deleted = set()  # The jobs that an owner has asked to delete.
         self._furthest_layers = {}  # By run: of any checkpoint that the serving store has had since the swap.
         self._over_since_s = {}  # By job: since when the serving store has had it done or cancelled.
         self._finished = set()  # The runs that it has had done, of jobs that keep no state.
@@ -45,16 +45,7 @@ class OtherStores:
         self._earlier_orders = []  # The same for each store that has served, and the files that it needed.
 
     def see_delete(self, job):
-        self._deleted[job] = work_of(self._cluster.observer.ledger)
-
-    def has_got_further_elsewhere(self, job):
-        """Has a shelved store confirmed work of this deleted job that its owner had not seen?"""
-        for store in self.shelf if job in self._deleted else ():
-            (other := Ledger()).apply(store.keys)
-            work = ((what, amount) for what, amount in work_of(other).items() if job_of(what[0]) == job)
-            if any(amount > self._deleted[job].get(what, 0) for what, amount in work):
-                return True
-        return False
+        self._deleted.add(job)
 
     def is_deleted(self, name):
         """Has an owner asked any store to delete this file's job?"""
@@ -152,10 +143,16 @@ class OtherStores:
                 ):
                     theirs, ours = other.saved[name], ledger.saved[name]
                     files = [*files_of(theirs.manifests[:1]), *theirs.point_files]
-                    if other.runs[name].arithmetic == run.arithmetic and all(map(self._holders, files)):
+                    if other.runs[name].arithmetic == run.arithmetic and all(map(self._can_be_had, files)):
                         is_as_far = ours.newest_layer >= theirs.newest_layer or not theirs.newest_layer
                         require(is_as_far and ours.read_through >= theirs.read_through, ADOPTION, name)
                         self._world.tally["suspended runs that were as far as in a shelved store"] += 1
+
+    def _can_be_had(self, name):
+        """A leader adopts nothing that it was told to prune, as its order to erase that may yet arrive."""
+        tags = {self.pruned[path] for path in (name, folder_of(name)) if path in self.pruned}
+        leader = self._cluster.leader()
+        return self._holders(name) and not (leader and leader.core.roster.tag in tags)
 
     def _holders(self, name):
         return [machine for machine in self._cluster.machines.values() if machine.volume.holds(name)]
