@@ -47,7 +47,7 @@ Read plainly it has about 1.05, but its total charge is then off by 2 or 3. We k
 
 - **The native loop keeps what a reading needs.** When a gate replaces a site that has reached a reading's layer, the loop keeps the old value (`OldValue` in `kernel/batch.c`). So no site stops for a reading.
   One native call reads all the views that have gathered, and one task takes several steps.
-- **Single qubits are read there and then.** If no reading before the last needs a pair or a spectrum, the loop reads the old value itself, and Python gets a few rows of bytes for each layer.
+- **Single qubits are read there and then.** If a series has more than 32 readings, and none before the last needs a pair or a spectrum, the loop reads the old value itself, and Python gets a few rows of bytes for each layer.
   That spares Python about 5 µs for each site and point. Its time counts as that of the gates.
 - **Points share files.** In a series of more than 32 readings, consecutive points that come within 0.15 s of the last write share one (`protocol/node/points.py`). The ledger still lists each point.
 - **Sites may be up to 1,024 readings ahead** of the last saved point, because a local reading holds a few numbers and no sites.

@@ -46,6 +46,7 @@ def test_faults_change_nothing_that_the_native_loop_reads_itself(monkeypatch):
         add_rows(readings, by_layer)
 
     monkeypatch.setattr(Readings, "add_rows", counted_rows)
+    monkeypatch.setattr("bondchain.protocol.node.readings.LONG_SERIES_POINTS", 0)
     for seed in range(50):
         simulate(seed)
     assert sum(layer_counts) > 20, "the native loop read too few values"

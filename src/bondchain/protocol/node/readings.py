@@ -17,12 +17,13 @@ from collections.abc import Iterable
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.views import Rows, SiteView
+from bondchain.mps.views import Rows, SiteView, Wanted
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
+from bondchain.protocol.node.points import LONG_SERIES_POINTS
 from bondchain.protocol.tasks import RunReadingSteps
 from bondchain.readout.memory import is_large
 from bondchain.readout.point import Point
@@ -44,7 +45,8 @@ class Readings:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
         self.layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
-        self.are_local = reader.is_local
+        self.are_local, is_long = reader.is_local, len(self.layers) > LONG_SERIES_POINTS
+        self.wanted_in_rows = reader.wanted_in_rows if is_long else Wanted.NOTHING
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._running_tasks = 0

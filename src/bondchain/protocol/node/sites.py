@@ -65,7 +65,7 @@ class NodeSites:
         self._opening_s_at_tick = program.opening_s
         self.readings = Readings(attempt, links, program, reader)
         self.gates = GateQueue(
-            attempt, program, self.readings.layers, reader.resting_sites, reader.wanted_in_rows
+            attempt, program, self.readings.layers, reader.resting_sites, self.readings.wanted_in_rows
         )
         self.saver = Saver(attempt, links, program)
         self.points = Points(attempt, self.readings.layers)
