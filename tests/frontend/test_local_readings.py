@@ -175,13 +175,14 @@ def test_a_cluster_reads_the_bits_of_one_process(seed, nodes):
         )
 
 
-def test_a_long_series_in_changing_bases_has_the_same_bits_on_a_cluster():
+@pytest.mark.parametrize("longer", [[], ["Z2 Z4"], ["X9 X10", "Z2 Z4"]])
+def test_a_long_series_in_changing_bases_has_the_same_bits_on_a_cluster(longer):
     """Its sites go through several pages of the program while the loop keeps their old values."""
     rng = np.random.default_rng(0)
     circuit, strings = joined(steps_of(rng, "count along X", False, 20, 150), 0.2), strings_of(rng, 20)
     options = {
         "max_bond": 8,
-        "observables": [each for each in strings if " " not in each] + ["X9 X10", "Z2 Z4"],
+        "observables": [each for each in strings if " " not in each] + longer,
     }
     alone, spread = (run(circuit, at_barriers=True, **options, **where) for where in ({}, {"nodes": 2}))
     assert alone.reading == "local" and alone.final_axes and alone.plain_series == spread.plain_series

@@ -143,8 +143,10 @@ class Reader:
         """The same for many sites, in fewer pieces."""
         if self.resting_sites or layer == self._depth:
             return [piece for site in sites for piece in self.begin(layer, site)]
-        views = [view_of(site, self._axis_of(site.index, site.clock)) for site in sites]
-        return [self.begin_with_views(layer, views)]
+        return [self.begin_with_views(layer, list(map(self.view_of, sites)))]
+
+    def view_of(self, site: Site) -> SiteView:
+        return view_of(site, self._axis_of(site.index, site.clock))
 
     def begin_with_views(self, layer: int, views: list[SiteView]) -> Piece:
         """The same for any number of sites that are not among the `resting_sites`, before the last layer."""

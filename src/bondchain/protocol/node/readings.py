@@ -12,7 +12,7 @@ memory, the gates wait for the oldest reading too. The node then holds at most t
 
 import math
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from bondchain.mps.program import Program
@@ -45,10 +45,11 @@ class Readings:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
         self.layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
-        self.are_local, is_long = reader.is_local, len(self.layers) > LONG_SERIES_POINTS
-        self.wanted_in_rows = reader.wanted_in_rows if is_long else Wanted.NOTHING
+        self.are_local, self._is_long = reader.is_local, len(self.layers) > LONG_SERIES_POINTS
+        self.wanted_in_rows = reader.wanted_in_rows if self._is_long else Wanted.NOTHING
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
+        self._offered_views: dict[int, list[SiteView]] = defaultdict(list)  # By the number of the reading.
         self._running_tasks = 0
         self._saved_count = 0  # How many of `layers` are saved.
         # By layer, for the readings behind the oldest that is not saved: the memory that each may come to
@@ -97,9 +98,12 @@ class Readings:
         """Give the site's present value to each reading that it stands at, whichever node owns the site.
 
         Returns the horizon, or a lower one if there is no room for the readings up to that.
+        Call `end_offers` after the last site.
         """
         site = tracked.site
-        if is_large(site.tensor) and site.index in self._attempt.owned_sites:
+        is_small = not is_large(site.tensor)
+        needs_only_view = self._is_long and is_small and site.index not in self._reader.resting_sites
+        if not is_small and site.index in self._attempt.owned_sites:
             self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
         elif self._large_bytes:
             self._large_bytes.pop(site.index, None)
@@ -108,12 +112,21 @@ class Readings:
             layer = self.layers[tracked.read_count]
             if layer > tracked.layer or layer > horizon:
                 break
+            if needs_only_view and layer < self._program.depth:  # As those that the native loop keeps.
+                self._offered_views[tracked.read_count].append(self._reader.view_of(site))
+                tracked.read_count += 1
+                continue
             if tracked.read_count > self._saved_count:
                 self._count_memory(layer, site)
             tracked.read_count += 1
             assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
             self.add(self._reader.begin(layer, site))
         return horizon
+
+    def end_offers(self) -> None:
+        if self._offered_views:
+            self.add_views(self._offered_views)
+            self._offered_views.clear()
 
     def _count_memory(self, layer: int, site: Site) -> None:
         reader, before = self._reader, self._widest.get(layer, Extent())

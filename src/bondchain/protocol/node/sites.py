@@ -117,6 +117,7 @@ class NodeSites:
                 self._parked[index] = tracked
             else:
                 going_on.append(tracked)
+        self.readings.end_offers()
         if going_on:
             layers = {tracked.layer for tracked in going_on}
             self.gates.add(going_on, {layer: self._next_stop(layer) for layer in layers})
