@@ -15,7 +15,7 @@ from bondchain.launch import one_host as local
 from bondchain.launch.one_host import read_store
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger.blocks import POINTS_PER_BLOCK
-from bondchain.readout.point import Point
+from bondchain.readout.point import decode_points
 from bondchain.readout.request import Request
 from bondchain.results import compact, evidence
 from bondchain.results.ladder import Ladder
@@ -79,9 +79,7 @@ def test_a_series_of_several_blocks_is_served_whole_and_is_in_a_backup(cluster, 
     client, circuit = cluster.user().client, workload("lab", tmp_path, 6, 2 * POINTS_PER_BLOCK + 6)
     client.wait(run := client.submit(circuit, submission(4, request=Request(every_layers=1))))
     assembly, paths = saved_files(cluster, run)
-    points = [
-        msgspec.msgpack.decode(paths[name].read_bytes(), type=Point) for name in assembly.read_whole[1:]
-    ]
+    points = [point for name in assembly.read_whole[1:] for point in decode_points(paths[name].read_bytes())]
     result = client.result(run)
     assert len(points) == 2 * POINTS_PER_BLOCK + 7
     assert result.series.values.tolist() == [list(point.observables.values()) for point in points]
