@@ -52,9 +52,27 @@ Read plainly it has about 1.05, but its total charge is then off by 2 or 3. We k
 - **Points share files.** In a series of more than 32 readings, consecutive points that come within 0.15 s of the last write share one (`protocol/node/points.py`). The ledger still lists each point.
 - **Sites may be up to 1,024 readings ahead** of the last saved point, because a local reading holds a few numbers and no sites.
 
-Processor time, on a busy machine, for all Z at every layer of 1,500 × 200:
+Seconds through Python, on four cores of a **busy machine**. So the ratios are rough.
 
-| Cap | Gates | Reading |
+| Run | Last point alone | Series |
 |---|---|---|
-| 2 | 1.2 s | 1.3 s |
-| 16 | 8.3 s | 2.4 s |
+| 1,500 × 200 at cap 2, all Z at every layer | 4.0 | 6.9 |
+| The same at cap 16 | 6.3 | 11.5 |
+| 1,500 × 4,002 at cap 2, at every second layer. No process had over 0.41 GiB | 18 | 55 |
+| 600 × 60 at cap 64, at every second layer | 8.2 | 10.2, or 14.9 with error bars |
+| 2,000 points of 20 qubits, for which Aer took 2.4 | 2.8 | 4.3 |
+
+What is left in Python: 2 µs for each row that the loop gives, 1 ms for each point of 1,500 qubits, and a second for the child that builds a large result.
+Pairs, and so error bars, still go by views.
+
+## What the guessing was worth
+
+Nothing on one host. Processor seconds of the last reading of all Z, on the same busy machine:
+
+| Lab's circuit | Guessed | Exact traversal | Local |
+|---|---|---|---|
+| 1,500 × 200, cap 16 | 0.2 | 0.1 | 0.0 |
+| 1,500 × 40, cap 96 | 9.9 | 1.9 | 0.2 |
+| 400 × 16, cap 256 | 47 | 9.3 | 0.2 |
+
+An exact traversal has only two sites under way, though. So a traversed run on many machines waits for it again, as [it once did for 190 s](stretches.md#the-problem).
