@@ -1293,6 +1293,31 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
+| `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Not yet |
+| The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | Not yet |
+| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | It must pass while the job is in the trash. With the trash emptied, it is the same expected failure as before | The same | Not yet |
+| The planted bugs "no fsync of a file" and "no fsync of a folder" | They are planted in `Disk._write` | Those lines have moved there. With the new stories, the planted duplicate of a packet raised an `IndexError` in a reading. That test is unchanged: a reading now asserts that no partial result comes twice | Not yet |
+| The audit's `dead_files` | A file in the trash is allowed if its job is not listed and it is no working copy. A new lie puts a listed job there | The same. Outside the trash nothing more is allowed | Not yet |
+| Two tests of jobs deleted since a backup in `tests/cli/test_store.py`, and one in `test_staged_jobs.py` | They empty the trash before the restore | They are about files that are gone for good, and would otherwise get them back. No assertion changed | Not yet |
+| `partial_results_are_beginnings` in the audit | It also checks the results in `ahead` | [A partial `ladder` is now cut to one time](../bugs/results/a-partial-ladder-mixed-times-in-a-row.md) | As strict: each point that it checked is now in one of the two. Not yet read by a second model |
+| `old_job_keeps_its_misread_program.py`, and the tests of waiting and begun jobs in `test_jobs_of_every_kind.py` | The script became `test_outdated_programs.py`. Jobs of 24e3b521 must now pause for a new program first | [It is fixed](../bugs/upgrades/an-old-job-keeps-its-misread-program.md) | Stricter: every earlier assertion stays, after a new submission or `--keep-program`. Not yet read by a second model |
+| `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |
+| `test_deleting_frees_the_disks_while_the_store_is_full` | Its researcher submits the same job, and does not await the result | The test deletes the job behind that researcher's back, who called it lost if a poll fell before the files had gone. Other draws showed it. The assertions and the observer are the same | Not yet checked |
+| `Job` in `tests/faults/jobs.py`, and `caller.py` | A job may have a threshold. Only the new scene in `test_threshold.py` gives one, and all other jobs are submitted as before | [Thresholds](../gate/threshold.md) are new | Not yet checked |
+
+## Two pending checkpoints
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| Three tests of forged names in `test_guests_files.py` and `test_bad_files.py` | They rename a report's shards through `harm/forging.py` | A report now lists shards under each pending checkpoint. The names, scenes and assertions are the same | Not yet |
+| `LyingGuest.report` in `tests/faults/harm/extremes.py`, `say` in `test_extreme_shares.py`, and the reports out of bounds in `test_peers.py` | The same shard and the same lies are put into `checkpoints`. One lie is added: three pending checkpoints | The same | Not yet |
+| The observer's `_check_pending_checkpoint` | It checks every pending checkpoint, and also that there are at most two, in order | A plan may have two | Not yet |
+| `RestlessBalancer.propose`, `FewOwners.propose`, and the traps `shuffle` and `loans_leave_few_owners` | They take one more argument. Those that draw a layout ignore it, and the others pass it on | A restart tells the balancer where its checkpoint is | Not yet |
+| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Not yet |
+| The tests of a deletion under a backup in `test_adoption.py`, `test_deleted_jobs.py` and `test_work_to_adopt.py` | They demanded that the newer store's files never move. They now demand that each copy is back on its disk within 20 s of that store's return, with nothing computed again. The observer is told of the deletion. The cases that differed only in the machines' notes are one. A new test demands that work in sight never moves | [The guards are gone](../saving/trash.md#the-guards-are-gone) | The same loss is caught. Weaker in that the files may wait in the trash, as P73a allows. Not yet read by a second model |
+| `test_with_only_one_witness_it_waits_for_a_day`, `test_under_a_copy_neither_a_day_nor_a_word_...`, two tests of mount points in `test_draining.py`, and `test_folder_note.py` | The first now demands that the disk is freed at once, and the second that the circuit comes back. Those of mount points no longer tamper with notes. The last is gone with its module | The same | As above |
+| The audit's `OF_NO_RUN` | No file `progress-*` is allowed | The same | Stricter |
+| `OtherStores.check_adoptions` | A run need not adopt what an operator has told the present leader to prune | Seed 9000000000000000043 at d9bfca13 pruned another store's result while one of its holders was off. That disk came back with it, and the leader rightly left it, as its order to erase the file could yet arrive. Nothing was lost that the operator had not erased, and the real `store prune` would have spared the file | As strict for all else, and any later leader must still adopt it: `test_pruned_work_that_a_late_disk_still_has_is_adopted_only_by_the_next_leader`. Not yet read by a second model |
 | `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Stricter. The case with no sign fails if a deletion erases, and if nothing is taken back from the trash. Both were planted. Read by a model that did not write the change |
 | The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | As strict but for what P73a now allows. Its trash is a stand-in, so the real one's order and room are held only by `tests/runtime/test_trash.py`. Read by a model that did not write the change |
 | `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | It must pass while the job is in the trash. With the trash emptied, it is the same expected failure as before | The same | Stricter. Since disks are formatted, the second case must pass too. Read by a model that did not write the change |
