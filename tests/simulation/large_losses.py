@@ -88,8 +88,9 @@ def time_gates(options, losses_per_hour, seed):
             cluster.world.run_for(1.0)
             took_s, saved_layer = cluster.world.now_s - began_s, max(0, cluster.saved.newest_layer)
             saved_layers[saved_layer] = None
-            progress = cluster.leader().core.term.controllers[cluster.run.id].progress
-            unsaved_layers.append(progress.gates_done / (options.machines - 0.5) - saved_layer)
+            assert cluster.run.phase != "failed", cluster.run.reason
+            if controller := cluster.leader().core.term.controllers.get(cluster.run.id):
+                unsaved_layers.append(controller.progress.gates_done / (options.machines - 0.5) - saved_layer)
             if took_s * losses_per_hour / 3600 > next_loss and cluster.run.plan:
                 lose_a_machine(cluster, random)
                 loss_count += 1
