@@ -89,12 +89,24 @@ class Hardware(Network):
         while waiting:
             source, address, message = waiting[0]
             size_bytes = weight_bytes(tracked.site for tracked in sites_in(message.packet.payload))
+            if size_bytes and not self._is_due(message):
+                del waiting[0]
+                has_crossed = False
+                continue
             if size_bytes and not has_crossed:
                 ends = ("out", source), ("in", self.listeners[address].machine.name)
                 self.begin(Flow(size_bytes, ends, partial(self._send_next, key, True), lambda: True))
                 return
             super().send(*waiting.pop(0))
             has_crossed = False
+
+    def _is_due(self, envelope):
+        """As a real node does, the sender drops the packets of an attempt that is over, unless they have begun."""
+        sender = next(
+            (each for each in self.listeners.values() if each.name == envelope.sender and each.alive), None
+        )
+        share = sender and sender.core.run_shares.get(envelope.run)
+        return bool(share and share.joined == envelope.sender_joined)
 
     def _keep_flowing(self):
         while True:
