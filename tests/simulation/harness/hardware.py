@@ -101,7 +101,7 @@ class Hardware(Network):
             has_crossed = False
 
     def _is_due(self, envelope):
-        """As a real node does, the sender drops the packets of an attempt that is over, unless they have begun."""
+        """As a real node does, the sender drops the packets of an attempt that is over."""
         sender = next(
             (each for each in self.listeners.values() if each.name == envelope.sender and each.alive), None
         )
