@@ -7,7 +7,7 @@ afresh in each pass, from what is needed and what is listed, so none has to be r
 A new file is not in any inventory yet. So whoever asks for it to be copied also names its *original*.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from itertools import chain
 from typing import Any
@@ -16,10 +16,10 @@ from zlib import crc32
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import Ring, able_outside, share_a_rack, spread_first
-from bondchain.protocol.cluster.room import DiskRoom, keeper_report
+from bondchain.protocol.cluster.room import DiskRoom
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import holder_of, saves_elsewhere
-from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, run_of, size_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.permits import permit_for
@@ -29,7 +29,6 @@ SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and severa
 PROMPT_COPY_S = 1.0  # And the time for its bytes. After that, one more machine is asked for a new file.
 BACK_OFF_GRACE_PERIODS = 3  # Longer than it takes to find the next machine late too, or two would take turns.
 SMALL_FILE_BYTES = 2**20  # One machine can serve such a file to all the others at once.
-LARGE_FILE_BYTES = 2**28  # Two copies of such a file at once hold each other up for seconds.
 ANYWHERE = ""  # In place of a machine: for how long a file has been needed at all.
 
 
@@ -154,21 +153,6 @@ class Replicator:
             prefers_other_rack = self._prefers_other_rack(name)
             if spare := self._best_spare(name, ring, maker, turn, [], prefers_other_rack, [maker]):
                 self.bring(name, spare, original)
-
-    def large_copies(self) -> Iterator[str]:
-        """The large files that this pass has ordered for a sound machine, on which the copy will count."""
-        for (machine, name), transfer in self.transfers.items():
-            if (
-                transfer.address
-                and size_of(name) >= LARGE_FILE_BYTES
-                and self._roster.machines.counts(machine)
-            ):
-                report = keeper_report(self._roster, machine)
-                is_failing = (
-                    not report or report.are_fetches_stalled or run_of(name) in report.runs_that_lack_files
-                )
-                if not (is_failing or self._roster.is_backed_off(machine)):
-                    yield name
 
     def check(self, copies: Copies) -> bool:
         """Have these files read, and say whether all were intact. That a file is listed does not show it.

@@ -425,8 +425,7 @@ class Term:
         replicators += [each.replicator for each in self.controllers.values()]
         replicators += [each.replicator for each in self._job_controllers.values()]
         replicators += self._adoptions.busy.values()
-        repairs = [each for run, each in reviewed.items() if run not in awaited]
-        on_their_way = {name for each in self.controllers.values() for name in each.replicator.large_copies()}
+        replicators += [each for run, each in reviewed.items() if run not in awaited]
         transfers = defaultdict(list)
         last_copies, further_copies = self.departures.transfers()
         for machine, transfer in last_copies:
@@ -434,12 +433,6 @@ class Term:
         for replicator in replicators:
             for (machine, _), transfer in replicator.transfers.items():
                 transfers[machine].append(transfer)
-        for (
-            replicator
-        ) in repairs:  # A spare's copy is a repair too, and would get only half of its source's link.
-            for (machine, name), transfer in replicator.transfers.items():
-                if not (name in on_their_way and transfer.address):
-                    transfers[machine].append(transfer)
         for machine, transfer in [*further_copies, *self.drains.transfers(), *self._safekeeping.transfers()]:
             transfers[machine].append(transfer)
         return transfers
