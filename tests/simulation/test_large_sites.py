@@ -147,6 +147,10 @@ def test_values_that_only_writes_keep_count_as_the_runs_memory():
         share = cluster.until(share_with_pinned_values, within_s=300)
         site_bytes = sum(tracked.site.tensor.nbytes for tracked in share.sites.tracked_sites())
         assert share.held_bytes() >= site_bytes + share.sites.saver.pinned_bytes
+        saver = share.sites.saver
+        for write in [write for snapshot in saver.snapshots for write in snapshot.writes]:
+            saver.finish(write, "its name")
+        assert saver.pinned_bytes == 0  # At once: a task may be refused its memory before the next tick.
 
 
 def test_copies_give_way_to_sites_only_until_somebody_waits_for_their_checkpoint():

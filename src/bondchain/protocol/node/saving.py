@@ -164,6 +164,7 @@ class Saver:
             self._failed_write = write.serial, str(result)
         for snapshot in self.snapshots:
             snapshot.finish(write, result)
+        self.pinned_bytes = max(0, self.pinned_bytes - write.size_bytes)  # The next tick counts afresh.
 
     def _taker_of(self, layer: int) -> "Snapshot | None":
         """The checkpoint that takes the values which were retained at this layer."""
