@@ -38,6 +38,7 @@ from bondchain.results.policies import policy_for
 SHORTCUTS = ("single", "blocks", "local")
 MOST_ERROR_RATIO = 1.5
 MOST_EXTRA_MISSES = 0.05  # A share of the values.
+USUAL_DRIFT = 1e-5  # Single precision may add this under a threshold. It is a tenth of the limit.
 ROUNDING = 1e-11  # Errors are not compared below this.
 X, Y, Z = PAULIS = np.array([[[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
 
@@ -51,6 +52,7 @@ class Case(NamedTuple):
     cap: int
     has_symmetry: bool = False
     cutoff: float = 1e-14
+    threshold: float = 0.0
 
 
 CASES = [
@@ -73,6 +75,11 @@ CASES = [
     Case("held", 14, 4000, 64, cutoff=1e-10),
     Case("rocked", 14, 4000, 64),  # Like `held`, with larger steps. Overlaps add up in its small bonds.
     Case("rocked", 16, 1000, 128),
+    Case("hopping", 1500, 20, 4096, has_symmetry=True, threshold=1e-6),
+    Case("steps", 48, 1000, 4096, threshold=1e-7),
+    Case("tilted", 16, 4000, 4096, threshold=1e-8),
+    Case("wide_steps", 20, 200, 4096, threshold=1e-8),
+    Case("held", 14, 4000, 4096, threshold=1e-8),
 ]
 QUICK_CASES = [
     Case("held", 14, 1000, 32),
@@ -177,7 +184,7 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
     if case.has_symmetry and "blocks" not in shortcuts:
         program = without_blocks(program)
     precision = "auto" if "single" in shortcuts else "double"
-    truncation = Truncation(case.cap, case.cutoff, precision)
+    truncation = Truncation(case.cap, case.cutoff, precision, threshold=case.threshold)
     request = Request(tuple(names), exact_readout="local" not in shortcuts)
     result, _ = run_job(program, policy_for(Ladder((case.cap // 2, case.cap)), truncation), request)
     counts = result.counts.single_precision_gates, result.counts.block_gates
@@ -206,7 +213,8 @@ def report(case: Case, exact: np.ndarray, runs: dict[tuple[str, ...], Run]) -> b
     for shortcuts, found in runs.items():
         error, missed = score(found)
         ratio = (error + ROUNDING) / (plain_error + ROUNDING)
-        passed = ratio <= MOST_ERROR_RATIO and missed <= plain_missed + MOST_EXTRA_MISSES
+        is_drift = case.threshold > 0 and "single" in shortcuts and error <= plain_error + USUAL_DRIFT
+        passed = (ratio <= MOST_ERROR_RATIO or is_drift) and missed <= plain_missed + MOST_EXTRA_MISSES
         all_passed &= passed
         label = "all" if shortcuts == SHORTCUTS else "".join(shortcuts) or "none"
         figures = f"{abs(found.values - exact).max():.1e}", f"{error:.1e}", f"{ratio:.2f}"

@@ -6,6 +6,7 @@ Each quench runs once at its cap, and then at thresholds until two of them enclo
 of all Z, ZZ and XX at the end, against exact values. The threshold's figures are interpolated between those.
 Each run has one core and a process of its own, and they go side by side. With `--against`, the capped runs
 are those of that Python's bondchain, which may be release 0.3. A run that is far off fails the benchmark.
+On 32 cores, `strong` takes about seven minutes, and all the others together three.
 """
 
 import argparse

@@ -1,1 +1,83 @@
 # A threshold on states
+
+**The problem.** One cap serves all bonds and all layers. A run then spends most of its time on states that do not matter, and in double precision:
+in four growing quenches like those below, the capped runs spent 0 to 9% of their time in single.
+
+All times here are CPU time on one core of a busy host, good to about 20%.
+
+## The rule
+
+A state costs as k², so it stays only if it weighs W (k/256)². A prototype had compared rules on a dozen quenches, as times sooner than the best cap:
+
+| A cutoff and no cap | Cap and cutoff, both tuned | A threshold with power 1 to 4 | ... with k counted in its sector |
+|---|---|---|---|
+| 1.06, in three times the memory | 1.8 | 2.2 to 2.3 | 9% more, but nothing certain at large bonds |
+
+At larger bonds the threshold gained 3.2 by itself, and single precision 2 more. The rule is one more condition in `choose_kept`, which a lent gate's owner runs too.
+
+## What it gains
+
+`python -m benchmarks.threshold --seed 5`, against release 0.3, before readings were local. The threshold is interpolated to the cap's worst error in all Z, ZZ and XX. † Interacting, on 24 qubits.
+
+| Quench | Cap | Error | Threshold | Largest bond | CPU s, cap and threshold | Gain | ... in the longest chain | ... in the peak state |
+|---|---|---|---|---|---|---|---|---|
+| `strong`, no symmetry | 1,000 | 5.0e-4 | 7.7e-9 | 1,409 | 481, 91 | 5.3 | 4.2 | 1.7 |
+| `ising`, Z2 | 1,000 | 1.2e-3 | 3.3e-9 | 1,211 | 141, 26 | 5.5 | 4.8 | 1.9 |
+| `grid`, U(1) | 1,000 | 9.9e-4 | 5.7e-9 | 1,419 | 78, 14 | 5.7 | 4.8 | 1.6 |
+| `hubbard`, two charges | 3,000 | 6.9e-4 | 2.0e-10 | 4,149 | 79, 15 | 5.3 | 4.8 | 1.5 |
+| `hot_spot`, U(1) | 2,000 | 5.0e-4 | 2.9e-10 | 2,855 | 38, 6.4 | 6.0 | 4.2 | 2.5 |
+| `tilted`†, none | 1,000 | 3.8e-4 | 1.7e-7 | 1,095 | 181, 34 | 5.3 | 5.2 | 2.0 |
+| `kicked`†, none | 1,000 | 1.7e-3 | 1.0e-7 | 1,115 | 112, 28 | 4.0 | 3.6 | 1.9 |
+| `square`†, Z2 | 1,000 | 1.8e-4 | 2.2e-9 | 1,119 | 113, 30 | 3.8 | 3.6 | 2.0 |
+| `xxz`†, U(1) | 1,000 | 1.4e-3 | 3.6e-8 | 1,104 | 5.5, 1.3 | 4.3 | 4.3 | 1.9 |
+| Geometric mean | | | | | | 5.0 | 4.4 | 1.9 |
+
+On 24 qubits only five bonds can reach 1,000, so a threshold has less to take. These runs still had the residual of heavy rows (below).
+Two other kinds gain less, and need a *larger* state: 220 small Ising steps at cap 96 gained 1.9, in 1.8 times the memory, and a Hubbard quench that holds bond 1,024 gained 1.6, in 1.3 times.
+
+## Single precision
+
+It is tried where the bond's last state must weigh 3e-10. The prototype then dropped all checks but the probe, and we did not.
+
+| Question | What we found | What we do |
+|---|---|---|
+| Is the loss that it reports true? | Beside one heavy state, the eigenvalues hid up to 2e-7 of the weight. That is an amplitude of 4e-4, where 2e-6 was counted. In quenches they hid under 3e-8 | A loss below 1e-6 is measured as a residual. A larger one has 2e-7 added |
+| Does that 2e-7 shrink with the purity? We guessed so | No: with 32 heavy states it was still 1.4e-7 | It goes by the weight |
+| May the kept weights be noise? | A saved state with such weights would be refused, and a later gate could drop a state for nothing | They are checked, to a tenth. The cap's rule, 3e-5, refused up to 98% of the prototype's tries. This one refused gates that were 0.2% of the time or less |
+| What after a vain try? | The cap's rule waits 32 gates. Two vain tries on a narrow bond then kept 37% of `kicked`'s time in double precision | Each doubles the weight that must hide the next. That run went from 6.5 s to 3.5 s, and another from 6.8 s to 4.5 s |
+| Which gates get the drift? | The last, in a growing run: 88% to 100% of the time with a limit of 1e-4. Clocks count both bonds of a site, so they cannot tell how many are left | Sites count their bond's gates, and pages bring the whole count |
+
+**The drift is real.** A state that stood still for 4,000 layers, of which the threshold cut next to nothing, was off by 1.4e-5, and by 5e-7 in double precision. Bars and estimates count up to 2e-4 for it.
+Stages share the limit, so a run in stages differs from an unbroken one by such rounding. A limit for each stage would let the drift grow without bound.
+
+### The profile
+
+Of a dense gate at bond 900 in single precision, 56% was in the products' tiles, 11% in packing for them, and 15% in the reduction and its way back. With small sectors those were 30 to 40%, 10% and 32%.
+What a threshold adds was the worst gap: in short quenches at 1e-8 to 1e-9, the residual added 18 to 30% to all gates.
+
+| Tried | Result |
+|---|---|
+| A residual of only the heavy rows, and a difference of norms for the rest (commit 9fed1c74) | It added 3 to 14%. It gave way to [the residual of components](no-whole-sites.md), which saves the second merge and needs no whole site. The two could be combined, if each part were told which rows are heavy |
+| Sweeping 8 of a panel's 16 columns at a time, so that no partial sum is spilled | The same bits, and no gain |
+| Finding only the eigenvalues that can pass the threshold | Not built. They are 1 to 5% of a gate, and most where a sector cannot know its states' places among all |
+
+## Ladders
+
+Rungs with one threshold would share all that it cuts, and with a cap that is a mere limit they would be the same run. Counted as the cutoff is, that loss would give estimates near 0.1 for errors of 1e-3, by the sums of amplitudes.
+So half the cap goes with 16 times the threshold. The evidence looks only at discarded weights, and needed no change. The price is that a job's largest cap cannot be raised later.
+
+| Estimates, at 1e-5 | Covered | ... in the worst family | Median ÷ error | Worst miss |
+|---|---|---|---|---|
+| The 24 newest families, with the factors of caps | 99.0% | 95.2% | 10 | 5.0 |
+| ... with twice the step, as now | 99.6% | 96.6% | 17 | 2.7 |
+| 15 hard families, in 37 circuits, which had no say in that | 99.97% | 99.8% | 21 | 2.4 |
+
+No value was outside its bar, there or in 960 traps (`search --thresholds`). Before the step was doubled, two traps were off by 25 and 30 estimates.
+
+## Bonds that are not known
+
+If k states pass, then k³ ≤ 256²/W. Random gates filled 0.6 of that, and long quenches 0.3 to 0.5. But accurate runs stay below a sixth of it, so it serves only where a high guess is harmless:
+for the time left, and for the spacing of retained values. Claims, first cuts and lists take bond 256, and then two to four times the widest so far (`mps/expected_bonds.py`).
+
+A plan ends a bond where its gates would discard 0.2 k times the threshold's level. In seven of the quenches above, it foresaw 0.94 to 1.0 of the largest bond in three, and 1.3 to 2.0 in `ising` and the free ones with a charge.
+The state was 0.8 to 4 times the real one, and the time 0.9 to 9 times, on a host whose load inflates it. Trials at higher thresholds would have the right shape, and should do better than trials at small caps.
