@@ -108,6 +108,7 @@ Release 0.3 added these:
 | [default-shape.md](cores/default-shape.md) | The default shape, and rows that threads share |
 | [threads-in-a-gate.md](cores/threads-in-a-gate.md) | Threads in one gate |
 | [thirty-two-threads.md](cores/thirty-two-threads.md) | One gate on 32 threads: the ceiling, the pool, the team, and spare pages |
+| [hot-region-on-one-node.md](cores/hot-region-on-one-node.md) | A job that seemed to leave its cores idle had a crowded host |
 | [pool.md](cores/pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [small-runs.md](cores/small-runs.md) | Small runs stay in the caller's process |
 | [quick-start.md](cores/quick-start.md) | Start a job's processes side by side, before the command has finished importing |

@@ -5,7 +5,7 @@
 ## The problem
 
 A narrow chain has 16 to 45 large gates in a layer, so the chain of gates sets its time. Lending spreads a gate, but every part crosses the owner's link twice, and the owner checks and copies all that comes back.
-For the largest gates of five quenches at bonds of 660 to 3,900, that handling takes one core 0.1 to 1.3 times as long as the slowest steps do, before any byte is sent. With U(1) or two charges it is 0.9 to 1.3.
+For the largest gates of five quenches at bonds of 660 to 3,900, that handling takes one core 0.1 to 1.4 times as long as the slowest steps do, before any byte is sent. With U(1) or two charges it is 0.9 to 1.4.
 
 A prototype, which is not in this repository, let machines fetch blocks from each other. It had the reference's bits, and no TLS. These are its seconds of gates on a busy host, with links scaled to stand for 2 and 10 Gbit/s.
 
