@@ -312,7 +312,9 @@ static bool choose_kept(Gate *g) {
     for (Size k = 0; k < g->plan.count; k++) g->dropped_weight += components[k].kept ? 0 : g->parts[k].split.weight;
     double unseen = unseen_weight(g);
     g->is_loss_unseen = unseen > 0 && tail < SEEN_PER_UNSEEN * unseen;
-    g->out.discarded = fmax(tail, unseen) / total, g->seen_loss = tail / total, g->kept_weight = total - tail;
+    bool adds_unseen = IS_SINGLE && g->settings.drift; /* There it may matter even beside a loss that is seen. */
+    g->out.discarded = (adds_unseen ? tail + unseen : fmax(tail, unseen)) / total;
+    g->seen_loss = tail / total, g->kept_weight = total - tail;
 
     /* A bond that has shrunk to less than half of what hides single precision needs finer weights. */
     if (IS_SINGLE && g->settings.drift && hides_single(threshold, 2 * kept)) return true;

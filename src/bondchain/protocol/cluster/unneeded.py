@@ -29,6 +29,7 @@ from bondchain.protocol.files import (
     folder_of,
     is_sound,
     points_folder,
+    run_of,
 )
 from bondchain.protocol.ledger import Ledger, Run, Saved
 from bondchain.protocol.names import job_number, job_of, tag_of
@@ -45,9 +46,9 @@ class Unneeded(NamedTuple):
 
 
 def find_unneeded(
-    ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str, is_spared: bool = False
+    ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str
 ) -> Unneeded:
-    """`files` are all that the machine lists under that run's id. A deleted job may be spared."""
+    """`files` are all that the machine lists under that run's id."""
     if run_id == MARKS:
         return Unneeded(tuple(sorted(name for name in files if _is_replaced_mark(name, files))))
     if not (files and job_number(run_id)):
@@ -60,7 +61,7 @@ def find_unneeded(
         job = job_of(run_id)
         is_own_abandoned_upload = job not in ledger.runs and tag_of(job) == own_tag
         is_own_abandoned_upload &= job_number(job) <= ledger.cluster.last_run
-        if (job in ledger.gone or is_own_abandoned_upload) and not is_spared:
+        if job in ledger.gone or is_own_abandoned_upload:
             return Unneeded((run_id,))
         # This store may yet begin a member with that id, whose points would go into the same folder.
         points = by_folder.pop(points_folder(run_id), [])
@@ -78,6 +79,12 @@ def find_unneeded(
         elif is_committed:  # If we are slow to hear of a commit, a successor may be making files for it.
             dead.add(path)
     return Unneeded(tuple(sorted(dead)), tuple(sorted(leftovers - dead)))
+
+
+def is_of_dead_checkpoint(ledger: Ledger, own_tag: str, file: str, machine: str) -> bool:
+    """Would this machine have to erase the file, if it had it?"""
+    is_shard = CheckpointName.parse(folder_of(file)) is not None
+    return is_shard and folder_of(file) in find_unneeded(ledger, own_tag, run_of(file), [file], machine).dead
 
 
 def _without_saved_points(ledger: Ledger, run_id: str, files: Collection[str]) -> set[str]:
@@ -111,8 +118,7 @@ def _is_pending(run: Run, folder: CheckpointName) -> bool:
     if folder.kind == "begun":
         named = ((each.checkpoint_serial, each.checkpoint_tag) for each in run.plan.participants.values())
         return (folder.serial, folder.tag) in named
-    pending = run.plan.pending_checkpoint
-    return pending is not None and (pending.serial, pending.tag) == (folder.serial, folder.tag)
+    return run.plan.is_pending(folder.serial, folder.tag)
 
 
 def _is_needed(saved: Saved, given_up: set[str], listed: str) -> bool:

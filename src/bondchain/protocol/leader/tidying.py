@@ -10,8 +10,8 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
     - this leader has seen its job done or cancelled for a day;
     - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py).
 
-Strays go only at `store prune --strays`. The files of a deleted job are strays too if another store has got
-further with it, as its owner has not seen that work. deletions.py says when they go.
+Strays go only at `store prune --strays`. A deleted job's files become strays if the disks show just then that
+another store has got further with it: its owner has not seen that work, and a full disk keeps no trash.
 
 An operator who prunes says that no other store will serve. This one still needs what its jobs may adopt.
 
@@ -29,13 +29,11 @@ from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.thinning import Thinning
-from bondchain.protocol.cluster.tombstones import COVERS_ALL, tombstone_for
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
-from bondchain.protocol.leader.deletions import Deletions
-from bondchain.protocol.ledger import Ledger, files_of
-from bondchain.protocol.names import job_of
+from bondchain.protocol.ledger import Ledger, Run, files_of
+from bondchain.protocol.names import job_of, tag_of
 from bondchain.protocol.restoration import SignsOfNewerStore
 
 LEFTOVERS_STAY_S = 24 * 3600.0
@@ -51,7 +49,7 @@ class _Kept(Struct):
 
 
 class Tidier:
-    def __init__(self, roster: Roster, ledger: Ledger, machines_in_file: Collection[str] = ()) -> None:
+    def __init__(self, roster: Roster, ledger: Ledger) -> None:
         self._roster, self._ledger, self._clock = roster, ledger, roster.clock
         self._kept = defaultdict[str, _Kept](_Kept)  # By machine.
         # By machine: the keeper's epoch when its list was last whole.
@@ -60,7 +58,6 @@ class Tidier:
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
         self.signs = SignsOfNewerStore(ledger)
-        self.deletions = Deletions(roster, ledger, self.signs, machines_in_file)
         roster.strays, roster.machines.kept_runs = Strays(), ledger.runs
         self.thinning = Thinning(roster, ledger)
 
@@ -86,13 +83,10 @@ class Tidier:
         if machine.is_complete and self._checked_epochs.get(name) != machine.keeper_epoch:
             self._checked_epochs[name] = machine.keeper_epoch  # A new list does not tell of what is gone.
             machine.runs_to_tidy |= dict.fromkeys([*kept.leftovers, *kept.strays])
-            self.deletions.take_in_note(name)
-        self.deletions.hold_against_tombstones(name)
         for run in reversed([*machine.runs_to_tidy]):
             del machine.runs_to_tidy[run]
-            job, files = job_of(run), machine.files.of_run(run)
-            is_spared = self.deletions.is_spared(job, name)
-            found = find_unneeded(self._ledger, self._roster.tag, run, files, name, is_spared)
+            files = machine.files.of_run(run)
+            found = find_unneeded(self._ledger, self._roster.tag, run, files, name)
             _put(kept.leftovers, run, found.leftovers)
             _put(kept.strays, run, found.strays)
             if found.strays and not machine.guest:
@@ -176,20 +170,26 @@ class Tidier:
                 files.update(each for each in listed if each in paths or folder_of(each) in paths)
         return files
 
-    def tombstone_for(self, job: str) -> bytes | None:
-        if job not in self._ledger.runs:  # The same commit takes it in.
-            return COVERS_ALL
-        return tombstone_for(job, self._ledger, self._roster.tag, self.signs)
+    def is_further_elsewhere(self, job: str) -> bool:
+        """Is it plain that another store has got further with this job? In doubt, the trash suffices."""
+        ledger = self._ledger
+        if job not in ledger.runs or tag_of(job) == self._roster.tag:
+            return False
+        if any(map(_rests_on_another_store, ledger.runs_in(job))):
+            return True
+        if ledger.job(job).phase == "done" and ledger.job(job).spec.ladder is None:
+            return False  # Only a ladder can be extended.
 
-    def settle_deletions(self) -> None:
-        """Call it when each machine has been looked at."""
-        if not (self.deletions.unsettled_since_s and self.has_seen_all):
-            return
-        if self.deletions.settle([*filter(self._has_seen, self._roster.machines)], LEFTOVERS_STAY_S):
-            for name in self._roster.machines:  # A note may have changed what an earlier disk shows.
-                self.deletions.hold_against_tombstones(name)
-            for name in self._roster.machines:
-                self.look_at(name)
+        def is_further(path: str) -> bool:
+            if (saved := ledger.saved.get(run_of(path))) is None:
+                return True
+            folder = CheckpointName.parse(path)
+            is_reached = folder and folder.layer is not None and folder.layer <= saved.furthest_layer
+            is_open = ledger.runs[run_of(path)].phase != "done"
+            return is_open and not is_reached and may_be_further_on(saved, path) and self.signs.point_to(path)
+
+        found = [*self.leftovers(job).items(), *self.strays(job).items()]
+        return any(is_further(path) for name, paths in found if self._is_trusted(name) for path in paths)
 
     def is_erasing(self, job: str | None = None) -> bool:
         """Has a listed machine yet to erase something that is condemned, or a dead file of this job?"""
@@ -266,6 +266,11 @@ class Tidier:
         saved = self._ledger.saved.get(run_of(listed))
         holders = saved.copies.get(name, ()) if saved and name != listed else ()
         return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
+
+
+def _rests_on_another_store(run: Run) -> bool:
+    """It has adopted that store's work, and has not gone on to compute its own result."""
+    return run.adopted_after is not None and not (run.phase == "done" and run.attempt > run.adopted_after)
 
 
 def _paths_of(job: str | None, by_run: dict[str, tuple[str, ...]]) -> tuple[str, ...]:

@@ -8,11 +8,13 @@
 
     balancer.py    when a run's cuts should move
     options.py     the layouts that it chooses from
+    spares.py      the layout for a restart after a loss
     lenders.py     which nodes lend their cores to large gates
     partition.py   dividing a chain among unequal nodes
     memory.py      what a node has room for
     forecast.py    where the work will be
     outlook.py     how large the bonds will be for the rest of the run
+    coming_bonds.py  which of those bonds a layout should be made for
     speeds.py      how fast each node is
     crossing.py    what a cut costs
 

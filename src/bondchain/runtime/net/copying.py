@@ -1,4 +1,7 @@
-"""Copying files between machines. Copies have streams of their own, so sites never queue behind one."""
+"""Copying files between machines. Copies have streams of their own, so sites never queue behind one.
+
+They still share the links, on which those that nobody waits for give way: see precedence.py.
+"""
 
 import hmac
 import socket
@@ -7,12 +10,15 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from typing import IO
 
 from bondchain.mps.watch import Watch
-from bondchain.protocol.files import WHOLE_NAME, size_of
+from bondchain.protocol.files import WHOLE_NAME, size_of, unsynced_name
 from bondchain.protocol.permits import permit_for
 from bondchain.protocol.tasks import HeldFile
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, Fetch, FileSystem
+from bondchain.runtime.net.precedence import INWARD, OUTWARD
+from bondchain.runtime.net.slow_link import Wire
 from bondchain.runtime.net.stream import (
     RECORD_BYTES,
     GuestLimit,
@@ -30,14 +36,29 @@ PATIENCE_S = 5.0
 SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, but it may also be paused.
 MOST_GUEST_STREAMS = 32  # Of one certificate. Each holds two chunks.
 
+GivesWay = Callable[[str], bool]  # Of a file. It is asked for each chunk, since somebody may begin to wait.
 
-def file_service(system: FileSystem, find_held: Callable[[str], HeldFile | None] = lambda _: None) -> Service:
+
+def file_service(
+    system: FileSystem,
+    find_held: Callable[[str], HeldFile | None] = lambda _: None,
+    wire: Wire | None = None,
+    gives_way: GivesWay = lambda _: False,
+) -> Service:
     """Answer each name with the file's bytes, and then an empty frame. If there are none, just with that.
 
     A name is followed by a space and its permit. Without the right one, there seems to be no such file.
+    `wire` is the way out of a pretended link.
     """
 
     def serve(stream: Stream) -> None:
+        def send(chunk: bytes) -> None:
+            if gives_way(name):
+                OUTWARD.give_way(len(chunk))
+            if wire:
+                wire.wait_for_copy(len(chunk))
+            stream.send(chunk)
+
         stream.set_patience(SERVING_PATIENCE_S)
         # Our own machines are answered whatever they ask. Guests could fill the memory with long names.
         most_bytes = RECORD_BYTES if stream.peer.role == "guest" else CHUNK_BYTES
@@ -45,10 +66,10 @@ def file_service(system: FileSystem, find_held: Callable[[str], HeldFile | None]
             name, _, permit = bytes(stream.receive(most_bytes)).decode(errors="replace").partition(" ")
             if _may_fetch(stream, name, permit):
                 if held := find_held(name):
-                    held.pour(stream.send)
+                    held.pour(send)
                 else:
                     for frame in _checked_frames(system, name):
-                        stream.send(frame)
+                        send(frame)
             stream.send(b"")
 
     return partial(GuestLimit(MOST_GUEST_STREAMS).serve, serve)
@@ -67,7 +88,7 @@ def _checked_frames(system: FileSystem, name: str) -> Iterator[bytes]:
     if not WHOLE_NAME.fullmatch(name):
         return
     digest, lacking_bytes = digest_like(name), size_of(name)
-    with suppress(OSError), system.open(name) as file:
+    with suppress(OSError), _open(system, name) as file:
         while chunk := file.read(CHUNK_BYTES):
             digest.update(chunk)
             lacking_bytes -= len(chunk)
@@ -79,6 +100,14 @@ def _checked_frames(system: FileSystem, name: str) -> Iterator[bytes]:
             return
     with suppress(OSError):
         Disk(system).open(name).close()
+
+
+def _open(system: FileSystem, name: str) -> IO[bytes]:
+    """A shard that waits for the disk is read from the page cache. It may get its name at any moment."""
+    for each in name, unsynced_name(name):
+        with suppress(FileNotFoundError):
+            return system.open(each)
+    return system.open(name)
 
 
 def fetch_file(trust: Trust, address: str, name: str, permit: str = "") -> Iterator[bytes]:
@@ -93,8 +122,10 @@ class FetchStreams:
     On a slow link one frame may take minutes, so both are done at the socket, by another thread.
     """
 
-    def __init__(self, trust: Trust) -> None:
-        self._trust, self._lock, self._of_thread = trust, threading.Lock(), threading.local()
+    def __init__(self, trust: Trust, wire: Wire | None = None, gives_way: GivesWay = lambda _: False) -> None:
+        """`wire` is the way in of a pretended link."""
+        self._trust, self._wire, self._gives_way = trust, wire, gives_way
+        self._lock, self._of_thread = threading.Lock(), threading.local()
         self._open: dict[socket.socket, tuple[Watch, int]] = {}  # With the bytes of each one's handshake.
 
     def use_watch(self, watch: Watch) -> None:
@@ -107,7 +138,12 @@ class FetchStreams:
             with self._lock:
                 self._open[connection] = self._of_thread.watch, received_bytes(connection)
             try:
-                yield from _ask_for(stream, address, name, permit)
+                for chunk in _ask_for(stream, address, name, permit):
+                    if self._gives_way(name):  # TCP then holds the source back.
+                        INWARD.give_way(len(chunk))
+                    if self._wire:
+                        self._wire.wait_for_copy(len(chunk))
+                    yield chunk
             finally:
                 with self._lock:
                     self._count(connection)
