@@ -1178,6 +1178,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` | All coordinators that have the circuit are crashed, not only those that lead | The lead was rightly handed to one that had it. The assertions are the same | Not yet |
 | `test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_core` | The other run never waits at its horizon | The test looked in an instant in which that run was not using the core. The assertions are the same | Not yet |
 | `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is drawn again if a site ran ahead before the state had grown large | That is allowed, and happened in one draw of four. If gates never wait, all twelve draws miss, and it fails | Not yet |
+| The planted bug "a tile runs past the horizon and the layers that are to be read" | It must be caught as "never stuck", not as "assertion" | A local reading takes its values inside the loop, so the assertion that a site stands at the reading's layer no longer meets it. The bug is the same, and seed 3 catches it | Not yet |
 | `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | Not yet |
 | `long_run`, the memory scenes and seeds with entropies, the scene in which gates wait for a reading, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | Not yet |
 | `test_a_small_limit_makes_a_difference_in_some_seed` | It searches 1,000 seeds, not 300 | The rarest limit showed in none of the 300. It is a census of the seeds, and checks no promise | Not yet |

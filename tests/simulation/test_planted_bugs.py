@@ -146,7 +146,7 @@ BUGS = {
         "node == self._attempt.plan.layout.owner(tracked.bond) or going_on.append(tracked)",
     ),
     "a tile runs past the horizon and the layers that are to be read": (
-        "assertion",
+        "never stuck",
         GateQueue._put,
         "left_stop = right_stop = stop",
         "left_stop = right_stop = stop = stop + 2",
