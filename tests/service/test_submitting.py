@@ -346,6 +346,7 @@ def test_whatever_settings_fit_the_schema_are_refused_or_run_to_their_end(cluste
             st.sampled_from(["0", "1 0", "0-1", "X 0-1", "0 0", "9", ""]), max_size=1
         ),
         float | None: real,
+        float | UnsetType: real,
         tuple[str, ...]: texts,
         tuple[int, ...]: st.lists(whole, max_size=1),
     }
