@@ -33,10 +33,30 @@ Those figures are simulated, on 12 machines, but for the `fsync`.
 ## What it gave
 Three seeds, on 24 machines over 60 layers. A loss's cost includes that of the sooner checkpoints that follow it.
 
+| | 10 Gbit/s, before | Now | 2 Gbit/s, before | Now |
+|---|---|---|---|---|
+| Undisturbed | 1,901 s | 1,761 s | 2,366 s | 2,137 s |
+| Eight losses an hour | 2,329 to 2,419 s | 2,141 to 2,175 s | 3,405 to 3,843 s | 2,758 to 3,111 s |
+| A loss costs | 90 s | 80 s | 166 s | 120 s |
+| Speed lost | 20% | **18%** | 37% | **27%** |
+
+"Before" is the code without these changes, in today's model. Each share is of its own undisturbed run, and the old one was already slowed by its checkpoints.
+Against no checkpoints at all, the default now costs a calm run 0.6% at 10 Gbit/s and 1.6% at 2, on 12 machines. A calm run of this job is saved only every three layers, since 4 GiB for 8 cores put the interval at its limit of 100 s.
+
+**Both aims are missed.** At 10 Gbit/s each disk needs 21 s for a checkpoint's shards and copies, so the newest is about 40 s old on average however often one is named. The silence and the spare's fetch take 20 s more.
+At 2 Gbit/s a restart takes 40 to 75 s, as the spare's fetch shares its source's link with repairs and with sites. In this model every machine owns sites. Machines without any could take the copies, which nothing prefers yet.
+
+The steps were not each measured alone with losses. In the order of building, on 12 machines and while the model was still being mended, the share lost was:
+
 | | 10 Gbit/s | 2 Gbit/s |
 |---|---|---|
-| Now | 85 s, or 19% | 126 s, or 28% |
-| The aim | 15% | 25% |
+| Before | 23% | Not run |
+| Two pending, the interval, spares, and giving way | 24% | 37% |
+| The checkpoint's own cuts, loading where saved, no needless copies, and no running ahead of the spare | 23% | 30% |
+| Serving before the `fsync`, letting values go, and writing a copy as it arrives | 18% | 22% |
+
+On real processes, `BONDCHAIN_LINK=1,0.2 python -m benchmarks.large_bonds hubbard --qubits 28 --bond 3072 --layers 12 -- --nodes 4 --threads 1` took 18.6 and 19.7 s with no checkpoint, 18.5 and 19.1 s by default,
+and 18.9 and 18.1 s with one every second. That was a shared host. At bond 6,144 and 2 Gbit/s nearly every layer was saved, and with a node killed the digest was that of one node alone.
 
 ## Laying out for the coming bonds
 `python -m benchmarks.balance_model narrow --machines 47 --link 0.8,0.8 --spread 0.1` is a quench on 120 sites, whose largest have 1.3 GB. These are modelled seconds of gates, with the leader's tick at 0.25 s.
@@ -56,3 +76,6 @@ The regret from those layers then paid for one move to 23 machines, which the fo
 - **A higher floor for copies that give way** hardly made checkpoints younger at 2 Gbit/s. With 25, 50 and 80 MB/s their mean age was 81, 77 and 74 s, and the calm run took 899, 914 and 956 s.
 - **Serving a shard from the sites in memory,** as a machine with a sick disk does, was not built. It encodes each shard three more times, and keeps the sites until a copy that gives way has ended.
 - **Letting copies give way to other copies too** was not built. One slow download would then hold every checkpoint at the floor.
+- **The spare's copy as the repair** (5e6a04be) shortened four restarts at 2 Gbit/s from 62 s to 53 on average. But a repair that is ordered a tick earlier still runs beside it, so it was taken back.
+- **At most four leftovers that a run has made up for** (72e69654) met the aim of six, where six changes of leader leave 18 in release 0.3. It was taken back. No leader can tell an earlier leader's checkpoint from one that a shelved
+  store still names, and the simulator's observer lets those go only after a day or on a full disk. Any limit needs that promise to be changed. Meanwhile a change of leader may leave four checkpoints of large sites, for three.

@@ -1306,7 +1306,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `LyingGuest.report` in `tests/faults/harm/extremes.py`, `say` in `test_extreme_shares.py`, and the reports out of bounds in `test_peers.py` | The same shard and the same lies are put into `checkpoints`. One lie is added: three pending checkpoints | The same | Not yet |
 | The observer's `_check_pending_checkpoint` | It checks every pending checkpoint, and also that there are at most two, in order | A plan may have two | Not yet |
 | `RestlessBalancer.propose`, `FewOwners.propose`, and the traps `shuffle` and `loans_leave_few_owners` | They take one more argument. Those that draw a layout ignore it, and the others pass it on | A restart tells the balancer where its checkpoint is | Not yet |
-| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Not yet |
+| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, lending is off, a dead attempt's waiting packets are dropped, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Not yet |
 | `test_stretches.py`, now `test_local_readings.py`, and the simulator's seeds from 10⁸ | Their workloads also read strings, pairs and density matrices, often at every layer, and a third are traversed. The test demands values that the loop has kept, pairs across a cut, local walks and traversals. `SHORT_STRETCHES` is `SMALL_READINGS`, with limits for steps of views and for shared files | [There are no stretches any more](../readout/local-reading.md) | Meant as strict: the seeds, faults and checks are the same. Not yet read by a second model |
 | The campaign's routes, its load, `test_load.py` and one case of `test_check.py` | "Read in stretches" became "read locally" and "traversed". One researcher's three jobs have `exact_readout`, and so are traversed as they were. The false result has another `reading`, not another mismatch | The same | Meant as strict: two routes must be seen where one was. Not yet read by a second model |
 | The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | Meant as strict: each saved point is still compared with the reference's. Not yet read by a second model |
