@@ -6,6 +6,7 @@ Each quench runs once at its cap, and then at thresholds until two of them enclo
 of all Z, ZZ and XX at the end, against exact values. The threshold's figures are interpolated between those.
 Each run has one core and a process of its own, and they go side by side. With `--against`, the capped runs
 are those of that Python's bondchain, which may be release 0.3. A run that is far off fails the benchmark.
+On 32 cores, `strong` takes about seven minutes, and all the others together three.
 """
 
 import argparse
@@ -26,7 +27,7 @@ from benchmarks.growing_quenches import FAMILIES
 
 MOST_ERROR = 0.02  # The caps leave about 1e-3.
 MOST_THRESHOLDS, STRIDE = 6, 3  # A third of the threshold leaves 0.6 of the error.
-QUICK_STEPS, QUICK_CAP, QUICK_THRESHOLD = 0.5, 1 / 25, 1e2  # These multiply a family's own.
+QUICK_STEPS, QUICK_CAP, QUICK_THRESHOLD = 0.5, 1 / 25, 1e4  # These multiply a family's own.
 
 # This uses nothing that release 0.3 lacks, unless it is given a threshold.
 ONE_RUN = """

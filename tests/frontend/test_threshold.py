@@ -156,7 +156,8 @@ def test_trajectories_follow_those_without_a_threshold_and_keep_their_bits_on_no
 def test_the_primitives_take_a_threshold_in_place_of_a_cap():
     circuit = joined(steps("U(1)", 6, np.random.default_rng(0)))
     (pub,) = Estimator(threshold=1e-3).run([(circuit, OPERATORS)]).result()
-    alone = bondchain.run(circuit, None, OPERATORS, threshold=1e-3, precision="double", progress=False)
+    as_its_defaults = {"precision": "double", "exact_readout": True, "progress": False}
+    alone = bondchain.run(circuit, None, OPERATORS, threshold=1e-3, **as_its_defaults)
     assert pub.data.evs == pytest.approx(alone.values, abs=1e-6) and alone.truncation_error > 1e-5
     with pytest.raises(BadInput, match="tolerance cannot be given with a threshold"):
         Estimator(threshold=1e-3).run([(circuit, OPERATORS)], precision=0.01).result()
@@ -169,7 +170,8 @@ def test_the_primitives_take_a_threshold_in_place_of_a_cap():
 @pytest.mark.parametrize(
     ("options", "words"),
     [
-        *(({"threshold": bad}, "threshold cannot be") for bad in (-1e-9, 2, np.nan, np.inf, "fine")),
+        *(({"threshold": bad}, "threshold cannot be") for bad in (-1e-9, 2, np.nan, np.inf, "fine", True)),
+        pytest.param({"threshold": 10**400}, "threshold cannot be", id="no float"),
         ({"threshold": 0}, "needs a bond cap"),
         ({"threshold": 1e-8, "tolerance": 1e-3}, "tolerance cannot be given with a threshold"),
     ],
@@ -217,6 +219,7 @@ def test_folders_keys_and_reports_tell_thresholds_apart(tmp_path):
     ladder = result_of("run", path, tmp_path, "--threshold=1e-5", *in_folder)
     assert ladder["state_digest"] == expected["state_digest"]
     assert "--threshold 1e-05" in " ".join(command(bondchain.load(tmp_path / "run.json")))
+    assert "0.00016 at cap 64, 1e-05 at cap 128" in say("run", path, "--threshold=1e-5", *in_folder).stdout
     for other in ["--threshold=2e-5"], [], ["--threshold=1e-5", "--max-bond=64,128,256"]:
         assert "own --dir" in say("run", path, *in_folder, *other).stderr
     extended = result_of("run", path, tmp_path, "--threshold=1e-5", *in_folder, "--max-bond=32,64,128")
