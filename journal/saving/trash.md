@@ -31,6 +31,7 @@ That was also most of the failing seeds of [release 0.3](../testing/last-checks-
 | **Decide once, from what is in sight** | Chosen. A job gets no tombstone if it has adopted another store's work, or a disk in reach has further work with numbers that this store never gave (`Tidier.is_further_elsewhere`). A store that was never put back shows neither. Nothing waits, and no machine writes two sectors after each commit |
 
 The price: a newer store's work that only notes or a late disk would have shown stayed until a prune. It now stays for 30 days, or until room is short, as P73a says of any deletion.
+With that design, at 055a095a, 2,953 seeds outside the suite passed, of 19 families. 678 of them swap stores. A seed can still fail if a store that was put back finds work that the other never confirmed: the job then stays, and the check is stricter.
 A tombstone still says which runs were done if the job has no tag, because nothing else can compare a store with a backup from before release 0.2.
 
 ## What it does not do
