@@ -81,3 +81,18 @@ for the time left, and for the spacing of retained values. Claims, first cuts an
 
 A plan ends a bond where its gates would discard 0.2 k times the threshold's level. In seven of the quenches above, it foresaw 0.94 to 1.0 of the largest bond in three, and 1.3 to 2.0 in `ising` and the free ones with a charge.
 The state was 0.8 to 4 times the real one, and the time 0.9 to 9 times, on a host whose load inflates it. Trials at higher thresholds would have the right shape, and should do better than trials at small caps.
+
+## On a quiet host
+
+`benchmarks.threshold` at 055a095a against 1ff255f4, on 32 cores, with the new seed 1389611240 and without `strong`. It took 299 s. Two more rounds were stopped at a limit of 330 s that we had set too low, so this is one run, and it may be a lucky one.
+
+| Quench | CPU s, cap and threshold | Gain | ... in the longest chain | ... in the peak state |
+|---|---|---|---|---|
+| `ising` | 168, 40.7 | 4.1 | 3.9 | 1.7 |
+| `grid` | 113, 24.8 | 4.6 | 4.0 | 1.6 |
+| `hubbard` | 117, 22.2 | 5.3 | 4.0 | 1.7 |
+| `hot_spot` | 54.5, 7.35 | 7.4 | 5.6 | 3.0 |
+| `tilted` | 206, 43.1 | 4.8 | 4.9 | 2.2 |
+| `kicked` | 144, 37.8 | 3.8 | 3.9 | 2.2 |
+| `square` | 135, 41.5 | 3.2 | 3.1 | 2.0 |
+| `xxz` | 11.7, 1.92 | 6.1 | 6.6 | 2.1 |

@@ -76,3 +76,21 @@ Nothing on one host. Processor seconds of the last reading of all Z, on the same
 | 400 × 16, cap 256 | 47 | 9.3 | 0.2 |
 
 An exact traversal has only two sites under way, though. So a traversed run on many machines waits for it again, as [it once did for 190 s](stretches.md#the-problem).
+
+## On a quiet host
+
+Seconds on 32 cores, three runs in turn with 1ff255f4. [The manual](../../docs/performance.md#a-series) has the series at caps 16 and 64.
+
+| Job | 1ff255f4 | Now |
+|---|---|---|
+| 1,500 × 40 at cap 96, the last point (now: bf396372) | 9.8, 9.5, 9.0 | 5.1, 4.7, 4.9 |
+| ... with `exact_readout` | 5.9, 5.3, 4.9 | 5.5, 5.2, 5.3 |
+| 400 × 16 at cap 256, the last point | 8.3, 7.5, 7.0 | 4.5, 4.5, 4.4 |
+| ... with `exact_readout` | 6.6, 6.1, 5.8 | 5.9, 5.8, 5.6 |
+| 1,500 × 200 at cap 2, the last point (now: 33e31a85) | | 2.5, 2.0, 2.3, of which 0.6 is the file's first reading |
+| ... at every layer | | 5.3, 3.9, 4.3 |
+| `small/disordered` | 33.5, 30.8, 25.8 | 32.9, 30.6, 26.8 |
+| ... its gates | 27.1, 24.7, 20.5 | 28.0, 25.6, 22.0 |
+
+**The ratios from four cores were too kind.** With 32 the gates take a third of a second, and the series adds 2 to 4 s, although its readings count only 0.8 s of CPU time. We have not traced the rest.
+The gates of `small/disordered` took 3 to 7% longer in each round. At bf396372, before checkpoints became more frequent, they did not: 25.3, 20.8 and 20.4 s against 21.9, 21.6 and 20.9. That is within the host's noise, but the new interval is the suspect.
