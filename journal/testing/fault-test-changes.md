@@ -1165,23 +1165,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | Not yet |
-| `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | Not yet |
-| All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | Not yet |
-| The simulator's observer, "pauses are reported" | At each look it makes a job's status once, not once for each of its runs. Of the 700 kept copies that are at rest, it makes a twentieth, in turn | [That took 80% of the longest seeds](quicker-ci.md). Nothing was asserted of those statuses but that they can be made. Every run with a plan is checked at every look, as before | Not yet |
-| The simulator's check "a sick disk costs only time, or is named" | A run may also wait if the sick disk is the only coordinator's, and status says that the leader needs the run's circuit there | [That wait is documented](../bugs/hangs-and-status/a-waiting-run-did-not-name-the-leaders-disk.md). Looser by that one case, which must name the disk | Not yet |
-| The audit's `lenders_cost_no_restart` | A run that is done has no attempt that a restart could end | [A later fault destroyed a reading](last-checks-of-0.3.md#the-audit). A restart before the end is a breach as before | Not yet |
-| The audit's `gentle_faults_cost_no_rollback` | An attempt with no layout event begins with the first status that shows it with nodes | [A run in batches has none](last-checks-of-0.3.md#the-audit), so its earlier end went unseen. Three forged records that resemble it are still breaches | Not yet |
-| The audit's `running_means_progress` | A change in a long task's share counts as progress. Its age does not | [A slow reading is not nothing](last-checks-of-0.3.md#the-audit). The 15 s are the same | Not yet |
-| The audit's `drain_until_it_says_so` | Its complaint quotes `machine list` | One late drain could not be explained. The 120 s are the same | Not yet |
-| Five scenes with `needs_its_moment`: the leader's pause and the late failed write in `test_saving.py`, the suspended ladder in `test_bad_files.py`, the links of leavers in `test_spending_a_notice.py`, and the shared bytes in `test_finished_results.py` | A scene that does not come to its situation is drawn again, twelve times at most. Any other failure fails at once | [They had won a race by one seed's luck](scenes-under-any-draw.md). What is asserted in that situation is the same. In the first, the checkpoint's age was asserted and now picks the draw; status must be true in every draw | Not yet |
-| `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` | All coordinators that have the circuit are crashed, not only those that lead | The lead was rightly handed to one that had it. The assertions are the same | Not yet |
-| `test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_core` | The other run never waits at its horizon | The test looked in an instant in which that run was not using the core. The assertions are the same | Not yet |
-| `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is drawn again if a site ran ahead before the state had grown large | That is allowed, and happened in one draw of four. If gates never wait, all twelve draws miss, and it fails | Not yet |
-| The planted bug "a tile runs past the horizon and the layers that are to be read" | It must be caught as "never stuck", not as "assertion" | A local reading takes its values inside the loop, so the assertion that a site stands at the reading's layer no longer meets it. The bug is the same, and seed 3 catches it | Not yet |
-| `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | Not yet |
-| `long_run`, the memory scenes and seeds with entropies, the scene in which gates wait for a reading, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | Not yet |
-| `test_a_small_limit_makes_a_difference_in_some_seed` | It searches 1,000 seeds, not 300 | The rarest limit showed in none of the 300. It is a census of the seeds, and checks no promise | Not yet |
 | The simulator's check "a finished result stays" | It also excuses a result of which `Owner.lose` has taken a file away for having the same bytes as another | [The scene had destroyed every copy](../bugs/tests/a-scene-destroyed-files-that-it-did-not-excuse.md). A new scene demands that the state comes back | The cause is the scene's. But the check was **weaker than it need be:** one shard that was taken away excused the run's readings too. It now excuses only that shard's checkpoint, and all 24 seeds and the new scene pass. Read by a model that did not write the change |
 | `let_reads_hang` in `test_hung_reads.py` | Reads of files that have been erased return too | [One never did](../bugs/tests/a-hung-read-was-never-let-go.md). No limit or assertion changed | As strict. The 15 s are the same, and the case that it used to meet by chance has a test of its own. Read by a model that did not write the change |
 | All scenes and seeds of the simulator | Digests in names come from the seed, and programs are not compressed. So each tells another story than before | [Stories turned on the processor](same-stories-on-any-processor.md). No seed, limit, timing, circuit or assertion changed | As strict: other bytes still get another name, and damage is still found. But a seed that was pinned for a bug may no longer meet it, so only the scripted scenes and the planted bugs vouch for those. Read by a model that did not write the change |
@@ -1191,11 +1174,13 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The audit's `gentle_faults_cost_no_rollback` | An attempt with no layout event begins with the first status that shows it with nodes | [A run in batches has none](last-checks-of-0.3.md#the-audit), so its earlier end went unseen. Three forged records that resemble it are still breaches | Sound. Runs with a layout are judged as before, and a run in batches is excused only by a status without nodes. Read by a model that did not write the change |
 | The audit's `running_means_progress` | A change in a long task's share counts as progress. Its age does not | [A slow reading is not nothing](last-checks-of-0.3.md#the-audit). The 15 s are the same | Looser in one way: a long task that ends also changes the list of shares. That is progress too, so it is sound. Read by a model that did not write the change |
 | The audit's `drain_until_it_says_so` | Its complaint quotes `machine list` | One late drain could not be explained. The 120 s are the same | As strict. Read by a model that did not write the change |
-| Five scenes with `needs_its_moment`: the leader's pause and the late failed write in `test_saving.py`, the suspended ladder in `test_bad_files.py`, the links of leavers in `test_spending_a_notice.py`, and the shared bytes in `test_finished_results.py` | A scene that does not come to its situation is drawn again, twelve times at most. Any other failure fails at once | [They had won a race by one seed's luck](scenes-under-any-draw.md). What is asserted in that situation is the same. In the first, the checkpoint's age was asserted and now picks the draw; status must be true in every draw | As strict. Only a scene that misses its situation is drawn again, no failed assertion is, and twelve misses fail the test. Read by a model that did not write the change |
+| Five scenes with `needs_its_moment`: the leader's pause and the late failed write in `test_saving.py`, the suspended ladder in `test_bad_files.py`, the links of leavers in `test_spending_a_notice.py`, and the shared bytes in `test_finished_results.py` | A scene that does not come to its situation is drawn again, twelve times at most. Any other failure fails at once | [They had won a race by one seed's luck](scenes-under-any-draw.md). What is asserted in that situation is the same. In the first, the checkpoint's age was asserted and now picks the draw; status must be true in every draw | No failed assertion or breach is drawn away, and twelve misses fail the test. In four scenes the moment is the scene's own doing. In the leader's pause it is the leader's choice of layer, so a leader that seldom chose a fresh one would now pass. That is no promise, and the bound on unsaved work is asserted in every draw. Read by a model that did not write the change |
 | `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` | All coordinators that have the circuit are crashed, not only those that lead | The lead was rightly handed to one that had it. The assertions are the same | As strict. Read by a model that did not write the change |
 | `test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_core` | The other run never waits at its horizon | The test looked in an instant in which that run was not using the core. The assertions are the same | As strict: the other run's tuning changed only so that it does use the core, which the case is about. Read by a model that did not write the change |
-| `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | **Weaker, and left so.** While the seed misses the bug, no test shows it, and nothing would tell of its fix. Read by a model that did not write the change |
-| `long_run`, the memory scenes and seeds with entropies, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | As strict: they keep the workload that they had. But no memory seed has entropies with a local reading. Read by a model that did not write the change |
+| `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | It was weaker. A scripted scene now [replaces it](#changes-by-a-third-reader). Read by a model that did not write the change |
+| `long_run`, the memory scenes and seeds with entropies, the scene in which gates wait for a reading, and two in three seeds of long gates | They ask for `exact_readout` | A local reading is neither long nor large, so they no longer came to their situations. They now read as they did | As strict: they keep the workload that they had. But no memory seed has entropies with a local reading. Read by a model that did not write the change |
+| `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is drawn again if a site ran ahead before the state had grown large | That is allowed, and happened in one draw of four. If gates never wait, all twelve draws miss, and it fails | **Weaker:** one early gate threw away the whole draw, with any later gate that had wrongly not waited. It is [replaced](#changes-by-a-third-reader). Read by a model that did not write the change |
+| The planted bug "a tile runs past the horizon and the layers that are to be read" | It must be caught as "never stuck", not as "assertion" | A local reading takes its values inside the loop, so the assertion that a site stands at the reading's layer no longer meets it. The bug is the same, and seed 3 catches it | As strict: the same bug is planted, and one named promise must still break. Read by a model that did not write the change |
 | `test_a_small_limit_makes_a_difference_in_some_seed` | It searches 1,000 seeds, not 300 | The rarest limit showed in none of the 300. It is a census of the seeds, and checks no promise | Looser, but it checks no promise. A limit that matters only in a seed beyond the suite's 300 is not tried under faults in each run. Read by a model that did not write the change |
 
 ## Tests that failed by chance
@@ -1294,38 +1279,6 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Not yet |
-| The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | Not yet |
-| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | It must pass while the job is in the trash. With the trash emptied, it is the same expected failure as before | The same | Not yet |
-| The planted bugs "no fsync of a file" and "no fsync of a folder" | They are planted in `Disk._write` | Those lines have moved there. With the new stories, the planted duplicate of a packet raised an `IndexError` in a reading. That test is unchanged: a reading now asserts that no partial result comes twice | Not yet |
-| The audit's `dead_files` | A file in the trash is allowed if its job is not listed and it is no working copy. A new lie puts a listed job there | The same. Outside the trash nothing more is allowed | Not yet |
-| Two tests of jobs deleted since a backup in `tests/cli/test_store.py`, and one in `test_staged_jobs.py` | They empty the trash before the restore | They are about files that are gone for good, and would otherwise get them back. No assertion changed | Not yet |
-| `partial_results_are_beginnings` in the audit | It also checks the results in `ahead` | [A partial `ladder` is now cut to one time](../bugs/results/a-partial-ladder-mixed-times-in-a-row.md) | As strict: each point that it checked is now in one of the two. Not yet read by a second model |
-| `old_job_keeps_its_misread_program.py`, and the tests of waiting and begun jobs in `test_jobs_of_every_kind.py` | The script became `test_outdated_programs.py`. Jobs of 24e3b521 must now pause for a new program first | [It is fixed](../bugs/upgrades/an-old-job-keeps-its-misread-program.md) | Stricter: every earlier assertion stays, after a new submission or `--keep-program`. Not yet read by a second model |
-| `test_warm_gates.py`, now `test_small_steps.py`; `Job.truncation`, `caller.py`, `test_kills.py` and `KERNEL_COUNTS` in `tests/faults/`; the simulator's workloads; the audit's jobs | They no longer ask for `update="auto"`. The scene holds `block_gates` against the reference, where it held `warm_gates`. Circuits, seeds, faults, limits and timing are the same | [Warm gates are gone](../gate/no-warm-gates.md), and `auto` is refused | Not yet checked |
-| `test_deleting_frees_the_disks_while_the_store_is_full` | Its researcher submits the same job, and does not await the result | The test deletes the job behind that researcher's back, who called it lost if a poll fell before the files had gone. Other draws showed it. The assertions and the observer are the same | Not yet checked |
-| `Job` in `tests/faults/jobs.py`, and `caller.py` | A job may have a threshold. Only the new scene in `test_threshold.py` gives one, and all other jobs are submitted as before | [Thresholds](../gate/threshold.md) are new | Not yet checked |
-
-## Two pending checkpoints
-
-| Test | Change | Reason | Independent check |
-|---|---|---|---|
-| Three tests of forged names in `test_guests_files.py` and `test_bad_files.py` | They rename a report's shards through `harm/forging.py` | A report now lists shards under each pending checkpoint. The names, scenes and assertions are the same | Not yet |
-| `LyingGuest.report` in `tests/faults/harm/extremes.py`, `say` in `test_extreme_shares.py`, and the reports out of bounds in `test_peers.py` | The same shard and the same lies are put into `checkpoints`. One lie is added: three pending checkpoints | The same | Not yet |
-| The observer's `_check_pending_checkpoint` | It checks every pending checkpoint, and also that there are at most two, in order | A plan may have two | Not yet |
-| `RestlessBalancer.propose`, `FewOwners.propose`, and the traps `shuffle` and `loans_leave_few_owners` | They take one more argument. Those that draw a layout ignore it, and the others pass it on | A restart tells the balancer where its checkpoint is | Not yet |
-| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, lending is off, a dead attempt's waiting packets are dropped, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Not yet |
-| `test_stretches.py`, now `test_local_readings.py`, and the simulator's seeds from 10⁸ | Their workloads also read strings, pairs and density matrices, often at every layer, and a third are traversed. The test demands values that the loop has kept, pairs across a cut, local walks and traversals. `SHORT_STRETCHES` is `SMALL_READINGS`, with limits for steps of views and for shared files | [There are no stretches any more](../readout/local-reading.md) | Meant as strict: the seeds, faults and checks are the same. Not yet read by a second model |
-| The campaign's routes, its load, `test_load.py` and one case of `test_check.py` | "Read in stretches" became "read locally" and "traversed". One researcher's three jobs have `exact_readout`, and so are traversed as they were. The false result has another `reading`, not another mismatch | The same | Meant as strict: two routes must be seen where one was. Not yet read by a second model |
-| The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | Meant as strict: each saved point is still compared with the reference's. Not yet read by a second model |
-| `test_a_node_that_cannot_load_does_not_hold_up_the_last_checkpoint` | It runs at ten depths, not one. Each run must finish. It must restart once wherever the node joins before the last checkpoint is named, and at least one must | With fewer tasks in a reading, the node joined too late at depth 10 to be in the way. The test had never checked that | Meant as strict. Not yet read by a second model |
-| `test_packets.py` | It also lies about the packets of a local series | They are new | Stricter. It found that the loop trusted a guest's count of readings. Not yet read by a second model |
-| The tests of a deletion under a backup in `test_adoption.py`, `test_deleted_jobs.py`, `test_work_to_adopt.py` and `test_a_full_disk_that_is_ahead_can_still_be_freed` | They demanded that the newer store's files never move. They now demand that each copy is back on its disk within 20 s of that store's return, with nothing computed again. The observer is told of the deletion. The cases that differed only in the machines' notes are one | [The guards are gone](../saving/trash.md#the-guards-are-gone) | The same loss is caught. Weaker in that the files may wait in the trash, as P73a allows. Not yet read by a second model |
-| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Not yet |
-| The tests of a deletion under a backup in `test_adoption.py`, `test_deleted_jobs.py` and `test_work_to_adopt.py` | They demanded that the newer store's files never move. They now demand that each copy is back on its disk within 20 s of that store's return, with nothing computed again. The observer is told of the deletion. The cases that differed only in the machines' notes are one. A new test demands that work in sight never moves | [The guards are gone](../saving/trash.md#the-guards-are-gone) | The same loss is caught. Weaker in that the files may wait in the trash, as P73a allows. Not yet read by a second model |
-| `test_with_only_one_witness_it_waits_for_a_day`, `test_under_a_copy_neither_a_day_nor_a_word_...`, two tests of mount points in `test_draining.py`, and `test_folder_note.py` | The first now demands that the disk is freed at once, and the second that the circuit comes back. Those of mount points no longer tamper with notes. The last is gone with its module | The same | As above |
-| The audit's `OF_NO_RUN` | No file `progress-*` is allowed | The same | Stricter |
-| `OtherStores.check_adoptions` | A run need not adopt what an operator has told the present leader to prune | Seed 9000000000000000043 at d9bfca13 pruned another store's result while one of its holders was off. That disk came back with it, and the leader rightly left it, as its order to erase the file could yet arrive. Nothing was lost that the operator had not erased, and the real `store prune` would have spared the file | As strict for all else, and any later leader must still adopt it: `test_pruned_work_that_a_late_disk_still_has_is_adopted_only_by_the_next_leader`. Not yet read by a second model |
 | `test_a_store_that_is_older_than_two_machines_deletes_no_part_of_their_result` | It is renamed, and its case with no sign must pass. There the files may leave their places, as the observer is told of the deletion. All three cases then put the newer store back, and demand every circuit and point on the disk that had it, and the same result with no new attempt | [The trash](../saving/trash.md). The two cases that passed keep their assertion | Stricter. The case with no sign fails if a deletion erases, and if nothing is taken back from the trash. Both were planted. Read by a model that did not write the change |
 | The simulator's `Volume`, `OtherStores.check_shelf` and `TrashWatch` | A disk has a trash beside its entries, and an image has both. A file there is not lost, so no operator may write it off. New promises: only deleted jobs go there, their saved files go nowhere else, and none that the ledger has stays there | The same. All checks of a removal still apply to a move into the trash, and those of empty disks see the same entries as before. Seeds with a deletion have other stories, as the trash is tended by tasks | As strict but for what P73a now allows. Its trash is a stand-in, so the real one's order and room are held only by `tests/runtime/test_trash.py`. Read by a model that did not write the change |
 | `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | It must pass while the job is in the trash. With the trash emptied, it is the same expected failure as before | The same | Stricter. Since disks are formatted, the second case must pass too. Read by a model that did not write the change |
@@ -1346,7 +1299,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `LyingGuest.report` in `tests/faults/harm/extremes.py`, `say` in `test_extreme_shares.py`, and the reports out of bounds in `test_peers.py` | The same shard and the same lies are put into `checkpoints`. One lie is added: three pending checkpoints | The same | Stricter. Read by a model that did not write the change |
 | The observer's `_check_pending_checkpoint` | It checks every pending checkpoint, and also that there are at most two, in order | A plan may have two | Stricter. Read by a model that did not write the change |
 | `RestlessBalancer.propose`, `FewOwners.propose`, and the traps `shuffle` and `loans_leave_few_owners` | They take one more argument. Those that draw a layout ignore it, and the others pass it on | A restart tells the balancer where its checkpoint is | As strict. Read by a model that did not write the change |
-| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Another model, with no fault and the same assertions. Its disks are quicker for one shard, and lending is off. Read by a model that did not write the change |
+| `large_job`, and so `test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers` | Sites, shards and copies share each machine's link and disk, whose speed is 400 MB/s in all, for 125 for each shard. Saving takes CPU time from 8 cores, lending is off, a dead attempt's waiting packets are dropped, and a tick is 0.38 s, for 0.45 | [The old model was kind](../saving/frequent-checkpoints.md#the-model). The test has no fault, and its assertions are the same | Another model, with no fault and the same assertions. Its disks are quicker for one shard, and lending is off. Only packets of a sender that has died or left the attempt are dropped. Read by a model that did not write the change |
 | `test_stretches.py`, now `test_local_readings.py`, and the simulator's seeds from 10⁸ | Their workloads also read strings, pairs and density matrices, often at every layer, and a third are traversed. The test demands values that the loop has kept, pairs across a cut, local walks and traversals. `SHORT_STRETCHES` is `SMALL_READINGS`, with limits for steps of views and for shared files | [There are no stretches any more](../readout/local-reading.md) | Stretches are deleted. The seeds are the same, and four routes must be seen where three were. Read by a model that did not write the change |
 | The campaign's routes, its load, `test_load.py` and one case of `test_check.py` | "Read in stretches" became "read locally" and "traversed". One researcher's three jobs have `exact_readout`, and so are traversed as they were. The false result has another `reading`, not another mismatch | The same | As strict. The three jobs keep their sizes. Read by a model that did not write the change |
 | The simulator's observer and researchers, and `short_of_copies` in `witness.py` | They find a point in a file that may hold several. The witness counts such a file as the number of points in its name | [Points of a long series share files](../readout/local-reading.md#a-series) | As strict. Read by a model that did not write the change |
@@ -1377,6 +1330,22 @@ The second reader found these in the difference from 1ff255f4.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The simulator's check "a finished result stays", two tests of `host_put_back`, and `test_upgrade.py` | They are made stricter, as the rows above say | They had become weaker | Not yet |
-| `test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the_trash` | It also reads the result before the cluster starts | [That was refused](../bugs/backups/a-stopped-folder-did-not-look-in-its-trash.md) | Not yet |
-| `test_run_folders.py` and two makers of archives | They take in release 0.3, whose ids have tags and whose shots need a slower circuit to be interrupted. The earlier archives and their commands are the same | It had no archive with half-done jobs | Not yet |
+| The simulator's check "a finished result stays", two tests of `host_put_back`, and `test_upgrade.py` | They are made stricter, as the rows above say | They had become weaker | Stricter: only the harmed folder is excused, fewer disks must be enough, and two folders are demanded. Read by a model that did not write the change |
+| `test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the_trash` | It also reads the result before the cluster starts | [That was refused](../bugs/backups/a-stopped-folder-did-not-look-in-its-trash.md) | Stricter: it only adds an assertion. Read by a model that did not write the change |
+| `test_run_folders.py` and two makers of archives | They take in release 0.3, whose ids have tags and whose shots need a slower circuit to be interrupted. The earlier archives and their commands are the same | It had no archive with half-done jobs | As strict for the earlier archives. That of 0.3 is made without its unconfirmed files, so it does not show their adoption. Read by a model that did not write the change |
+
+## Changes since 055a095a that had no row
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The simulator's tile loop, and `test_the_traffic_of_a_seed_repeats` | Views get the simulator's time. Three more seeds must repeat | Real CPU times reached messages | Stricter. Read by a model that did not write the change |
+| `LIKELY_SEEDS` in `test_limits.py` | Two other seeds are tried first | Stories have changed | As strict: it only orders a search. Read by a model that did not write the change |
+| `test_values_that_only_writes_keep_count_as_the_runs_memory`, and a new test in `test_local_readings.py` | One more assertion, and 50 seeds in which the native loop reads | New code | Stricter. Read by a model that did not write the change |
+| `time_gates` in `large_losses.py` | It passes over a look at a run that has no controller, and asserts that the run has not failed | A run may be read within a second | It is a model, and checks no promise. Read by a model that did not write the change |
+
+## Changes by a third reader
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is never drawn again. No site may pass an unsaved reading by a gate that began while the node was crowded, and the node must end crowded | See its row above. It holds under 12 seeds of 12, and fails if gates never wait, or only for the first readings. Both were planted | Not yet |
+| `test_drains_in_turn_cost_no_rollback` | A scripted scene replaces the seed, and its expected failure is strict again. A twin, in which the leader has heard of the growth, must pass | [The cause is traced](../bugs/links/drains-of-large-sites-cost-a-rollback.md). Both hold under 30 seeds of 30 | Not yet |

@@ -7,10 +7,11 @@ from itertools import pairwise
 import pytest
 
 from bondchain.protocol.leader.commands import Cancel, Declare, Retune
+from bondchain.protocol.messages import Envelope, sites_in
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harness.large_bonds import large_bonds
+from tests.simulation.harness.large_bonds import large_bonds, weight_bytes
 from tests.simulation.harness.large_sites import WIDE_SITES_ARE_NOT_RETAINED
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
@@ -204,7 +205,46 @@ def test_faults_change_only_the_speed_where_some_sites_are_too_large_to_retain(f
     assert tally["history: checkpoint"]
 
 
-# Not strict: each change to the protocol gives the seed another story, and only some meet the bug.
-@pytest.mark.xfail(reason="a link with gigabytes to carry is called very slow", raises=Breach, strict=False)
-def test_drains_in_turn_cost_no_rollback():
-    simulate(LONG_GATES_FROM + 770_056)
+TOO_LITTLE_TIME = pytest.mark.xfail(
+    reason="the time for a move goes by the sizes that the leader last heard of", raises=Breach, strict=True
+)
+
+
+@pytest.mark.parametrize("has_heard_of_growth", [True, pytest.param(False, marks=TOO_LITTLE_TIME)])
+def test_drains_in_turn_cost_no_rollback(has_heard_of_growth, monkeypatch):
+    """Sites that have just grown are sent off and called back. Their grant then waits behind a duplicate."""
+
+    def is_wide_on_n1():
+        share = cluster.processes["n1"].core.run_shares.get("r1")
+        return share and share.sites and weight_bytes(each.site for each in share.sites.tracked_sites())
+
+    def send_badly(source, address, message):
+        if source == "m1" and isinstance(message, Envelope):
+            is_wide = weight_bytes(each.site for each in sites_in(message.packet.payload))
+            for _ in range(2 if is_wide else 1):
+                send(source, address, message)
+        elif has_heard_of_growth or source != "m1" or not is_wide_on_n1():
+            send(source, address, message)
+
+    def drain(machine, other):
+        order(cluster, Declare(machine, "draining"))
+        order(cluster, Declare(other, "serving"))
+
+    shape = {"machine_count": 3, "memory_bytes": 2**37, "grace_s": 10.0, "tick_s": 0.3}
+    with scene(beside=large_bonds(5.0), **shape) as cluster:
+        cluster.world.run_for(3)
+        cluster.observer.allows_rollback, send = False, cluster.network.send
+        cluster.only_keep_files("n0")
+        drain("m2", "m1")
+        cluster.world.run_for(2)
+        monkeypatch.setattr(cluster.network, "send", send_badly)
+        tuning = Tuning(balance=False, checkpoint_every_s=1e6)
+        places = [*brickwork(4, 2), (2, 1)]  # The last gate has both wide sites, so they leave in one packet.
+        cluster.submit_workload(Workload(4, places, Request(), 4), tuning)
+        cluster.until(is_wide_on_n1)
+        cluster.world.run_for(1.0 if has_heard_of_growth else 0.0)
+        drain("m1", "m2")
+        cluster.until(lambda: not is_wide_on_n1())
+        cluster.world.run_for(3)
+        drain("m2", "m1")
+        finish(cluster)

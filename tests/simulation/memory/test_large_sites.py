@@ -5,7 +5,6 @@ import pytest
 from bondchain.protocol.node.readings import Readings
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
-from tests.simulation.harness.scripted import needs_its_moment, require_moment
 from tests.simulation.harness.simulation import FULL_NODES_FROM, simulate
 from tests.simulation.memory.test_full_nodes import small_nodes, workload
 
@@ -19,21 +18,24 @@ def test_faults_change_only_the_speed(first_seed, share):
 
 
 @pytest.mark.parametrize(("states", "should_wait"), [(5, True), (50, False)])
-@needs_its_moment
 def test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node(
     monkeypatch, states, should_wait
 ):
     def offer(readings, tracked, horizon):
-        if any(layer < tracked.site.layer for layer in readings.layers[max(1, readings._saved_count) :]):
-            overtaking.append(2 * sum(readings._large_bytes.values()) > cluster.shape.memory_bytes)
-        return real_offer(readings, tracked, horizon)
+        site, unsaved = tracked.site, readings.layers[max(1, readings._saved_count) :]
+        # A gate may rightly begin while the other sites are still so small that they crowd nothing.
+        if any(layers.get(site.index, 0) <= layer < site.layer for layer in unsaved):
+            overtaking.append(site.index in crowded)
+        layers[site.index] = site.layer
+        allowed_horizon = real_offer(readings, tracked, horizon)
+        is_crowded = 2 * sum(readings._large_bytes.values()) > cluster.shape.memory_bytes
+        crowded.add(site.index) if is_crowded else crowded.clear()
+        return allowed_horizon
 
-    real_offer, overtaking = Readings.offer, []
+    real_offer, overtaking, layers, crowded = Readings.offer, [], {}, set()
     monkeypatch.setattr(Readings, "offer", offer)
     with constants_set_to({"LARGE_SITE_ENTRIES": 4}), small_nodes(states, machine_count=1) as cluster:
         cluster.submit_workload(workload(depth=40, every_layers=8, exact_readout=True), Tuning())
         cluster.finish()
         assert cluster.run.attempt == 1
-    # A site may rightly run ahead while the others are still so small that they crowd nothing.
-    require_moment(not (should_wait and overtaking) or overtaking[0])
-    assert bool(overtaking) != should_wait
+    assert (crowded and not any(overtaking)) if should_wait else overtaking
