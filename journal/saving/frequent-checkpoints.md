@@ -79,3 +79,17 @@ The regret from those layers then paid for one move to 23 machines, which the fo
 - **The spare's copy as the repair** (5e6a04be) shortened four restarts at 2 Gbit/s from 62 s to 53 on average. But a repair that is ordered a tick earlier still runs beside it, so it was taken back.
 - **At most four leftovers that a run has made up for** (72e69654) met the aim of six, where six changes of leader leave 18 in release 0.3. It was taken back. No leader can tell an earlier leader's checkpoint from one that a shelved
   store still names, and the simulator's observer lets those go only after a day or on a full disk. Any limit needs that promise to be changed. Meanwhile a change of leader may leave four checkpoints of large sites, for three.
+
+## A try at breaking it
+A model that did not write the code read it for a torn or falsely saved checkpoint, and found none. It then ran a random brickwork of 24 qubits on real processes, with `--nodes 4 --machines 4 --grace 3` and `BONDCHAIN_LINK`.
+A fault killed a node, killed it and cut its half-written files short, paused it for 1 to 8 s, or killed every process and ran the command again.
+
+| Sites | Runs | Faults | On a node whose shard waited for its `fsync` |
+|---|---|---|---|
+| Bond 1,100, the largest of 39 MB, at 2 Gbit/s, saved every 3 or 5 s | 6 | 38 | 27 |
+| Bond 128 at 0.5 Gbit/s, saved every 0.3 s. The limits of size were scaled down, and each `fsync` of a shard was put off by up to 2 s | 7 | 70 | 68 |
+
+All 13 ended with the reference's digest, and `verify` passed. After 20 of the kills of every process, each shard of the newest checkpoint was hashed on the disks: all 80 were whole on two machines.
+The scaled runs offered about 2,000 shards early, let the values of 1,100 writes go, and took up 1,500 plans with two pending checkpoints.
+
+Not tried: a real loss of the page cache, an `fsync` that fails, and a fifth machine as a spare. At full size no count was kept of those paths, and the sites were too few for values to be let go.

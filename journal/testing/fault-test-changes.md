@@ -1174,7 +1174,7 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | The audit's `gentle_faults_cost_no_rollback` | An attempt with no layout event begins with the first status that shows it with nodes | [A run in batches has none](last-checks-of-0.3.md#the-audit), so its earlier end went unseen. Three forged records that resemble it are still breaches | Sound. Runs with a layout are judged as before, and a run in batches is excused only by a status without nodes. Read by a model that did not write the change |
 | The audit's `running_means_progress` | A change in a long task's share counts as progress. Its age does not | [A slow reading is not nothing](last-checks-of-0.3.md#the-audit). The 15 s are the same | Looser in one way: a long task that ends also changes the list of shares. That is progress too, so it is sound. Read by a model that did not write the change |
 | The audit's `drain_until_it_says_so` | Its complaint quotes `machine list` | One late drain could not be explained. The 120 s are the same | As strict. Read by a model that did not write the change |
-| Five scenes with `needs_its_moment`: the leader's pause and the late failed write in `test_saving.py`, the suspended ladder in `test_bad_files.py`, the links of leavers in `test_spending_a_notice.py`, and the shared bytes in `test_finished_results.py` | A scene that does not come to its situation is drawn again, twelve times at most. Any other failure fails at once | [They had won a race by one seed's luck](scenes-under-any-draw.md). What is asserted in that situation is the same. In the first, the checkpoint's age was asserted and now picks the draw; status must be true in every draw | No failed assertion or breach is drawn away, and twelve misses fail the test. In four scenes the moment is the scene's own doing. In the leader's pause it is the leader's choice of layer, so a leader that seldom chose a fresh one would now pass. That is no promise, and the bound on unsaved work is asserted in every draw. Read by a model that did not write the change |
+| Five scenes with `needs_its_moment`: the leader's pause and the late failed write in `test_saving.py`, the suspended ladder in `test_bad_files.py`, the links of leavers in `test_spending_a_notice.py`, and the shared bytes in `test_finished_results.py` | A scene that does not come to its situation is drawn again, twelve times at most. Any other failure fails at once | [They had won a race by one seed's luck](scenes-under-any-draw.md). What is asserted in that situation is the same. In the first, the checkpoint's age was asserted and now picks the draw; status must be true in every draw | No failed assertion or breach is drawn away, and twelve misses fail the test. In four scenes the moment is the scene's own doing. In the leader's pause it is the leader's choice of layer, so a leader that seldom chose a fresh one would now pass. That is no promise, and the bound on unsaved work is asserted in every draw. Bugs planted in the dating and in the telling of a late failure fail at once. Read by a model that did not write the change |
 | `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` | All coordinators that have the circuit are crashed, not only those that lead | The lead was rightly handed to one that had it. The assertions are the same | As strict. Read by a model that did not write the change |
 | `test_a_reading_that_counts_no_work_is_paused_only_if_other_runs_have_its_core` | The other run never waits at its horizon | The test looked in an instant in which that run was not using the core. The assertions are the same | As strict: the other run's tuning changed only so that it does use the core, which the case is about. Read by a model that did not write the change |
 | `test_drains_in_turn_cost_no_rollback` | Its expected failure is not strict | Its seed no longer meets the bug, which is still open. **Weaker:** only a scripted scene could show it under any draw | It was weaker. A scripted scene now [replaces it](#changes-by-a-third-reader). Read by a model that did not write the change |
