@@ -4,7 +4,7 @@
 
 **Cause.** The harness replaces the CPU times in the sites that leave the native loop, but not those in the views that a local reading takes from it. So a seed with a series sent other bytes at each replay, and the census of limits could not fail. No story was seen to change.
 
-**Fix.** A view gets the simulated time. The stories of 32 seeds are the same as before.
+**Fix.** A view gets the simulated time. The stories of 32 seeds are the same as before. The rows that the native loop reads for a long series had the same times, which the test caught, so they get it too.
 
 **Test.** `test_the_traffic_of_a_seed_repeats` has three such seeds.
 

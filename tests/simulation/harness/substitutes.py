@@ -12,6 +12,7 @@ from itertools import pairwise
 from random import Random
 from unittest.mock import patch
 
+import numpy as np
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -22,6 +23,8 @@ from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.mps.views import site_of
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.readout.local import _SITE_ROW
+from bondchain.readout.short_strings import SUMMARY_COLUMNS
 from bondchain.reference.members import Bookmark, MemberRunner
 from bondchain.results.members import Paused
 from tests.simulation.harness.limits import constants_set_to
@@ -71,6 +74,14 @@ def substitutes(world, limits=None, moves_per_s=None, fills_nodes=False):
                 return *view[:-2], record_of(site), view[-1]
 
             return {reading: list(map(dated, views)) for reading, views in super().take_views().items()}
+
+        def take_rows(self):
+            def dated(rows):
+                sites = np.frombuffer(rows.of_sites, _SITE_ROW).copy()
+                sites["summary"][:, list(map(SUMMARY_COLUMNS.index, ("cpu_s", "path_s")))] = world.now_s
+                return rows._replace(of_sites=sites.tobytes())
+
+            return {layer: dated(rows) for layer, rows in super().take_rows().items()}
 
     constants = (limits or {}) | SHORT_WAITS | {"WIDEST_IN_TILES": tile_random.choice([2, 3, 8, 384, 384])}
     changes = {
