@@ -94,3 +94,6 @@ Seconds on 32 cores, three runs in turn with 1ff255f4. [The manual](../../docs/p
 
 **The ratios from four cores were too kind.** With 32 the gates take a third of a second, and the series adds 2 to 4 s, although its readings count only 0.8 s of CPU time. We have not traced the rest.
 The gates of `small/disordered` took 3 to 7% longer in each round. At bf396372, before checkpoints became more frequent, they did not: 25.3, 20.8 and 20.4 s against 21.9, 21.6 and 20.9. That is within the host's noise, but the new interval is the suspect.
+
+With two charges on 52 qubits at bond 4,096, on 32 nodes with links of 1 Gbit/s, the reading took 0.3, 0.5 and 0.2 s at 1bc5997d, and 7.4, 6.1 and 6.3 s at 1ff255f4. That is 1% of the job, for 14%.
+The jobs took 41.2, 41.3 and 39.2 s against 49.8, 47.5 and 46.0, with one digest. So the reading is all of that gain, and the more frequent checkpoints cost nothing that shows.
