@@ -62,7 +62,7 @@ class Caller:
             answer = connection.getresponse()
             raw, code = answer.read(), answer.status
             self.last_ticket = answer.getheader("Bondchain-Ticket", "")
-            body = _decode(raw, is_lines=op == "history" and code == 200)
+            body = _decode(raw, is_lines=op.endswith("history") and code == 200)
         except (OSError, http.client.HTTPException) as error:
             body = repr(error)
         finally:

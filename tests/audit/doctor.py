@@ -506,6 +506,11 @@ def two_runs_draw_one_seed(lines: Lines) -> None:
         add(lines, "drawn seed", run=run, seed=7)
 
 
+@lie("a_deletion_can_be_undone")
+def a_deleted_result_does_not_come_back(lines: Lines) -> None:
+    add(lines, "undone deletion", run="r999999", before={"observables": {}}, after=None, later_events=[])
+
+
 @lie("each_run_draws_its_own_seed")
 def a_repeat_draws_again(lines: Lines) -> None:
     for seed in 7, 8:

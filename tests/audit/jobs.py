@@ -26,6 +26,7 @@ class Job:
     caps: tuple[int, ...]
     request: dict = field(default_factory=dict)
     cutoff: float = 1e-14
+    threshold: float | None = None
     rule: str = "plain"  # Of truncation.
     precision: str = "auto"
     tolerance: float | None = None
@@ -45,7 +46,7 @@ class Job:
     def options(self, is_for_cluster: bool = False) -> list[str]:
         """For `reference` and `submit`."""
         words = [*map(str, self.circuits), "--max-bond=" + ",".join(map(str, self.caps))]
-        others = {"cutoff": self.cutoff, "tolerance": self.tolerance}
+        others = {"cutoff": self.cutoff, "tolerance": self.tolerance, "threshold": self.threshold}
         others |= {"noise": self.noise, "parameters": self.parameters, "start_state": self.start}
         others |= {
             "truncation": self.rule,
@@ -65,6 +66,7 @@ class Job:
     def form(self, key: str, name: str, tuning: dict) -> list[tuple[str, bytes]]:
         """The parts of `POST /runs`, as docs/api.md tells of them."""
         truncation = {"max_bond": self.caps[-1], "cutoff": self.cutoff}
+        truncation |= {"threshold": self.threshold} if self.threshold else {}
         settings = {
             "key": key,
             "name": name,
@@ -371,4 +373,10 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     add("contested", [kicked(rng, 24, 14)], 20, 40, request=few | curve, keeps_state=True, heirs=rivals)
     add("dense lent gates", [one_dense_bond(rng, 22, 8)], 1024, request=few, precision="double")
     add("mixed precision", [ising_grid(rng, 1, 20, 30)], 256, request=few | curve, precision="mixed")
+    often, traversed = {"every_layers": 2}, {"exact_readout": True}
+    add("threshold", [kicked(rng, 40, 60)], 64, request=few | curve, threshold=1e-7, keeps_state=True)
+    add("threshold by blocks", [heisenberg(rng, 40, 300, 0.1)], 96, request=neel | often, threshold=1e-7)
+    add("threshold, traversed", [kicked(rng, 40, 40)], 64, request=few | curve | traversed, threshold=1e-6)
+    add("local series", [kicked(rng, 48, 300)], 24, request=curve)
+    add("traversed series", [kicked(rng, 32, 80)], 32, request=few | curve | traversed)
     return jobs

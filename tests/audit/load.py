@@ -30,6 +30,7 @@ TUNINGS = [
 SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series", "long gates"
 SET_APART += "bequest", "bra", "kept bra", "lent gates", "dense lent gates", "contested"
 NEVER_YIELD = "fay", "hal", "vic"  # Their runs go on in a lull.
+READINGS = ["threshold", "threshold by blocks", "threshold, traversed", "local series", "traversed series"]
 IN_BATCHES = [
     "list",
     "list with large",
@@ -69,13 +70,14 @@ class Load:
         return replace(job, name=f"{kind} {number}", circuits=(path,), extensions=())
 
     def start(self) -> None:
-        chains = [kind for kind in self.catalogue if kind not in (*IN_BATCHES, *SET_APART)]
+        chains = [kind for kind in self.catalogue if kind not in (*IN_BATCHES, *SET_APART, *READINGS)]
         for name, kinds in {
             "ada": chains,
             "bo": chains,
             "cy": chains,
             "di": IN_BATCHES,
             "ed": IN_BATCHES,
+            "jo": READINGS,
         }.items():
             self._keep_doing(self.researcher(name).works_through(kinds))
         self._keep_doing(self.researcher("hal").works_through(["bequest"]))

@@ -73,6 +73,7 @@ def record(events=(), value=0.25, more=(), lent_tasks=0):
 
 GARBLED_LOG = {"kind": "log", "machine": "c0", "lines": ['MemoryError: {"message": "Traceback"}']}
 RETIRED = {"event": "retired", "gate_index": 10, "reason": "every copy of sites 0-3 is gone"}
+NEWER, THINNED = {"event": "checkpoint", "gate_index": 20}, {"event": "thinned", "gate_index": 10}
 REMOVAL = {
     "kind": "fault",
     "fault": "forged",
@@ -93,6 +94,12 @@ REMOVAL = {
             record([{"event": "restart", "gate_index": 10}]),
             record([{"event": "restart", "gate_index": 0}]),
         ),
+        (
+            "restarts_use_the_newest_checkpoint",
+            record([NEWER, THINNED, RETIRED | {"gate_index": 20}, {"event": "restart", "gate_index": 0}]),
+            record([NEWER, THINNED, RETIRED | {"gate_index": 20}, {"event": "restart", "gate_index": 10}]),
+        ),
+        ("restarts_use_the_newest_checkpoint", record([NEWER, THINNED]), record([THINNED])),
         ("no_process_crashes", record(), record(more=[GARBLED_LOG])),
         ("nothing_saved_is_lost", record([RETIRED], more=[REMOVAL]), record([RETIRED])),
         (

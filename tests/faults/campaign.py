@@ -41,8 +41,8 @@ FAULTS_TO_SEE_EVERY_ROUTE = 20  # A shorter campaign may end before each kind of
 def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], profile_name: str) -> None:
     def launcher(machine: str) -> list[str]:
         """Real machines would not share cores, so the nodes give way to the coordinators."""
-        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,oom,readout,drawn_tiles,loans"]
-        for_coordinators = [*traps.launcher, "FAULT_TRAPS_ONLY=drawn_swings,loans"]
+        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,oom,readout,drawn_tiles,loans,large"]
+        for_coordinators = [*traps.launcher, "FAULT_TRAPS_ONLY=drawn_swings,loans,large"]
         return [*namespaces.inside(machine), *(for_nodes if machine.startswith("m") else for_coordinators)]
 
     def tool(name: str, *arguments: object) -> subprocess.Popen[bytes]:
@@ -54,6 +54,8 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
     network, traps = namespaces.Network(MACHINES), Traps(folder / "traps")
     if profile.has_drawn_sizes:
         traps.put("sizes")
+    if profile.has_large_sites:
+        traps.put("large sites")
     cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
     roots = {machine: cluster.files(machine) for machine in MACHINES}
     for machine in MACHINES:
@@ -108,6 +110,8 @@ def write_verdict(folder: Path) -> None:
     found = breaches(trial) + audit_the_oracle(trial, 3)
     trial.counts["faults"] = sum(line["fault"] != CONTROL for line in trial.lines["fault"])
     trial.counts["write-offs"] = sum(call["state"] == "gone" for call in trial.answers["declare", ""])
+    if (tally := folder / "traps" / "second checkpoints").exists():
+        trial.counts["second checkpoints"] = tally.stat().st_size
     (folder / "verdict.json").write_text(json.dumps({"breaches": found, "counts": trial.counts}))
 
 

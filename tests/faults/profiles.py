@@ -22,6 +22,7 @@ class Profile(NamedTuple):
     has_attacker: bool = False
     has_false_losses: bool = False  # The faults are those of harm/false_losses.py, and no others.
     has_loans: bool = False  # Small gates are lent, and the only faults are those of harm/lenders.py.
+    has_large_sites: bool = False  # Small sites are saved as large ones are, two checkpoints at a time.
     has_drawn_sizes: bool = True  # Traps draw the swings and the tiles, in place of the cluster's own choice.
     calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
     cores: int = 2  # For one cluster with its load and its checker.
@@ -65,6 +66,28 @@ PROFILES = {
         has_loans=True,
         calm_s=0.0,
         must_see=("lent tasks",),
+    ),
+    "large-sites": Profile(has_large_sites=True, calm_s=0.0, must_see=("second checkpoints",)),
+    # Thresholds, and series of 300 and 100 points, which are read inside the native loop and share files.
+    "readings": Profile(
+        {
+            "tess": Habits(
+                (
+                    Job("ising", 40, 600, 64, every_layers=6, threshold=1e-7),
+                    Job("heisenberg", 40, 600, 96, every_layers=60, threshold=1e-6, exact_readout=True),
+                    Job("lab", 48, 300, 48, threshold=1e-5),
+                ),
+                0.1,
+                1.0,
+            ),
+            "lou": Habits(
+                (Job("ising", 32, 1200, 24, every_layers=4), Job("heisenberg", 64, 600, 32, every_layers=2)),
+                0.1,
+                1.0,
+            ),
+        },
+        absent=("ada", "cy"),
+        calm_s=0.0,
     ),
     "sweeps": Profile(
         {

@@ -68,6 +68,11 @@ def retire_without_cause(f: Forgery) -> None:
     f.later("history", body={"same": len(f.history), "new": [retirement]})
 
 
+def thin_out_the_newest(f: Forgery) -> None:
+    thinning = {"event": "thinned", "time": f.end, "gate_index": f.events("checkpoint")[-1]["gate_index"]}
+    f.later("history", body={"same": len(f.history), "new": [thinning]})
+
+
 def retire_out_of_reach(f: Forgery, damages: list[str]) -> None:
     """After a long fault, which may even have damaged two disks."""
     retirement = {
@@ -201,6 +206,7 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         saving.restarts_use_the_newest_manifest,
         lambda f: f.events("restart")[0].update(gate_index=0),
     ),
+    "the newest checkpoint thinned": (saving.restarts_use_the_newest_manifest, thin_out_the_newest),
     "saved, with no manifest": (
         saving.restarts_use_the_newest_manifest,
         lambda f: f.later("status")["body"].update(saved_gate_index=7),

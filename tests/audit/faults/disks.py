@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from tests.audit.cluster import BONDCHAIN, COORDINATORS, GRACE_S, Cluster, sh, wait_for
+from tests.audit.cluster import BONDCHAIN, COORDINATORS, DISK_BYTES, GRACE_S, Cluster, sh, wait_for
 from tests.audit.faults import ABSENT, DISK, GENTLE, OVERLAPS, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.witness import inventory, job_of
@@ -146,6 +146,18 @@ def full_disks(nemesis: Nemesis) -> None:
     nemesis.last(True)
     for make_room in ways_back:
         make_room()
+
+
+@fault("the trash is in the way")
+def tight_disks(nemesis: Nemesis) -> None:
+    """Little more than the tenth that must stay unused is left, so runs give up their older checkpoints."""
+    disks = [nemesis.cluster.disk(machine) for machine in nemesis.take(*nemesis.cluster.workers)]
+    for disk in disks:
+        sh(f"mount -o remount,size={shutil.disk_usage(disk).used * 10 // 9 + 2**21} {disk}")
+    for _ in range(2):
+        nemesis.last(True)
+    for disk in disks:
+        sh(f"mount -o remount,size={DISK_BYTES} {disk}")
 
 
 @fault("slow disk", OVERLAPS, who="worker", how="slow")

@@ -17,6 +17,7 @@ from tests.audit.faults import DISK, GENTLE, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.jobs import Job
 from tests.audit.record import Line
+from tests.audit.witness import job_of
 
 FIRST_LINE = b"bondchain store backup 1\n"
 
@@ -210,3 +211,51 @@ def older_store(
     nemesis.load.try_every_door(guest)
     operator.insist("aside", "DELETE", f"/runs/{unseeded}")
     visitor.see_through(later_run, job)
+
+
+@fault("deletions are undone by restores", DISK)
+def undo_deletions(nemesis: Nemesis) -> None:
+    """Each of two stores deletes a job that the other has. The older one has seen its job only begun."""
+    cluster, visitor = nemesis.cluster, nemesis.visitor
+    series, state = nemesis.load.own_copy("local series"), nemesis.load.own_copy("threshold")
+    visitor.see_through(deleted := visitor.plan(series, {})(intent="new"), series)
+    begun = visitor.plan(state, {"checkpoint_every_s": 0.3})(intent="new")
+    older = _back_up(nemesis)
+    visitor.see_through(begun, state)
+    before = visitor.caller.ask("result", deleted, job=series.name)["body"]
+    history = visitor.caller.ask("history", deleted)["body"]
+    visitor.caller.ask("delete", deleted)
+    nemesis.load.kept.pop(deleted)
+    if not wait_for(lambda: deleted not in map(job_of, nemesis.holders()), 60, 0.5):
+        nemesis.trouble(f"the files of {deleted} were still in place 60 s after its deletion")
+
+    with cluster.researchers_shut_out():
+        everybody = nemesis.take(*nemesis.everybody())
+        _stop(cluster, cluster.workers)
+        newer = _back_up(nemesis)
+        cluster.kill(*everybody)
+        _restore(nemesis, older)
+        cluster.start(*everybody)
+        operator = Caller(cluster, "operator", cluster.token, SIDE_DOOR)
+
+        def result() -> Line | None:
+            call = operator.insist("aside", "GET", f"/runs/{deleted}/result")
+            return call["body"] if call["code"] == 200 else None
+
+        try:
+            time.sleep(nemesis.rng.uniform(0, 2 * GRACE_S))
+            with nemesis.off(nemesis.rng.choice(cluster.workers)):
+                time.sleep(GRACE_S)
+            after = wait_for(result, 90, 0.5)
+            events = operator.insist("aside history", "GET", f"/runs/{deleted}/history")["body"]
+            operator.insist("aside", "POST", f"/runs/{begun}/cancel")
+            wait_for(lambda: operator.insist("aside", "DELETE", f"/runs/{begun}")["code"] < 300, 30, 0.5)
+            time.sleep(3 * GRACE_S)
+        finally:
+            cluster.kill(*everybody)
+            _restore(nemesis, newer)
+            cluster.start(*everybody)
+        later = [event["event"] for event in events[len(history) :]]
+        nemesis.record.add("undone deletion", run=deleted, before=before, after=after, later_events=later)
+    visitor.caller.ask("status", deleted)
+    visitor.see_through(begun, state)

@@ -126,6 +126,11 @@ def restarts_use_the_newest_checkpoint(trial: Trial) -> Breaches:
                 if saved and index <= newest:
                     yield f"{trial.title(run)}: a checkpoint at gate {index} follows one at {newest}"
                 saved = [*saved[-1:], index]
+            elif kind == "thinned":
+                trial.counts["checkpoints thinned"] += 1
+                if index >= newest:
+                    yield f"{trial.title(run)}: gate {index} was thinned, with no newer checkpoint"
+                saved = saved[-1:]
             elif kind == "retired":
                 saved = [each for each in saved if each != index]
             elif kind == "restart":

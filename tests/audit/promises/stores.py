@@ -3,6 +3,7 @@
 from collections import Counter
 
 from tests.audit.promises import Breaches, promise
+from tests.audit.promises.answers import differences
 from tests.audit.trial import Trial
 from tests.audit.witness import job_of
 
@@ -31,6 +32,17 @@ def an_older_store_erases_nothing(trial: Trial) -> Breaches:
             trial.counts["files that an older store had to leave alone"] += 1
             if after < min(before, 2) and not _was_deleted(trial, job_of(file), line["time"]):
                 yield f"{file[:50]} had {before} copies, and then {after}, {trial.when(line['time'])}"
+
+
+@promise
+def a_deletion_can_be_undone(trial: Trial) -> Breaches:
+    """The result comes back from the trash, and is not computed again."""
+    for line in trial.lines["undone deletion"]:
+        trial.counts["deletions undone"] += 1
+        if differences(line["after"], line["before"]):
+            yield f"{line['run']}: a store from before its deletion did not serve the same result"
+        if {"lost", "retired", "restart", "layout"} & set(line["later_events"]):
+            yield f"{line['run']}: a store from before its deletion went on with {line['later_events']}"
 
 
 @promise

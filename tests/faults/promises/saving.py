@@ -94,6 +94,11 @@ def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
                 if saved and event["gate_index"] <= newest:
                     yield f"{run}: the checkpoint at gate {event['gate_index']} follows one at {newest}"
                 saved = [*saved[-1:], event]
+            elif event["event"] == "thinned":
+                trial.counts["checkpoints thinned"] += 1
+                if event["gate_index"] >= newest:
+                    yield f"{run}: gate {event['gate_index']} was thinned, with no newer checkpoint"
+                saved = saved[-1:]
             elif event["event"] == "retired":
                 saved = [each for each in saved if each["gate_index"] != event["gate_index"]]
             elif event["event"] in ("member_done", "member_cancelled"):

@@ -8,6 +8,7 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     shuffle      {}: the leader draws a random layout five times a second.
     sizes        {}: the leader draws the swings of each layout, and the nodes the sizes of their tiles.
     loans        {"owners": machines}: only these own sites, and gates on small bonds are lent.
+    large sites  {}: sites of over 8 KiB are not retained, and every shard is copied before it is durable.
     late tasks   {}: a thread that has run gates in the native loop is held up before it takes their sites.
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
     small nodes  {}: nodes see how little memory they use. Otherwise they pass for large, as "oom kill" needs.
@@ -349,6 +350,25 @@ def drawn_tiles(pace_of, gates, may_wait):
         pace.shortest_tile_s, pace.longest_tile_s = sorted(random.choices([0, 1e-5, 1e-4, 0.01], k=2))
         pace.gather_s = random.choice([0, 1e-4, 0.01])
     return pace
+
+
+@wrap("bondchain.protocol.run.run_ahead", "RunAhead.__init__")
+@wrap("bondchain.protocol.node.saving", "Saver.__init__")
+def large_sites_are_small(begin, *args, **kwargs):
+    if (FOLDER / "large sites").exists():
+        messages = sys.modules["bondchain.protocol.messages"]
+        messages.ALWAYS_RETAINED_BYTES, messages.LARGEST_RETAINED_SHARE = 2**13, 0
+        if saving := sys.modules.get("bondchain.protocol.node.saving"):
+            saving.EARLY_COPY_BYTES = 0
+    return begin(*args, **kwargs)
+
+
+@wrap("bondchain.protocol.run.checkpoints", "Checkpoints._is_second_due")
+def large_sites_count_second_checkpoints(is_second_due, *args):
+    if is_due := is_second_due(*args):
+        with (FOLDER / "second checkpoints").open("ab") as file:
+            file.write(b".")
+    return is_due
 
 
 def are_small_gates_lent():
