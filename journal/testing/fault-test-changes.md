@@ -1380,3 +1380,10 @@ The second reader found these in the difference from 1ff255f4.
 | The simulator's check "a finished result stays", two tests of `host_put_back`, and `test_upgrade.py` | They are made stricter, as the rows above say | They had become weaker | Not yet |
 | `test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the_trash` | It also reads the result before the cluster starts | [That was refused](../bugs/backups/a-stopped-folder-did-not-look-in-its-trash.md) | Not yet |
 | `test_run_folders.py` and two makers of archives | They take in release 0.3, whose ids have tags and whose shots need a slower circuit to be interrupted. The earlier archives and their commands are the same | It had no archive with half-done jobs | Not yet |
+
+## Changes for the record of 0.4
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `restarts_use_the_newest_manifest` of the campaign, and `restarts_use_the_newest_checkpoint` of the audit | No restart may use a checkpoint that was `thinned`, and to thin the newest is a breach | [They did not know the event](record-of-0.4.md), and would have demanded a restart from a checkpoint that is gone | Not yet |
+| The audit's load | A tenth researcher runs thresholds, and long series of both kinds of reading. The others keep their jobs. Two new faults change the order that a seed draws | It had no threshold | Not yet |
