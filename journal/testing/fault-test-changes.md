@@ -1347,15 +1347,13 @@ The second reader found these in the difference from 1ff255f4.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is never drawn again. No site may pass an unsaved reading by a gate that began while the node was crowded, and the node must end crowded | See its row above. It holds under 12 seeds of 12, and fails if gates never wait, or only for the first readings. Both were planted | Not yet |
-| `test_drains_in_turn_cost_no_rollback` | A scripted scene replaces the seed, and its expected failure is strict again. A twin, in which the leader has heard of the growth, must pass | [The cause is traced](../bugs/links/drains-of-large-sites-cost-a-rollback.md). Both hold under 30 seeds of 30 | Not yet |
-| The simulator's check "a finished result stays", two tests of `host_put_back`, and `test_upgrade.py` | They are made stricter, as the rows above say | They had become weaker | Not yet |
-| `test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the_trash` | It also reads the result before the cluster starts | [That was refused](../bugs/backups/a-stopped-folder-did-not-look-in-its-trash.md) | Not yet |
-| `test_run_folders.py` and two makers of archives | They take in release 0.3, whose ids have tags and whose shots need a slower circuit to be interrupted. The earlier archives and their commands are the same | It had no archive with half-done jobs | Not yet |
+| `test_gates_wait_for_a_reading_only_if_a_second_state_would_crowd_the_node` | It is never drawn again. No site may pass an unsaved reading by a gate that began while the node was crowded, and the node must end crowded | See its row above. It holds under 12 seeds of 12, and fails if gates never wait, or only for the first readings. Both were planted | As strict, by reading alone. Read by a model that did not write the change |
+| `test_drains_in_turn_cost_no_rollback` | A scripted scene replaces the seed, and its expected failure is strict again. A twin, in which the leader has heard of the growth, must pass | [The cause is traced](../bugs/links/drains-of-large-sites-cost-a-rollback.md). Both hold under 30 seeds of 30 | As strict, by reading alone. Read by a model that did not write the change |
 
 ## Changes for the record of 0.4
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `restarts_use_the_newest_manifest` of the campaign, and `restarts_use_the_newest_checkpoint` of the audit | No restart may use a checkpoint that was `thinned`, and to thin the newest is a breach | [They did not know the event](record-of-0.4.md), and would have demanded a restart from a checkpoint that is gone | Not yet |
-| The audit's load | A tenth researcher runs thresholds, and long series of both kinds of reading. The others keep their jobs. Two new faults change the order that a seed draws | It had no threshold | Not yet |
+| `restarts_use_the_newest_manifest` of the campaign, and `restarts_use_the_newest_checkpoint` of the audit | No restart may use a checkpoint that was `thinned`, and to thin the newest is a breach | [They did not know the event](record-of-0.4.md), and would have demanded a restart from a checkpoint that is gone | As strict, by reading alone. Read by a model that did not write the change |
+| The audit's load | A tenth researcher runs thresholds, and long series of both kinds of reading. The others keep their jobs. Two new faults change the order that a seed draws | It had no threshold | As strict, by reading alone. Read by a model that did not write the change |
+| The simulator's loop, and `test_a_job_is_repeated_and_extended_after_the_first_run_is_deleted` | The rows of a long series get the simulated time. The test waits until the deleted run is in the trash, empties that, and makes its old assertion | [A real clock reached messages](../bugs/tests/a-real-clock-reached-the-simulators-messages.md), and deleted files now wait in the trash | The first has had no second reader |
