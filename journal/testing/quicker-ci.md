@@ -27,7 +27,7 @@ All times here are from a busy host.
 | The simulator's observer makes fewer statuses of jobs at rest | They took 81% of the longest seed, and 53% of the third longest test |
 
 ## What it takes
-The first whole run, from a fresh clone, took 30 minutes at a load of 60 to 85, of which much was other work. Its scenes took 2.9 times as long as on six cores of their own, which suggests 12 to 14 minutes on a quiet host. **That has not been measured.** A later run, at 904a6916, took 20 minutes beside other work on about ten of the cores.
+The first whole run, from a fresh clone, took 30 minutes at a load of 60 to 85, of which much was other work. Its scenes took 2.9 times as long as on six cores of their own, which suggests 12 to 14 minutes on a quiet host. That guess was too low. At 904a6916 it took 20 minutes beside other work on about ten of the cores. At 29b149a5 it took 15 min 10 s, with little else running and with the object files kept.
 The longest test, of a thousand machines, took 678 s there, so about four minutes alone. With its objects kept, the package was built and installed in 40 s.
 
 ## What was not
