@@ -40,3 +40,15 @@ def test_a_node_knows_until_which_layer_a_bond_is_its_own(swings):
             for bond in range(89):
                 lost_at = next(at for at in count(layer) if at == never or layout.runner(bond, at) != node)
                 assert min(layout.runs_until(node, bond, layer), never) == lost_at
+
+
+def test_members_belong_to_the_group_of_one_owner_and_own_nothing():
+    layout = Layout((Range("a", 0, 2, ("x", "y")), Range("b", 2, 4)))
+    assert list(layout.by_node) == ["a", "b"] and layout.members == layout.members_of("a") == ("x", "y")
+    assert layout.range_of["y"].node == "a" and not layout.members_of("y") and not layout.bonds("y", 0)
+
+
+@pytest.mark.parametrize("members", [("a",), ("b",), ("x",), ("y", "y")])
+def test_no_node_is_named_twice(members):
+    with pytest.raises(ValueError, match="twice"):
+        Layout((Range("a", 0, 2, ("x",)), Range("b", 2, 4, members)))

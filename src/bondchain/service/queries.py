@@ -266,7 +266,7 @@ class Queries:
             ]
             threads = {name: node.identity.threads for name, node in roster.nodes.items()}
         runs = [run for own in jobs for run in own]
-        held = [(run.spec.owner, node) for run in runs if run.plan for node in run.plan.layout.by_node]
+        held = [(run.spec.owner, node) for run in runs if run.plan for node in run.plan.layout.range_of]
         sharer_counts = Counter(node for _, node in held)
         held_threads = defaultdict[str, float](float)
         for owner, node in held:

@@ -32,7 +32,7 @@ def crew(count: int, link: LinkSpeed | None = FAST) -> list[Worker]:
 
 def planned(state: ChainState, workers: list[Worker], may_borrow: bool = True) -> Driver:
     driver = Driver(brickwork(len(state.layers), 400), workers, cap=int(state.bonds.max()))
-    driver.balancer.may_borrow = may_borrow
+    driver.balancer.may_spread = may_borrow
     driver.run(state, for_s=0.1)
     driver.balancer.useful_threads(state)
     return driver

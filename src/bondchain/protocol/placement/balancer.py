@@ -67,7 +67,7 @@ class Balancer:
         self.previous_layout: Layout | None = None
         self.nodes_reason = "" if balance else _BALANCING_IS_OFF
         self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
-        self.may_borrow = False  # Large gates may use the cores of other nodes: see lenders.py.
+        self.may_spread = False  # Large gates may use the cores of other nodes: see lenders.py.
         self._loans: LoanPlan | None = None  # With any number of nodes, as `useful_threads` last found.
         self._speeds_by_name: dict[str, float] = {}
         self._speeds, self._fronts = Speeds(), Fronts()
@@ -101,7 +101,7 @@ class Balancer:
     def useful_threads(self, chain: ChainState) -> int:
         """How many cores would help the run now: those that it would keep busy if it had any number."""
         unlimited = self._forecaster.forecast(
-            chain, self._coming_dimensions(chain), 1e9, self._threads, self._link, self.may_borrow
+            chain, self._coming_dimensions(chain), 1e9, self._threads, self._link, self.may_spread
         )
         self._loans = unlimited.loans
         busy_cores = unlimited.work_s.sum() / unlimited.span_s
@@ -148,7 +148,7 @@ class Balancer:
         """
         if current is None:
             current, forced_by = self.previous_layout, _FIRST_LAYOUT
-        elif gone := sorted(current.by_node.keys() - {worker.name for worker in workers}):
+        elif gone := sorted(current.range_of.keys() - {worker.name for worker in workers}):
             forced_by = f"moving off {', '.join(gone)}"
         elif self._is_time_to_plan(now_s, chain, workers):
             forced_by = ""
@@ -240,7 +240,7 @@ class Balancer:
         dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
         dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
         # A guest neither lends nor borrows, so ranges that may go to one are cut as if nobody did.
-        may_borrow = self.may_borrow and len(workers) > 1 and not any(each.is_guest for each in workers)
+        may_borrow = self.may_spread and len(workers) > 1 and not any(each.is_guest for each in workers)
         forecast = partial(
             self._forecaster.forecast, chain, dimensions, threads=self._threads, may_borrow=may_borrow
         )

@@ -136,7 +136,7 @@ class RunController(Controller):
         now_s = self._roster.clock.now_s
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
         if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
-            self.balancer.may_borrow = may_borrow(run, self._roster)
+            self.balancer.may_spread = may_borrow(run, self._roster)
             chain = self.progress.chain()
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
             self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
@@ -188,7 +188,7 @@ class RunController(Controller):
 
     def _must_rest(self, run: Run) -> bool:
         plan = run.plan if self.state is RunState.RUNNING else None
-        return plan is not None and any(name in plan.layout.by_node for name in self._held_senders(run))
+        return plan is not None and any(name in plan.layout.range_of for name in self._held_senders(run))
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
@@ -312,6 +312,7 @@ class RunController(Controller):
         checkpoint = self._checkpoints.whereabouts(draft.saved, self.balancer.previous_layout)
         move = self._propose(run, workers, None, None if self._was_suspended else checkpoint)
         assert move is not None
+        loads = self._load_ranges(run, move.layout, start)
         plan = AttemptPlan(
             attempt,
             version,
@@ -320,7 +321,7 @@ class RunController(Controller):
             read_after=draft.saved.read_through,
             epoch=epoch,
             layout=move.layout,
-            participants=participants.at_start(self._load_ranges(run, move.layout, start), version, roster),
+            participants=participants.at_start(move.layout, loads, version, roster),
             suspect_layers=suspect_layers(run.failure_history),
             has_control=run.failure_history.calls_for_control,
             has_memory_control=run.failure_history.calls_for_memory_control,
@@ -418,12 +419,12 @@ class RunController(Controller):
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
         """While a silent node is awaited, fetch the shards that the others would load without it."""
         roster, names = self._roster, {worker.name for worker in workers}
-        if not names or all(name in names or roster.responsive(name) for name in plan.layout.by_node):
+        if not names or all(name in names or roster.responsive(name) for name in plan.layout.range_of):
             return
         if roster.is_term_young or self.state is RunState.LOADING:
             return  # The nodes may only have had no time to answer, and the sites' sizes are not known.
         has_new_choice = not names <= self._fallback_workers  # A spare may be granted only now.
-        if self._fallback is None or has_new_choice or not self._fallback.by_node.keys() <= names:
+        if self._fallback is None or has_new_choice or not self._fallback.range_of.keys() <= names:
             checkpoint = self._checkpoints.whereabouts(draft.saved, plan.layout)
             move = self._propose(draft.run, workers, plan.layout, checkpoint)
             assert move is not None
@@ -501,7 +502,7 @@ class RunController(Controller):
         """
         if self._must_rest(draft.run):
             return
-        may_keep_its_nodes = plan.layout.by_node.keys() <= {worker.name for worker in workers}
+        may_keep_its_nodes = plan.layout.range_of.keys() <= {worker.name for worker in workers}
         if may_keep_its_nodes and not participants.has_settled(plan, reports):
             return
         if move := self._propose(draft.run, workers, plan.layout):
@@ -516,6 +517,7 @@ class RunController(Controller):
         self, run: Run, workers: list[Worker], layout: Layout | None, checkpoint: Whereabouts | None = None
     ) -> Move | None:
         self.balancer.is_spread = run.failure_history.has_run_out_of_memory
+        self.balancer.may_spread = may_borrow(run, self._roster)
         now_s = self._roster.clock.now_s
         return self.balancer.propose(now_s, self.progress.chain(), workers, layout, checkpoint)
 

@@ -59,7 +59,7 @@ class Controller(ABC):
         self._stalled_since_s = 0.0
         self._restart_reason = "resumed"  # For the history, when the next attempt starts.
 
-        self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
+        self._granted = tuple(run.plan.layout.range_of) if run.plan else ()
         self._always_had = self._granted  # The nodes that the attempt could use in each of its layouts.
         self._has_now = set(self._granted)  # With those that it keeps without a grant, such as slow ones.
 
@@ -148,7 +148,7 @@ class Controller(ABC):
     # Starting an attempt.
 
     def _claim(self, run: Run, useful_threads: int, work_left_s: float) -> Claim:
-        in_use = run.plan.layout.by_node if run.plan else self._granted
+        in_use = run.plan.layout.range_of if run.plan else self._granted
         return Claim(
             run=run.id,
             owner=run.spec.owner,

@@ -46,7 +46,7 @@ def with_enough_memory(
     """Amend the usable workers. What the run needs of them all is worked out only if that is in doubt."""
     if not workers:
         return []
-    owners, names = roster.as_workers(run.plan.layout.by_node if run.plan else ()), _names(workers)
+    owners, names = roster.as_workers(run.plan.layout.range_of if run.plan else ()), _names(workers)
     dropped = [each for each in owners if each.name not in names and roster.responsive(each.name)]
     if dropped and (room_bytes := usable_bytes(workers)) < usable_bytes(owners):
         may_need_more_than_we_think = run.failure_history.has_run_out_of_memory

@@ -1,7 +1,7 @@
 """The nodes that take part in an attempt: how they join, what they have reported, and when they may go.
 
-A participant is one life of one node. It joins when a layout first gives it sites. When a later layout gives
-it none it is *leaving*, but it stays in the plan until nothing of the run is on it or on its way to it.
+A participant is one life of one node. It joins when a layout first names it, as an owner or a member. When a
+later layout does not, it is *leaving*, but stays until nothing of the run is on it or on its way to it.
 """
 
 from collections import Counter
@@ -95,19 +95,20 @@ def load_ranges(layout: Layout, shards: Sequence[Shard], roster: Roster) -> dict
     return dict(zip(layout.by_node, map(range, ends, [*ends[1:], layout.ranges[-1].stop]), strict=True))
 
 
-def at_start(loads: dict[str, range], version: int, roster: Roster) -> dict[str, Participant]:
-    """The first participants of an attempt."""
-    return {name: joining(name, version, roster, (own.start, own.stop)) for name, own in loads.items()}
+def at_start(layout: Layout, loads: dict[str, range], version: int, roster: Roster) -> dict[str, Participant]:
+    """The first participants of an attempt. Members load no sites."""
+    owners = {name: joining(name, version, roster, (own.start, own.stop)) for name, own in loads.items()}
+    return owners | {name: joining(name, version, roster) for name in layout.members}
 
 
 def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
     """The participants under a new layout. Those that are new load nothing, since their sites are sent."""
-    owners = layout.by_node
+    named = layout.range_of
     present = {
-        name: replace(each, left=None if name in owners else each.left or version)
+        name: replace(each, left=None if name in named else each.left or version)
         for name, each in plan.participants.items()
     }
-    return present | {name: joining(name, version, roster) for name in owners if name not in present}
+    return present | {name: joining(name, version, roster) for name in named if name not in present}
 
 
 def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
@@ -122,8 +123,16 @@ def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
 
 
 def joining(name: str, version: int, roster: Roster, loads: tuple[int, int] = (0, 0)) -> Participant:
-    identity = roster.nodes[name].identity
-    return Participant(identity.incarnation, identity.files_address, version, loads, guest=identity.guest)
+    who = roster.nodes[name].identity
+    return Participant(
+        who.incarnation,
+        who.files_address,
+        version,
+        loads,
+        guest=who.guest,
+        threads=who.threads,
+        memory_bytes=who.memory_bytes,
+    )
 
 
 def whole_states(run: Run) -> tuple[Shard, ...]:
