@@ -133,8 +133,13 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
         return read_pattern(self.table)
 
     @property
+    def entry_count(self) -> int:
+        """The header of a spread site has no data, but stands for them (spread/header.py)."""
+        return self.data.size or self.pattern.entry_count
+
+    @property
     def nbytes(self) -> int:
-        return self.data.nbytes
+        return self.data.nbytes or self.entry_count * self.data.itemsize
 
     @property
     def is_single(self) -> bool:
@@ -143,7 +148,7 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
     @property
     def fill(self) -> float:
         """The share of the dense tensor's entries that are stored."""
-        return self.data.size / (2 * self.shape[0] * self.shape[2])
+        return self.entry_count / (2 * self.shape[0] * self.shape[2])
 
     def blocks(self) -> Iterator[Block]:
         (left_sizes, right_sizes, places), start = self.pattern, 0

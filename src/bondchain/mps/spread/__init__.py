@@ -1,0 +1,16 @@
+"""One gate on several machines, whose sites stay where they were written. Nothing here waits or sends.
+
+    header.py      a spread site: its header, and the bundles that hold its entries
+    bundles.py     how blocks are cut out of bundles, and put together again
+    orders.py      what a gate's owner and its parts tell each other
+    plan.py        at the owner: from two headers and the parts' reports to two new headers
+    components.py  a gate's components and parts, and what they cost
+    dealing.py     which node gets which part
+    part.py        at a member, or at the owner: the steps of one part
+
+A *part* is some of a gate's components, or a *slice* of a large one. All parts are *weighed*, the owner
+chooses what is kept, and all parts are *written*. However a gate is dealt, it has the bits of the whole gate,
+whose arithmetic it uses (kernel/part.c, kernel/script.c). Journal: journal/gate/spread-gates.md.
+
+It may import the rest of mps/, and system/.
+"""

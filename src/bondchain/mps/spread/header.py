@@ -1,0 +1,69 @@
+"""A *spread* site: a header, which is owned and sent, and bundles of entries, which stay with their holders.
+
+A bundle is one flat, immutable array. It has what one part of the site's last gate wrote: the blocks of some
+sectors of the bond that the gate made. They lie one after another, so any rows of one can be sent uncopied.
+"""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array
+
+
+class BundleName(Struct, frozen=True, order=True, array_like=True):
+    """It names the same entries throughout one attempt, wherever they are held."""
+
+    site: int
+    clock: int
+    try_number: int = 0  # These two are those of the part that wrote it. A whole site has part -1.
+    part: int = -1
+
+
+class Origin(IntEnum):
+    """Which site of its gate a bundle belongs to. The left one's new bond is its right bond."""
+
+    LEFT = 0
+    RIGHT = 1
+    WHOLE = 2  # No part wrote it: it is the data of a whole tensor.
+
+
+class Bundle(Struct, frozen=True, array_like=True):
+    name: BundleName
+    holder: str
+    size_bytes: int
+    origin: Origin = Origin.WHOLE
+    sectors: tuple[int, ...] = ()  # Of the new bond.
+    slice_index: int = 0  # A slice has only every so-manyth run of its sector's states.
+    slice_count: int = 1
+
+
+class Spread(Struct, frozen=True, array_like=True):
+    bundles: tuple[Bundle, ...]
+    # Compensation's, as a double for each state of the left bond, or empty. The bundles lack them.
+    row_factors: bytes = b""
+
+    @property
+    def holders(self) -> set[str]:
+        return {bundle.holder for bundle in self.bundles}
+
+    def moved(self, name: BundleName, holder: str) -> "Spread":
+        bundles = (replace(own, holder=holder) if own.name == name else own for own in self.bundles)
+        return replace(self, bundles=tuple(bundles))
+
+
+class Header(NamedTuple):
+    site: Site  # The data of its tensor are empty, but have their type.
+    spread: Spread
+
+
+def spread_out(site: Site, holder: str) -> tuple[Header, Array]:
+    """A whole site as a header, and the entries of its one bundle. Nothing is copied."""
+    data = site.tensor.data
+    bundle = Bundle(BundleName(site.index, site.clock), holder, data.nbytes)
+    blank = replace(site.tensor, data=np.empty(0, data.dtype))
+    return Header(replace(site, tensor=blank), Spread((bundle,))), data
