@@ -16,7 +16,7 @@
     packing.py      the smaller form of a large program's matrices
     wiring.py       how the program's qubits relate to the user's
     cost.py         what a gate costs in time
-    lent_cost.py    the same, if other nodes compute parts of it
+    spread_cost.py  the same, if a group of nodes shares it
     memory.py       what a gate needs of memory
     expected_bonds.py  the bonds that a cap or a threshold will lead to
     fidelity.py     how much truncation has taken

@@ -12,7 +12,7 @@ from bondchain.launch.one_host import HostOptions
 from bondchain.mps.cost import speedup
 from bondchain.mps.tensor import Array
 from bondchain.protocol.placement.crossing import UNMEASURED_LINK, Crossings, typical_link
-from bondchain.protocol.placement.lenders import UpcomingGates, plan_loans
+from bondchain.protocol.placement.groups import GroupPlanner, UpcomingGates
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.schemas.status import MachineStatus
@@ -36,7 +36,7 @@ class Hardware(NamedTuple):
     is_shared: bool = False  # It is a cluster that is up already.
     pace: float | None = None  # The seconds that its cores take for a modelled one, if not this host's.
     name: str = "this host"
-    lends: bool = True  # Idle nodes may compute parts of large gates.
+    lends: bool = True  # Groups of nodes may share large gates.
 
     @property
     def cores(self) -> int:
@@ -95,19 +95,17 @@ def gate_times(outlook: Outlook, costs_s: Array, layers: Array, hardware: Hardwa
     """`costs_s` has the CPU time of a gate by band and bond, and `layers` the edges of the bands."""
     gates, widths = outlook.gates, np.diff(layers)[: len(outlook.gates)]
     work_s, gate_s = (gates * costs_s).sum(axis=1), costs_s / speedup(costs_s, hardware.threads)
-    if hardware.node_count > 1:
-        for band, sizes_bytes in enumerate(outlook.sizes_bytes[1:, 1:]):
+    is_spread = np.full(len(gates), False)  # By band.
+    for band, sizes_bytes in enumerate(outlook.sizes_bytes[1:] if hardware.node_count > 1 else ()):
+        around = slice(max(0, band - 1), band + 1)  # A single layer has gates on only half the bonds.
+        per_layer = gates[around].sum(axis=0) / max(1, widths[around].sum())
+        upcoming = UpcomingGates(per_layer, costs_s[band], sizes_bytes[1:], outlook.fills[band + 1, 1:])
+        planner = GroupPlanner(upcoming, hardware.threads, hardware.link)
+        if hardware.lends and (plan := planner.plan(hardware.node_count, sizes_bytes)):
+            gate_s[band], is_spread[band] = planner.gate_times_s(plan), True
+        else:
             busy_s = costs_s[band] * (gates[band] > 0)
-            if hardware.lends and gates[band].any():
-                around = slice(max(0, band - 1), band + 1)  # A single layer has gates on only half the bonds.
-                fills, per_layer = (
-                    outlook.fills[band + 1, 1:],
-                    gates[around].sum(axis=0) / widths[around].sum(),
-                )
-                upcoming = UpcomingGates(per_layer, costs_s[band], gate_s[band], sizes_bytes, fills)
-                if loans := plan_loans(upcoming, hardware.cores, hardware.threads, hardware.link):
-                    busy_s, gate_s[band] = busy_s * loans.home_shares, gate_s[band] * loans.home_shares
-            crossings = Crossings(busy_s, gate_s[band], sizes_bytes, hardware.link, hardware.threads)
+            crossings = Crossings(busy_s, gate_s[band], sizes_bytes[1:], hardware.link, hardware.threads)
             gate_s[band] = np.maximum(gate_s[band], crossings.fastest_layer_s())
 
     # A chain of gates may stay at one site, or wander. It is then as long as there are layers.
@@ -115,6 +113,5 @@ def gate_times(outlook: Outlook, costs_s: Array, layers: Array, hardware: Hardwa
     staying_s = (on_bonds_s[:, :-1] + on_bonds_s[:, 1:]).max(axis=1)
     wandering_s = on_bonds_s.sum(axis=1) / np.maximum(gates.sum(axis=1) / widths, 1)
     path_s = np.maximum(staying_s, wandering_s)
-    return WorkTimes(
-        *(float(each.sum()) for each in (overlapped_s(work_s, path_s, hardware), work_s, path_s))
-    )
+    seconds = np.where(is_spread, path_s, overlapped_s(work_s, path_s, hardware))  # Groups count their work.
+    return WorkTimes(*(float(each.sum()) for each in (seconds, work_s, path_s)))

@@ -78,7 +78,7 @@ class Status(Struct, frozen=True, kw_only=True):
     shots_done: int | None = None  # and how many are saved. A list of such circuits does not say.
     stray_count: int = 0  # Runs on the cluster's disks that the store does not know.
     long_tasks: tuple[LongTask, ...] = ()  # The oldest of those that have been under way for over a second.
-    lenders: tuple[str, ...] = ()  # The nodes that lend their cores to its large gates.
+    lenders: tuple[str, ...] = ()  # The members of its groups. `nodes` has only the owners.
 
     @property
     def saved_members(self) -> str:

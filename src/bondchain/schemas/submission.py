@@ -26,7 +26,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     balance: bool = True
     run_ahead_layers: Annotated[int, Meta(ge=1, le=2**31)] | None = None  # None adapts to the pace.
     max_unsaved_s: Annotated[float, Meta(ge=1, le=1e18)] = MAX_UNSAVED_S  # Beyond this, status warns.
-    lend: bool = True  # Idle nodes may compute parts of its large gates.
+    lend: bool = True  # Groups of nodes may share its large gates.
 
 
 class Submission(Struct, frozen=True, forbid_unknown_fields=True):

@@ -407,8 +407,8 @@ def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:
 
 
 def narrow_run(lab: Lab, **changes: object) -> set[str]:
-    """It has sites on two nodes, which are returned, and would like six lenders."""
-    lab.submit("narrow", "ann", 8, lender_threads=24)
+    """It has sites on two nodes, which are returned, and would like six members."""
+    lab.submit("narrow", "ann", 8, member_threads=24)
     first, second, *others = sorted(lab.tick()["narrow"])
     lab.claims["narrow"] = replace(lab.claims["narrow"], unused=frozenset(others), **changes)
     return {first, second}
@@ -416,7 +416,7 @@ def narrow_run(lab: Lab, **changes: object) -> set[str]:
 
 @pytest.mark.parametrize("is_reading", [False, True])
 @pytest.mark.parametrize("owner", ["ann", "bob"])
-def test_a_run_that_waits_gets_the_lenders_at_once(owner: str, is_reading: bool) -> None:
+def test_a_run_that_waits_gets_the_members_at_once(owner: str, is_reading: bool) -> None:
     lab = Lab(8, threads=4)
     with_sites = narrow_run(lab, is_reading=is_reading)
     lab.submit("wide", owner, 24)
@@ -424,17 +424,26 @@ def test_a_run_that_waits_gets_the_lenders_at_once(owner: str, is_reading: bool)
     assert grants["narrow"] == with_sites and len(grants["wide"] - with_sites) == 6
 
 
-def test_two_narrow_runs_share_the_lenders() -> None:
+def test_a_run_gives_up_its_members_before_its_owners() -> None:
+    lab = Lab(8, threads=4)
+    lab.submit("narrow", "ann", 8, member_threads=24)
+    *members, first, second = sorted(lab.tick()["narrow"])
+    lab.claims["narrow"] = replace(lab.claims["narrow"], members=frozenset(members))
+    lab.submit("wide", "bob", 24)
+    assert lab.tick()["narrow"] == {first, second}
+
+
+def test_two_narrow_runs_share_the_members() -> None:
     lab = Lab(12, threads=4)
     narrow_run(lab)
-    lab.submit("other", "bob", 8, lender_threads=24)
+    lab.submit("other", "bob", 8, member_threads=24)
     assert [len(nodes) for nodes in lab.settle().values()] == [6, 6]
 
 
-def test_lenders_count_towards_the_share_of_their_borrowers_owner() -> None:
-    def nodes_afterwards(lender_threads: int) -> int:
+def test_members_count_towards_the_share_of_their_runs_owner() -> None:
+    def nodes_afterwards(member_threads: int) -> int:
         lab = Lab(32)
-        lab.submit("earlier", "ann", 2, lender_threads=lender_threads)
+        lab.submit("earlier", "ann", 2, member_threads=member_threads)
         lab.tick(), lab.tick(7200)
         lab.claims.clear()
         lab.submit("hers", "ann", 100)

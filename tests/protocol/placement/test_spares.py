@@ -1,5 +1,7 @@
+import pytest
 from msgspec.structs import replace
 
+from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.options import lay_out
 from bondchain.protocol.placement.spares import Whereabouts, with_spares
 from bondchain.protocol.placement.speeds import Worker
@@ -35,3 +37,24 @@ def test_without_a_spare_that_can_keep_up_the_balancer_must_plan():
     assert owners_without_b(worker("x", threads=2)) is None
     assert owners_without_b(worker("x", memory_bytes=2**29)) is None
     assert owners_without_b(worker("x", link=LinkSpeed(1e-4, 1e6))) is None
+
+
+GROUPS = Layout((Range("a", 0, 30, ("p", "q")), Range("b", 30, 60, ("r",))))
+
+
+@pytest.mark.parametrize(
+    ("names", "groups"),
+    [("abprx", ["apx", "br"]), ("abpr", ["ap", "br"]), ("apqr", ["apq", "r"]), ("apqrx", ["apq", "rx"])],
+)
+def test_a_group_is_filled_up_with_spares_or_else_goes_on_smaller(names, groups):
+    layout = with_spares(Whereabouts(GROUPS, lambda _: {}), list(map(worker, names)), STATE, True)
+    assert ["".join(each.group) for each in layout.ranges] == groups and layout.cuts == GROUPS.cuts
+
+
+def test_no_guest_stands_in_for_a_member_and_a_run_that_may_have_none_gets_none():
+    checkpoint, workers = (
+        Whereabouts(GROUPS, lambda _: {}),
+        [*map(worker, "abpr"), worker("x", is_guest=True)],
+    )
+    assert with_spares(checkpoint, workers, STATE, True).members == ("p", "r")
+    assert with_spares(checkpoint, workers, STATE) == GROUPS.without_members()

@@ -64,4 +64,4 @@ class _Grouping:
 
 
 def _without_members(layout):
-    return layout and replace(layout, ranges=tuple(replace(each, members=()) for each in layout.ranges))
+    return layout and layout.without_members()

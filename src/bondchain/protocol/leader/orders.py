@@ -1,8 +1,8 @@
 """Turning what is committed into orders for each node.
 
-A node's orders say all that it should be doing: an assignment for each run that it takes part in, whom it
-may lend its cores to and, if it is its machine's file keeper, what to fetch and to delete. They go out when
-they change, and as a heartbeat.
+A node's orders say all that it should be doing: an assignment for each run that it takes part in and, if
+it is its machine's file keeper, what to fetch and to delete. They go out when they change, and as a
+heartbeat.
 """
 
 from collections import defaultdict
@@ -22,7 +22,7 @@ from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
-from bondchain.protocol.messages import Assignment, FileOrders, Identity, Lending, Orders
+from bondchain.protocol.messages import Assignment, FileOrders, Identity, Orders
 from bondchain.protocol.names import job_of
 from bondchain.protocol.run.participants import ShardsToLoad, reports_on, starting_shards
 
@@ -84,14 +84,9 @@ class Dispatcher:
         """For the runs that are under way, and the transfers that each machine should make."""
         roster, now_s = self._roster, self._roster.clock.now_s
         assignments: defaultdict[str, list[Assignment]] = defaultdict(list)
-        lendings: dict[str, tuple[Lending, ...]] = {}
         for run in runs:
             for name, assignment in self._assignments(self._ledger.runs[run]):
                 assignments[name].append(assignment)
-            if self._ledger.runs[run].plan and (controller := self._runs.controllers.get(run)):
-                for name, lending in controller.lendings.items():
-                    if not roster.parties or (name in roster.nodes and roster.may_join(run, name)):
-                        lendings[name] = (*lendings.get(name, ()), lending)
         for machine_name, machine in roster.machines.items():
             machine.backlog_s = 0.0
             if machine_name in transfers:
@@ -111,7 +106,7 @@ class Dispatcher:
                 saves_elsewhere(roster, identity.machine),
                 copied_files(roster, node.report),
             )
-            content = identity.incarnation, own, file_orders, revoked, may_leave, lendings.get(name), saving
+            content = identity.incarnation, own, file_orders, revoked, may_leave, saving
             sent_s, sent_content = self._sent.get(name, (0.0, None))
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
@@ -127,7 +122,6 @@ class Dispatcher:
                 may_leave=may_leave,
                 link_partners=partners.get(name, ()),
                 revocation_count=self._ledger.cluster.revocation_count,
-                lendings=lendings.get(name, ()),
                 saves_elsewhere=elsewhere,
                 copied_files=copied,
             )
@@ -176,12 +170,7 @@ class Dispatcher:
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):
-            controller = self._runs.controllers.get(run.id)
-            lenders = controller.lenders if controller else {}
-            return [
-                (name, replace(assignment, lenders=lenders[name]) if name in lenders else assignment)
-                for name, assignment in self._assign(run)
-            ]
+            return list(self._assign(run))
         # Participants that were told nothing would drop their sites, while the attempt still counts on them.
         stand_still = Assignment(run.id, horizon=0, read_through=-1, patience_s=self._roster.grace_s)
         return [(name, stand_still) for name in (run.plan.participants if run.plan else ())]

@@ -283,7 +283,7 @@ def run_status(
         shot_count=outline.shot_counts[0] if outline and outline.shot_counts else 0,
         shots_done=_count_shots(members_done, saved, outline) if outline else None,
         long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
-        lenders=tuple(controller.lendings) if controller and plan else (),
+        lenders=plan.layout.members if plan else (),
     )
     return with_last_frame(status, controller.timeline.frames) if controller and not knows_state else status
 

@@ -9,7 +9,8 @@
     balancer.py    when a run's cuts should move
     options.py     the layouts that it chooses from
     spares.py      the layout for a restart after a loss
-    lenders.py     which nodes lend their cores to large gates
+    groups.py      cuts and sizes of groups, where a few large gates set the pace
+    group_options.py  which nodes those groups get
     partition.py   dividing a chain among unequal nodes
     memory.py      what a node has room for
     forecast.py    where the work will be

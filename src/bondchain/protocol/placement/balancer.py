@@ -2,7 +2,8 @@
 
 The nodes' timings say what gates cost and how fast each node is (speeds.py), and their links say what a cut
 costs (crossing.py). The forecast says how much work each bond should get next (forecast.py). From these come
-a few layouts, some faster and some cheaper to reach (options.py).
+a few layouts, some faster and some cheaper to reach (options.py). Where a few large gates set the pace,
+those are layouts with members (group_options.py).
 
 This file decides whether to move. The time that is lost by staying with a worse layout adds up as *regret*,
 and the cuts move once that is more than a move would cost (Nicol and Saltz 1988). That rule may move just
@@ -14,9 +15,11 @@ import math
 from collections.abc import Sequence
 from functools import partial
 from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import Truncation
@@ -26,8 +29,9 @@ from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.coming_bonds import ComingBonds
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
-from bondchain.protocol.placement.lenders import LoanPlan, choose_lenders, plan_loans
-from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even
+from bondchain.protocol.placement.group_options import GroupOptions, fit_for_groups
+from bondchain.protocol.placement.groups import GroupPlanner
+from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even, rooms_bytes
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
 from bondchain.protocol.placement.spares import Whereabouts, with_spares
 from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
@@ -47,14 +51,24 @@ STOPGAP_S = 1.0  # A layout that is forced on the run is chosen as if it would l
 SLOW = 0.6  # Of the typical speed. The history then names the node's speed as the reason for a move.
 SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
+# Planning groups takes longer, so that is done at most so often in the time of the largest gate on a node.
+PLANS_PER_GATE, LONGEST_PAUSE_S = 4, 1.0
 
 _FIRST_LAYOUT = "first layout"
+_SHORT_OF_MEMORY = "a node is short of memory"
+_NO_USE_FOR_MEMBERS = "it has no more use for members"
 _BALANCING_IS_OFF = "balancing is off, so it uses all the nodes that it is given"
 
 
 class Move(Struct, frozen=True):
     layout: Layout
     reason: str  # For the history.
+
+
+class _Prospect(NamedTuple):
+    layers: float  # The pace of an option is the time of so many.
+    left_s: float  # Of the run, with the best layout,
+    least_left_s: float  # and the least that it could be.
 
 
 class Balancer:
@@ -67,9 +81,9 @@ class Balancer:
         self.previous_layout: Layout | None = None
         self.nodes_reason = "" if balance else _BALANCING_IS_OFF
         self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
-        self.may_spread = False  # Large gates may use the cores of other nodes: see lenders.py.
-        self._loans: LoanPlan | None = None  # With any number of nodes, as `useful_threads` last found.
-        self._speeds_by_name: dict[str, float] = {}
+        self.may_spread = False  # Its ranges may have members.
+        self.member_threads = 0  # How many more would help it as members, as `useful_threads` last found.
+        self._groups_pause_s = 0.0
         self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation, self._speeds.real_s)
         self._coming = ComingBonds(self._forecaster.gate_counts, saturated_bond(truncation))
@@ -100,38 +114,19 @@ class Balancer:
 
     def useful_threads(self, chain: ChainState) -> int:
         """How many cores would help the run now: those that it would keep busy if it had any number."""
-        unlimited = self._forecaster.forecast(
-            chain, self._coming_dimensions(chain), 1e9, self._threads, self._link, self.may_spread
-        )
-        self._loans = unlimited.loans
+        dimensions = self._coming_dimensions(chain)
+        unlimited = self._forecaster.forecast(chain, dimensions, 1e9, self._threads, self._link)
         busy_cores = unlimited.work_s.sum() / unlimited.span_s
         self.work_left_s, reading_s = self._forecaster.work_left_s(chain), chain.reading_costs_s
         # Without this, the run would shrink to one node just before its last reading.
         if reading_s.sum() > NOTICEABLE * self.work_left_s:
             busy_cores = max(busy_cores, reading_s.sum() / reading_s.max() / 2)
             self.work_left_s += reading_s.sum()
-        return max(1, math.ceil(min(busy_cores / BUSY_ENOUGH, self.work_left_s / LEAST_WORK_S)))
-
-    @property
-    def lender_threads(self) -> int:
-        """How many more would help it as lenders."""
-        return (
-            math.ceil(self._loans.lender_cores / self._threads) * round(self._threads) if self._loans else 0
-        )
-
-    @property
-    def longest_loan_s(self) -> float:
-        return self._loans.alone_s if self._loans else 0.0
-
-    def lenders(self, workers: Sequence[Worker], layout: Layout) -> dict[str, list[str]]:
-        """For each of these workers that should borrow: the others that it may ask, best first."""
-        loans = self._loans and plan_loans(
-            self._loans.gates, total_threads(workers), self._threads, self._link
-        )
-        return choose_lenders(loans, layout, workers, self._link) if loans else {}
-
-    def speed_of(self, node: str) -> float:
-        return self._speeds_by_name.get(node, 1.0)
+        threads = max(1, math.ceil(min(busy_cores / BUSY_ENOUGH, self.work_left_s / LEAST_WORK_S)))
+        planner = self._group_planner(chain, dimensions)
+        node_count = math.ceil(planner.useful_nodes()) if planner else 0
+        self.member_threads = max(0, node_count * round(self._threads) - threads)
+        return threads
 
     def propose(
         self,
@@ -146,6 +141,10 @@ class Balancer:
         Never None if there is no current layout, or if it uses a node that is not among the workers.
         `checkpoint` is given for a restart after a loss: see spares.py.
         """
+        is_off = not self.may_spread or self.is_spread or self.is_reading(chain)
+        if is_off and current and current.members:
+            alone = current.without_members()
+            return self.propose(now_s, chain, workers, alone, checkpoint) or Move(alone, _NO_USE_FOR_MEMBERS)
         if current is None:
             current, forced_by = self.previous_layout, _FIRST_LAYOUT
         elif gone := sorted(current.range_of.keys() - {worker.name for worker in workers}):
@@ -154,7 +153,7 @@ class Balancer:
             forced_by = ""
         else:
             return None
-        elapsed_s = min(now_s - self._last_plan_s, CALM_PAUSES * _pause_s(workers))
+        elapsed_s = min(now_s - self._last_plan_s, CALM_PAUSES * self._pause_s(workers))
         self._first_plan_s = min(self._first_plan_s, now_s)
         self._last_plan_s, self._last_size = now_s, _size(chain, workers)
         workers = sorted(workers, key=Worker.place_in_line)  # A first layout has this order.
@@ -164,7 +163,7 @@ class Balancer:
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
         self._shortages, self._has_stood_still = Shortages(self._site_count), False
-        kept = checkpoint and with_spares(checkpoint, workers, chain)
+        kept = checkpoint and with_spares(checkpoint, workers, chain, may_have_members=not is_off)
         if kept and (self._balance or len(kept.ranges) == len(workers)):
             return Move(kept, forced_by)
         if self._balance:
@@ -177,7 +176,11 @@ class Balancer:
         if not chain.is_measured:  # A site that is guessed to be dense would pass for a hot spot.
             return False
         is_calm = not self._regret_s and math.isclose(_size(chain, workers), self._last_size, rel_tol=0.01)
-        return now_s - self._last_plan_s >= _pause_s(workers) * (CALM_PAUSES if is_calm else 1)
+        return now_s - self._last_plan_s >= self._pause_s(workers) * (CALM_PAUSES if is_calm else 1)
+
+    def _pause_s(self, workers: Sequence[Worker]) -> float:
+        """The time between two plans. Making one takes about a fortieth of this."""
+        return max(0.04 + 5e-4 * len(workers), self._groups_pause_s)
 
     def _plan(
         self, elapsed_s: float, chain: ChainState, workers: list[Worker], old: Layout | None, forced_by: str
@@ -186,9 +189,17 @@ class Balancer:
         # These arrays are by worker.
         dearest_gate_s = float(self._speeds.real_s(chain.gate_costs_s(chain.bonds)).max())
         speeds = self._speeds.update(workers, elapsed_s, dearest_gate_s)
-        self._speeds_by_name = dict(zip((worker.name for worker in workers), speeds.tolist(), strict=True))
+        by_name = dict(zip((worker.name for worker in workers), speeds.tolist(), strict=True))
+        dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
+        dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
+        if groups := self._group_options(chain, dimensions, workers, by_name, old):
+            left_s = groups.best.pace_s * (self._depth - int(chain.layers.min()))
+            return self._choose(groups, _Prospect(1.0, left_s, left_s), elapsed_s, by_name, old, forced_by)
+        if old and old.members:
+            forced_by = forced_by or _NO_USE_FOR_MEMBERS
+
         threads = np.array([worker.threads for worker in workers])
-        is_chosen, forecast = self._choose_workers(chain, workers, speeds * threads, old)
+        is_chosen, forecast = self._choose_workers(chain, dimensions, workers, speeds * threads, old)
 
         left_out = [worker.name for worker in compress(workers, ~is_chosen)]
         if old and not forced_by and (to_empty := sorted(old.by_node.keys() & left_out)):
@@ -201,49 +212,95 @@ class Balancer:
         if left_out:
             self.nodes_reason += f"; left out for a slow link: {', '.join(left_out)}"
 
-        if old and options.present.is_short_of_memory:
-            forced_by = forced_by or "a node is short of memory"
         if options.would_hold_up_reading:
+            if old and options.present.is_short_of_memory:
+                forced_by = forced_by or _SHORT_OF_MEMORY
             return Move(options.for_reading().layout, forced_by) if forced_by else None
+        least_left_s = forecast.work_left_s.sum() / total_threads(workers)
+        prospect = _Prospect(forecast.layers, forecast.left_s, least_left_s)
+        return self._choose(options, prospect, elapsed_s, by_name, old, forced_by)
+
+    def _choose(
+        self,
+        options: LayoutOptions | GroupOptions,
+        prospect: _Prospect,
+        elapsed_s: float,
+        speeds: dict[str, float],
+        old: Layout | None,
+        forced_by: str,
+    ) -> Move | None:
         if old is None:
             return Move(options.best.layout, forced_by)
-        if forced_by:
-            self._regret_s, spans = 0.0, min(STOPGAP_S, forecast.left_s) / options.best.pace_s
+        if forced_by or options.present.is_short_of_memory:
+            self._regret_s, spans = 0.0, min(STOPGAP_S, prospect.left_s) / options.best.pace_s
             stopgap = min(options.all(), key=lambda option: spans * option.pace_s + option.travel_s)
-            return Move(stopgap.layout, forced_by)
+            return Move(stopgap.layout, forced_by or _SHORT_OF_MEMORY)
 
         self._regret_s = max(0.0, self._regret_s + _gain(options) * elapsed_s)
-        better = self._worth_moving_to(options, forecast, len(old.ranges))
+        better = self._worth_moving_to(options, prospect, len(old.range_of))
         if not better:
             return None
         present = options.present
         gain = 1 - better.pace_s / present.pace_s
-        least_left_s = forecast.work_left_s.sum() / total_threads(workers)
-        if not self._can_bear_vain_move(least_left_s if gain >= GREAT_GAIN else 0.0):
+        if not self._can_bear_vain_move(prospect.least_left_s if gain >= GREAT_GAIN else 0.0):
             return None
         self._regret_s = 0.0
         if present.waits_for_links:
             fault = "gates wait for the links"
         elif speeds[present.slowest] < SLOW:
-            fault = f"{workers[present.slowest].name} is slow"
+            fault = f"{present.slowest} is slow"
         else:
-            fault = f"{workers[present.slowest].name} has too much work"
+            fault = f"{present.slowest} has too much work"
         return Move(better.layout, f"{fault}: expecting to save {gain:.0%}")
 
+    def _group_planner(self, chain: ChainState, dimensions: Array) -> GroupPlanner | None:
+        """None if the run is to have no members. Sites that are guessed to be dense seem to need some."""
+        if not (self.may_spread and self._balance and chain.is_measured) or self.is_reading(chain):
+            return None
+        return GroupPlanner(self._forecaster.upcoming(chain, dimensions), self._threads, self._link)
+
+    def _group_options(
+        self,
+        chain: ChainState,
+        dimensions: Array,
+        workers: list[Worker],
+        speeds: dict[str, float],
+        old: Layout | None,
+    ) -> GroupOptions | None:
+        """None if owners alone would do nearly as well."""
+        self._groups_pause_s, planner = 0.0, self._group_planner(chain, dimensions)
+        has_members = bool(old and old.members)
+        if not (planner and planner.may_gain(len(workers), has_members)):
+            return None
+        if len(fit := fit_for_groups(workers, self._link)) < 2:
+            return None
+        self._groups_pause_s = min(planner.largest_s / self._threads / PLANS_PER_GATE, LONGEST_PAUSE_S)
+        speeds = {each.name: speeds[each.name] * each.threads / self._threads for each in fit}
+        grown_bytes = replace(chain, bonds=np.maximum(chain.bonds, dimensions)).sizes_bytes
+        plan = planner.plan(
+            len(fit),
+            grown_bytes,
+            room_bytes := float(rooms_bytes(fit, grown_bytes, chain.footprint).min()),
+            lone_speed=float(np.quantile(list(speeds.values()), 0.25)),
+            lone_count=len(workers),
+            has_members=has_members,
+        )
+        if not plan:
+            return None
+        self.nodes_reason = (
+            f"{sum(plan.sizes)} of the {len(workers)} nodes that it is given share its large gates, in "
+            f"{len(plan.sizes)} groups (links of {self._link})"
+        )
+        return GroupOptions(planner, plan, speeds, chain.sizes_bytes, room_bytes, self._link, old)
+
     def _choose_workers(
-        self, chain: ChainState, workers: list[Worker], cores: Array, old: Layout | None
+        self, chain: ChainState, dimensions: Array, workers: list[Worker], cores: Array, old: Layout | None
     ) -> tuple[Array, Forecast]:
         """Whether to use each worker, and the forecast for those that are used.
 
         One slow link sets the pace of the whole chain, so its node is worth having only for large gates.
         """
-        dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
-        dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
-        # A guest neither lends nor borrows, so ranges that may go to one are cut as if nobody did.
-        may_borrow = self.may_spread and len(workers) > 1 and not any(each.is_guest for each in workers)
-        forecast = partial(
-            self._forecaster.forecast, chain, dimensions, threads=self._threads, may_borrow=may_borrow
-        )
+        forecast = partial(self._forecaster.forecast, chain, dimensions, threads=self._threads)
         links, everyone = [worker.link or self._link for worker in workers], np.full(len(workers), True)
         is_well_linked = np.array([not is_far_worse(link, self._link) for link in links])
         if is_well_linked.all() or not is_well_linked.any():
@@ -275,7 +332,7 @@ class Balancer:
         return self._commit_s <= BEARABLE_LOSS * (self._last_plan_s - self._first_plan_s + least_left_s)
 
     def _worth_moving_to(
-        self, options: LayoutOptions, forecast: Forecast, node_count: int
+        self, options: LayoutOptions | GroupOptions, prospect: _Prospect, node_count: int
     ) -> LayoutOption | None:
         """The option that would save most, if any would save more than its move costs."""
         gain, present_s = _gain(options), options.present.pace_s
@@ -283,8 +340,8 @@ class Balancer:
         if gain <= 0 or self._regret_s < commit_s:
             return None
         # The imbalance will probably last as long again as it has, unless the run ends first.
-        so_far_s, at_least_s = self._regret_s / gain, gain * HOT_SPOT_LAYERS * present_s / forecast.layers
-        run_left_s = forecast.left_s * (present_s / options.best.pace_s)
+        so_far_s, at_least_s = self._regret_s / gain, gain * HOT_SPOT_LAYERS * present_s / prospect.layers
+        run_left_s = prospect.left_s * (present_s / options.best.pace_s)
         lasts_s = min(so_far_s + at_least_s, run_left_s - MOVE_DELAY_S)
 
         def saving_s(option: LayoutOption) -> float:
@@ -307,19 +364,19 @@ class Balancer:
             return None
         self._has_stood_still = forced_by == _FIRST_LAYOUT
         layout = lay_out([worker.name for worker in workers], even_cuts(workers, sizes))
-        return Move(layout, forced_by or "a node is short of memory")
+        return Move(layout, forced_by or _SHORT_OF_MEMORY)
 
     def _even_cuts(self, workers: list[Worker], old: Layout | None, forced_by: str) -> Move | None:
         self.nodes_reason = _BALANCING_IS_OFF
         count = min(len(workers), self._site_count - 1)  # The last site runs no gates.
         cuts = [self._site_count * index // count for index in range(count + 1)]
         layout = lay_out([worker.name for worker in workers], cuts)
-        if old and not forced_by and old.by_node.keys() == layout.by_node.keys():
+        if old and not forced_by and old.range_of.keys() == layout.range_of.keys():
             return None
         return Move(layout, forced_by or "the nodes changed")
 
 
-def _gain(options: LayoutOptions) -> float:
+def _gain(options: LayoutOptions | GroupOptions) -> float:
     """The share of the time that the best layout would save, beyond the noise."""
     return 1 - 1 / (options.present.pace_s / options.best.pace_s) - NOISE
 
@@ -330,8 +387,6 @@ def _why_so_many(options: LayoutOptions, forecast: Forecast, workers: Sequence[W
     known = f"links of {typical_link(links)}" if links else "its links are not measured yet"
     if useful_count == len(workers):
         return f"it can use all the nodes that it is given ({known})"
-    if forecast.loans:
-        return f"its ranges need {useful_count} of its {len(workers)} nodes, and others lend ({known})"
     if forecast.left_s < LEAST_WORK_S:
         why = "too little work is left"
     elif forecast.path_s > BUSY_ENOUGH * options.best.pace_s:
@@ -339,11 +394,6 @@ def _why_so_many(options: LayoutOptions, forecast: Forecast, workers: Sequence[W
     else:
         why = "more would wait for the links"
     return f"only {useful_count} of the {len(workers)} nodes that it is given make it faster: {why} ({known})"
-
-
-def _pause_s(workers: Sequence[Worker]) -> float:
-    """The time between two plans. Making one takes about a fortieth of this."""
-    return 0.04 + 5e-4 * len(workers)
 
 
 def _size(chain: ChainState, workers: Sequence[Worker]) -> float:

@@ -21,7 +21,7 @@ from bondchain.schemas.link_speed import LinkSpeed
 SWINGS = np.array([1, 2, 4, 8, 16, 32, 64])  # A cut with a swing of 1 stands still.
 WIDEST_SWING = 0.6  # As a share of the narrower range. Beyond, a chain of gates meets the next cut instead.
 USUAL_SWING = 16  # Of those that will do, a cut gets the nearest to this, so that most cuts move in step.
-# A swing lends the gates of the bonds that it crosses. Those that cost so much are a good part of a node's
+# A swing moves the gates of the bonds that it crosses. Those that cost so much are a good part of a node's
 # work, and it would stand idle while they are away. So there a cut gets the narrowest swing that keeps pace.
 LARGE_GATE_S = 0.05
 NO_HINDRANCE = 0.3  # Of a layer's time. A cut that is so quick need not be any quicker.

@@ -25,11 +25,10 @@ from msgspec.structs import replace
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.expected_bonds import expected_bond
 from bondchain.mps.gate import Truncation
-from bondchain.mps.lent_cost import LOAN_S
 from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.placement.crossing import Crossings
-from bondchain.protocol.placement.lenders import LoanPlan, UpcomingGates, cycles_s, plan_loans
+from bondchain.protocol.placement.groups import UpcomingGates
 from bondchain.schemas.link_speed import LinkSpeed
 
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
@@ -40,7 +39,7 @@ REPORT_AGE_S = 0.1  # Reports differ in age by so much, so the layers of this ti
 FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
 HOT = 0.6  # A bond is hot if its dimension is this share of the largest.
 FILLS = {"Z2": 0.5, "U(1)": 0.25}  # With one charge: see mps/cost.py.
-LOAN_LAYERS = 4  # Loans are planned for no fewer layers, so that each bond of a hot spot has gates in them.
+GROUP_LAYERS = 12  # Groups are planned for the mean of so many layers.
 READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
 
 
@@ -97,7 +96,6 @@ class Forecast(Struct, frozen=True):
     span_s: float  # How long it takes on the given cores and links.
     left_s: float  # The same for the rest of the run, if it goes on like this.
     crossings: Crossings
-    loans: LoanPlan | None  # If large gates are to borrow cores. The work above is then only the owners'.
 
 
 class Fronts:
@@ -170,7 +168,6 @@ class Forecaster:
         cores: float,
         threads: float,
         link: LinkSpeed,
-        may_borrow: bool = False,
     ) -> Forecast:
         """With these expected bond dimensions, and so many typical cores, on nodes of so many threads.
 
@@ -191,20 +188,12 @@ class Forecaster:
         gate_s = cost_s / speedup(cost_s, threads)
         fills = chain.likely_fills(dimensions)
         size_bytes = site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs)[1:]
-        layer_count, loans = max(1.0, LOOKAHEAD * (aim - slowest)), None
-        if may_borrow and gate_s.max() > LOAN_S:
-            loan_layers = max(LOAN_LAYERS, layer_count)
-            per_layer = (
-                self._gates_below(np.minimum(layers + loan_layers, self._depth)) - done
-            ) / loan_layers
-            upcoming = UpcomingGates(per_layer, cost_s, gate_s, size_bytes, (fills[:-1] + fills[1:]) / 2)
-            if loans := plan_loans(upcoming, cores, threads, link):
-                cost_s, gate_s = cost_s * loans.home_shares, gate_s * loans.home_shares
-                cores -= loans.lender_cores
+        layer_count = max(1.0, LOOKAHEAD * (aim - slowest))
         crossings = Crossings(cost_s * (gates_to_aim > 0), gate_s, size_bytes, link, threads)
 
         # A cycle lasts from one gate on a bond to the next. The cores or the slowest cycle set the pace.
-        uncut_cycle_s = cycles_s(gate_s)
+        padded_s = np.pad(gate_s, 1)
+        uncut_cycle_s = gate_s + np.maximum(padded_s[:-2], padded_s[2:])
         cycle_s = np.maximum(uncut_cycle_s, 2 * crossings.fastest_layer_s())
         to_aim_s = max(float(gates_to_aim @ cost_s) / cores, float((gates_to_aim * cycle_s).max()), 1e-9)
         span_s = LOOKAHEAD * to_aim_s
@@ -221,8 +210,6 @@ class Forecaster:
         wanted = gates_soon / LOOKAHEAD * (cost_s.max() / cost_s) ** HURRY_POWER
         most = np.minimum(gates_to_aim, span_s / cycle_s)
         gates = np.minimum(_water_level(wanted * cost_s, most * cost_s, span_s * cores) * wanted, most)
-        if loans:  # Spare cores had better lend than let the cheap bonds run ahead.
-            gates = per_layer * LOOKAHEAD * (aim - slowest)
 
         # A chain of gates may stay at the dearest bond, or wander. It is then as long as there are layers.
         path_s = max(float((gates * uncut_cycle_s).max()), float(gates @ gate_s) / gates_abreast)
@@ -240,7 +227,19 @@ class Forecaster:
             span_s=max(span_s, path_s),
             left_s=to_aim_s * max(1.0, (self._depth - slowest) / lead),
             crossings=crossings,
-            loans=loans,
+        )
+
+    def upcoming(self, chain: ChainState, expected: Array) -> UpcomingGates:
+        """With these expected bond dimensions."""
+        chain, layers = replace(chain, first_fill=self._first_fill), chain.bond_layers
+        counts = self._gates_below(np.minimum(layers + GROUP_LAYERS, self._depth)) - self._gates_below(layers)
+        dimensions = np.maximum(chain.bonds, np.minimum(expected, self._largest_dimensions(chain)))
+        fills = chain.likely_fills(dimensions)
+        return UpcomingGates(
+            per_layer=counts / np.clip(self._depth - layers, 1, GROUP_LAYERS),
+            cost_s=self._real_s(chain.gate_costs_s(dimensions)),
+            size_bytes=site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs)[1:],
+            fills=(fills[:-1] + fills[1:]) / 2,
         )
 
     def gates_done(self, chain: ChainState) -> Array:

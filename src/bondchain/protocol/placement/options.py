@@ -1,7 +1,7 @@
 """The layouts that the balancer may choose from, each with its pace and the price of getting there.
 
 The best layout has as many nodes as the forecast's work keeps busy, or fewer if the waits at its cuts would
-set the pace (crossing.py), or if they had better lend (lenders.py). Each cut gets the swing that suits it.
+set the pace (crossing.py). Each cut gets the swing that suits it.
 
 The best cuts for a *row* of nodes depend on sums over the whole chain, so a small change anywhere shifts them
 all, and a new hot spot pushes every node along. Two kinds of cheaper layout avoid that. One keeps the row,
@@ -24,7 +24,6 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, CPU_S_PER_BYTE, SITE_CPU_S, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast
-from bondchain.protocol.placement.lenders import MOSTLY_IDLE
 from bondchain.protocol.placement.memory import rooms_bytes
 from bondchain.protocol.placement.partition import Partitioner, range_sums
 from bondchain.protocol.placement.speeds import Worker
@@ -37,8 +36,6 @@ FEWER = 0.7  # The factor by which the number of nodes is lowered, for as long a
 NOISE = 0.03  # A predicted gain below this counts for nothing.
 RESERVE_SITES = 32  # Spare nodes take ranges of no fewer sites, whose cuts can still swing widely.
 RESERVE_CORES_PER_GATE = 4  # They bring no more cores than this for each further gate that can run at once.
-# The share of a run's time that each node with a range may cost by dying: 100 s of large gates in 12 hours.
-OWNERS_RISK = 0.0025
 TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
 # Other gates go on while sites are on a link. That hides a wait of up to so many layers, and no more than
 # this share of the time left.
@@ -55,7 +52,7 @@ class LayoutOption(Struct, frozen=True):
     rest_s: float  # How long the busiest node would take for all the work that is left.
     travel_s: float  # The time that would be lost to sending and receiving sites.
     waits_for_links: bool  # They set the pace, and not the work of any node.
-    slowest: int  # The worker that would take longest.
+    slowest: str  # The owner that would take longest.
     is_short_of_memory: bool
 
 
@@ -117,8 +114,6 @@ class LayoutOptions:
         Any bond may be the next hot spot, and a node that held hundreds of them would be swamped.
         """
         forecast = self._forecast
-        if forecast.loans:  # The spare nodes lend, and would do so to a node that is swamped.
-            return np.zeros_like(forecast.work_s)
         cores = min(self._cores.sum(), RESERVE_CORES_PER_GATE * (forecast.usual_gates_abreast - 1))
         spare_s = self._enough_s * cores - forecast.work_s.sum()
         most_s = np.minimum(forecast.work_at_cap_s, self._enough_s * np.median(self._cores) / RESERVE_SITES)
@@ -142,13 +137,6 @@ class LayoutOptions:
         would_be_busy = (cores.cumsum() - cores / 2) * self._enough_s < self._weights_s.sum()
         count, cut_costs_s = max(least_count, int(would_be_busy.sum())), self._cut_costs_s
         best = best_on(count, cut_costs_s)
-
-        # Try to leave the lenders without ranges. They are then always free, and their loss costs nothing.
-        if forecast.loans:
-            is_no_lender = cores.cumsum() - cores / 2 < cores.sum() - forecast.loans.lender_cores
-            fewer = max(least_count, int(is_no_lender.sum()))
-            if fewer < count and (other := best_on(fewer, cut_costs_s)).pace_s < (1 + NOISE) * best.pace_s:
-                best, count = other, fewer
 
         # If the links set the pace, try to keep the cuts off the slow bonds, and then try fewer nodes.
         if best.waits_for_links:
@@ -202,21 +190,12 @@ class LayoutOptions:
         layers = 2 * forecast.gates[bonds]
         if not swings:
             swings = crossings.best_swings(bonds, np.diff(ends), forecast.span_s / (layers + 1e-9)).tolist()
-            if (
-                forecast.loans
-            ):  # A swing would bring two large gates to one node, and their loans to one link.
-                swings = np.where(crossings.is_near_large_gates[bonds], 1, swings).tolist()
         slowest_cut_s = np.max(layers * crossings.layer_s(bonds, np.array(swings)), initial=0)
         # The waits at different cuts overlap only as far as gates do. A lone chain of gates has them all.
         waits_s = forecast.gates[bonds] @ crossings.single_wait_s[bonds] / forecast.gates_abreast
 
         pace_s = float(max(node_s.max(), slowest_cut_s, forecast.path_s + waits_s, 1e-12))
         waits_for_links = pace_s > 1.01 * max(node_s.max(), forecast.path_s)
-        if forecast.loans:  # A node can take a loan only if it is idle at both its ends.
-            idle_shares = np.where(node_s <= MOSTLY_IDLE * pace_s, (1 - node_s / pace_s) ** 2, 0)
-            pace_s *= forecast.loans.slowdown(float(idle_shares @ self._cores[row])) * (
-                1 + OWNERS_RISK * len(bonds)
-            )
         return LayoutOption(
             layout=lay_out([self._workers[index].name for index in row], cuts, swings),
             cuts=cuts,
@@ -224,7 +203,7 @@ class LayoutOptions:
             rest_s=float((range_sums(np.append(forecast.work_left_s, 0), cuts) / self._cores[row]).max()),
             travel_s=self._travel_s(np.repeat(row, np.diff(cuts))),
             waits_for_links=waits_for_links,
-            slowest=row[int(node_s.argmax())],
+            slowest=self._workers[row[int(node_s.argmax())]].name,
             is_short_of_memory=(range_sums(self._sizes, cuts) / self._rooms[row]).max() > OVERFULL,
         )
 

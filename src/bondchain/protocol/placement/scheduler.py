@@ -129,7 +129,7 @@ class _NodeAllotment:
     def _keep_own_nodes(self, claim: Claim) -> None:
         had = {worker.name for worker in self._grants[claim.run]}
         has_only_one = len(claim.nodes) == 1 and not had
-        for name in sorted(claim.nodes, key=lambda name: name in claim.unused):
+        for name in sorted(claim.nodes, key=lambda name: (name in claim.unused, name in claim.members)):
             is_at_hand = name in self._workers and name not in had and self._may_use(claim, name)
             must_stay = has_only_one or (claim.is_reading and name not in claim.unused)
             if is_at_hand and (must_stay or self._is_due(claim, name)):
@@ -146,7 +146,7 @@ class _NodeAllotment:
         holders = {name: claim for claim in self._shares for name in claim.nodes}
         # By run: how many more threads it could use.
         lacks = {
-            c.run: c.useful_threads + c.lender_threads - total_threads(self._grants[c.run])
+            c.run: c.useful_threads + c.member_threads - total_threads(self._grants[c.run])
             for c in self._shares
         }
         for name in filter(self._is_empty, self._workers):

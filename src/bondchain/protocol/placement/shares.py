@@ -9,7 +9,7 @@ Threads are shared among owners, so nobody gains by submitting more runs, or by 
 2. Room is kept for *short* runs, beyond what the others may book. Each owner can start one there at once,
    even while all other minimum shares are held by runs in their turn.
 3. The threads that are left go, a little at a time, to whichever owner has least, counting past use.
-   Lenders come last, so a run has them only while no other run can use those threads for its ranges.
+   Members come last, so a run has them only while no other run can use those threads for its ranges.
 """
 
 import heapq
@@ -57,12 +57,13 @@ class Claim(Struct, frozen=True):
     nodes: tuple[str, ...]  # What it was granted last; empty if it is not running.
     quarantine: Quarantine | None = None
     is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
-    unused: frozenset[str] = frozenset()  # Those of its nodes that hold none of its sites.
+    unused: frozenset[str] = frozenset()  # Those of its nodes that its layout does not name.
     work_left_s: float = math.inf  # On one core, as far as can be told.
     # A reading cannot be saved in parts, and its next turn would begin with it.
     would_lose_reading: bool = False
     harmful_job: str = ""  # Its job, if another run of that has done harm. This one may do the same.
-    lender_threads: int = 0  # So many more would help its large gates: see lenders.py.
+    member_threads: int = 0  # So many more would help its large gates: see groups.py.
+    members: frozenset[str] = frozenset()  # Those of its nodes that it gives up next after the unused ones.
 
     @property
     def party(self) -> str:
@@ -134,8 +135,8 @@ class ThreadShares:
         # Runs use the first half of their useful threads far better than the second.
         self._fill(lambda claim: claim.useful_threads / 2)
         self._fill(lambda claim: claim.useful_threads)
-        if any(claim.lender_threads for queue in self._queues.values() for claim in queue):
-            self._fill(lambda claim: claim.useful_threads + claim.lender_threads)
+        if any(claim.member_threads for queue in self._queues.values() for claim in queue):
+            self._fill(lambda claim: claim.useful_threads + claim.member_threads)
         claims = (claim for queue in self._queues.values() for claim in queue)
         return {claim: self._shares[claim.run] for claim in claims if claim.run in self._shares}
 

@@ -1,4 +1,4 @@
-"""The layout for a restart after a loss: the cuts stay, and a spare node takes each range that was lost.
+"""The layout for a restart after a loss: the cuts stay, and a spare stands in for each node that was lost.
 
 They are the cuts under which the checkpoint was written, so all other nodes find their sites on their own
 disks. Any other layout would have them fetch sites first, and would be planned from little more than the
@@ -12,6 +12,7 @@ from typing import NamedTuple
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.group_options import fit_for_groups
 from bondchain.protocol.placement.memory import rooms_bytes
 from bondchain.protocol.placement.options import OVERFULL
 from bondchain.protocol.placement.speeds import Worker
@@ -26,32 +27,45 @@ class Whereabouts(NamedTuple):
     saved_bytes: Callable[[range], Mapping[str, int]]  # By machine: how much of these sites its disk has.
 
 
-def with_spares(checkpoint: Whereabouts, workers: Sequence[Worker], chain: ChainState) -> Layout | None:
-    """None if the workers that are left, and those that had no range, cannot take all the ranges."""
+def with_spares(
+    checkpoint: Whereabouts, workers: Sequence[Worker], chain: ChainState, may_have_members: bool = False
+) -> Layout | None:
+    """None if the workers that are left cannot take all the ranges. A group may have to be smaller."""
     old, saved_bytes = checkpoint
     sizes, link = chain.sizes_bytes, typical_link(worker.link for worker in workers)
+    fit = {worker.name: worker for worker in fit_for_groups(workers, link)}
+    if not (may_have_members and old.members and fit):
+        old, fit = old.without_members(), {worker.name: worker for worker in workers}
     rooms = OVERFULL * rooms_bytes(workers, sizes, chain.footprint)
     room_of = {worker.name: room for worker, room in zip(workers, rooms, strict=True)}
     owners = [worker for worker in workers if worker.name in old.by_node]
     least_threads = LEAST_THREADS_SHARE * median(worker.threads for worker in owners or workers)
     spares = [
         worker
-        for worker in workers
-        if worker.name not in old.by_node and worker.threads >= least_threads
+        for worker in fit.values()
+        if worker.name not in old.range_of and worker.threads >= least_threads
         if not is_far_worse(worker.link or link, link)
     ]
-    ranges = []
+    groups = []
     for own in old.ranges:
-        name, size_bytes = own.node, sizes[own.start : own.stop].sum()
-        if name not in room_of:
+        group, size_bytes = [name for name in own.group if name in fit], sizes[own.start : own.stop].sum()
+        if own.node not in fit:  # A member has some of the range's shards.
             at_hand = saved_bytes(range(own.start, own.stop))
-            able = (spare for spare in spares if room_of[spare.name] >= size_bytes)
-            best = max(able, key=lambda spare: (spare.threads, at_hand.get(spare.machine, 0)), default=None)
+            able = (
+                each for each in [*map(fit.__getitem__, group), *spares] if room_of[each.name] >= size_bytes
+            )
+            best = max(able, key=lambda each: (each.threads, at_hand.get(each.machine, 0)), default=None)
             if best is None:
                 return None
-            spares.remove(best)
-            name = best.name
-        elif room_of[name] < size_bytes:
+            spares = [each for each in spares if each is not best]
+            group = list(dict.fromkeys([best.name, *group]))
+        elif room_of[own.node] < size_bytes:
             return None
-        ranges.append(Range(name, own.start, own.stop))
-    return Layout(tuple(ranges), old.swings)
+        groups.append(group)
+    for own, group in zip(old.ranges, groups, strict=True):
+        while spares and len(group) < len(own.group):
+            group.append(spares.pop(0).name)
+    pairs = zip(old.ranges, groups, strict=True)
+    return Layout(
+        tuple(Range(group[0], own.start, own.stop, tuple(group[1:])) for own, group in pairs), old.swings
+    )

@@ -7,7 +7,6 @@
     batches.py       steering the small members of a list, which are dealt out in batches
     begun_batches.py  checkpoints of the batches that take long
     participants.py  the nodes that take part in an attempt
-    lending.py       the nodes that only lend it their cores
     eligibility.py   which nodes the run may use just now
     progress.py      how far an attempt has got, how far it may go, and the time left
     timeline.py      its bonds and cuts over time

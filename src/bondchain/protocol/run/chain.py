@@ -4,7 +4,7 @@ controller.py says what the leader asks of it at each tick.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import cache, partial
 
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, PendingCheckpoint, Run, Saved, timeline_key
-from bondchain.protocol.messages import Assignment, Lending, Partner
+from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import (
@@ -41,12 +41,12 @@ from bondchain.protocol.run.checkpoints import (
 )
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.eligibility import (
+    may_have_members,
     needs_largest_machine,
     usable_bytes,
     with_enough_memory,
 )
 from bondchain.protocol.run.escalation import LayersReached
-from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
 from bondchain.protocol.run.participants import Reports, ShardsToLoad, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
@@ -75,7 +75,6 @@ class RunController(Controller):
         super().__init__(run, timeline, roster)
         self._program, self._footprint = program, footprint_of(program, request, run.spec.inputs.bra_bytes)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
-        self._lenders = Lenders(self.balancer, roster)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._checkpoints.interval.recall(run.loss_times)
@@ -136,15 +135,17 @@ class RunController(Controller):
         now_s = self._roster.clock.now_s
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
         if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
-            self.balancer.may_spread = may_borrow(run, self._roster)
+            self.balancer.may_spread = may_have_members(run, self._roster)
             chain = self.progress.chain()
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
             self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
+        members = self._roster.identities(run.plan.layout.members if run.plan else ())
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
             state_bytes_bound=self._state_bytes_bound,
-            lender_threads=self.balancer.lender_threads,
+            member_threads=max(self.balancer.member_threads, sum(each.threads for each in members)),
+            members=frozenset(each.name for each in members),
             is_reading=is_reading,
             would_lose_reading=is_reading or (run.plan is not None and self._is_in_first_reading),
         )
@@ -154,14 +155,6 @@ class RunController(Controller):
     @property
     def nodes_reason(self) -> str:
         return self.balancer.nodes_reason
-
-    @property
-    def lenders(self) -> Mapping[str, tuple[Partner, ...]]:
-        return self._lenders.by_borrower
-
-    @property
-    def lendings(self) -> Mapping[str, Lending]:
-        return self._lenders.lendings
 
     def assignment(self, run: Run, saved: Saved) -> Assignment:
         """What each participant is told again and again."""
@@ -400,7 +393,6 @@ class RunController(Controller):
             draft.update(loss_times=self._checkpoints.interval.see_lost_attempt())
             self._give_up(draft, stall)
             return stall
-        self._lenders.revise(draft, workers, reports)
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
             self._prepare_restart(draft, plan, workers)
             return stall
@@ -450,7 +442,7 @@ class RunController(Controller):
             self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
         if len(staying) < len(plan.participants):
-            count_loans_of(plan.participants.keys() - staying, draft, self._roster)
+            self._count_lent_tasks(draft, plan.participants.keys() - staying)
             draft.replan(participants=staying)
             if not staying.keys() >= set(haste.hurried_leavers(plan, self._roster)):
                 self._save_if_it_may_outgrow(workers)
@@ -517,7 +509,7 @@ class RunController(Controller):
         self, run: Run, workers: list[Worker], layout: Layout | None, checkpoint: Whereabouts | None = None
     ) -> Move | None:
         self.balancer.is_spread = run.failure_history.has_run_out_of_memory
-        self.balancer.may_spread = may_borrow(run, self._roster)
+        self.balancer.may_spread = may_have_members(run, self._roster)
         now_s = self._roster.clock.now_s
         return self.balancer.propose(now_s, self.progress.chain(), workers, layout, checkpoint)
 
@@ -533,7 +525,7 @@ class RunController(Controller):
     def _finish(self, draft: Draft) -> None:
         layer_starts = self._program.layer_starts
         draft.update(gates_left_out=int(layer_starts[-1] - layer_starts[draft.saved.read_through]))
-        self._end_loans(draft)
+        self._count_lent_tasks(draft, draft.run.plan.participants if draft.run.plan else ())
         super()._finish(draft)
 
     def _has_result(self, draft: Draft) -> bool:
@@ -542,12 +534,14 @@ class RunController(Controller):
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
         self.balancer.previous_layout, self._fallback = self._fallback or draft.plan.layout, None
         self._was_suspended = event is RunEvent.SUSPENDED
-        self._end_loans(draft)
+        self._count_lent_tasks(draft, draft.run.plan.participants if draft.run.plan else ())
         super()._end_attempt(draft, event, restart_reason)
 
-    def _end_loans(self, draft: Draft) -> None:
-        self._lenders.dismiss()
-        count_loans_of(draft.run.plan.participants if draft.run.plan else (), draft, self._roster)
+    def _count_lent_tasks(self, draft: Draft, names: Iterable[str]) -> None:
+        """Call it as these participants leave the plan. Both are then in one commit, so none counts twice."""
+        reports = reports_on(draft.run, self._roster)
+        if count := sum(reports[name].lent_tasks for name in names if name in reports):
+            draft.update(lent_tasks=draft.run.lent_tasks + count)
 
     def _owes_final_state(self, draft: Draft) -> bool:
         """The last point is saved, but the state that was to be kept is not yet."""

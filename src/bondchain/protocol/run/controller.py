@@ -11,7 +11,7 @@ the controller holds in memory may be lost at any time: a new one begins from th
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -20,7 +20,7 @@ from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import is_input, work_name, working_copy_of
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
-from bondchain.protocol.messages import Assignment, Lending, Partner
+from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
@@ -107,16 +107,6 @@ class Controller(ABC):
     @property
     def nodes_reason(self) -> str:
         return ""
-
-    @property
-    def lenders(self) -> Mapping[str, tuple[Partner, ...]]:
-        """By borrower."""
-        return {}
-
-    @property
-    def lendings(self) -> Mapping[str, Lending]:
-        """By lender."""
-        return {}
 
     def unsaved_s(self, run: Run, saved: Saved) -> float:
         return 0.0

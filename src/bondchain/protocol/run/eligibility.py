@@ -40,6 +40,13 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
     return workers + _slow_owners(run, workers, roster)
 
 
+def may_have_members(run: Run, roster: Roster) -> bool:
+    """A run that may harm its nodes keeps each gate on the one that answers for it."""
+    history = run.failure_history
+    is_suspect = history.is_quarantined or history.has_done_harm or run.id in roster.parties
+    return run.spec.tuning.lend and not is_suspect
+
+
 def with_enough_memory(
     run: Run, workers: list[Worker], held_bytes: int, needed_bytes: Callable[[], float], roster: Roster
 ) -> list[Worker]:
@@ -129,8 +136,8 @@ def _slow_owners(run: Run, workers: list[Worker], roster: Roster) -> list[Worker
 
 
 def _present_owners(run: Run, roster: Roster) -> list[Worker]:
-    """The workers that have the run's sites now, whatever was granted."""
-    owners = run.plan.layout.by_node if run.plan else {}
+    """The workers that have the run's sites now, or their blocks, whatever was granted."""
+    owners = run.plan.layout.range_of if run.plan else {}
     return [worker for worker in roster.workers(or_slow=True) if worker.name in owners]
 
 

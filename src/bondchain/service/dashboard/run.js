@@ -110,7 +110,7 @@ function longTasksCard({ long_tasks: tasks }) {
 function lendersCard({ lenders }) {
   if (!lenders.length) return null;
   const text = `Parts of its large gates are computed by ${lenders.join(", ")}.`;
-  return card("Lenders", muted(count(lenders.length, "node")), h("p", {}, text));
+  return card("Group members", muted(count(lenders.length, "node")), h("p", {}, text));
 }
 
 export class RunPage {

@@ -1,0 +1,139 @@
+"""The layouts with members that the balancer may choose from. groups.py finds their cuts and sizes.
+
+A range goes to the owner that has most of its sites. Members either stay with their owners, or are dealt
+anew so that fast nodes make up for slow ones. That costs little, since their blocks stay where they are.
+"""
+
+import heapq
+from collections import Counter
+from collections.abc import Sequence
+from statistics import median
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.tensor import Array
+from bondchain.protocol.layout import Layout, Range
+from bondchain.protocol.placement.crossing import is_far_worse
+from bondchain.protocol.placement.groups import GroupPlan, GroupPlanner
+from bondchain.protocol.placement.options import NOISE, OVERFULL, LayoutOption
+from bondchain.protocol.placement.partition import range_sums
+from bondchain.protocol.placement.speeds import Worker
+from bondchain.schemas.link_speed import LinkSpeed
+
+LEAST_SIZE_SHARE = 0.5  # Of a typical node's threads and memory. A smaller one would hold up its group.
+DOUBT = 1.08  # Other cuts and sizes often seem so much better only because the model is rough.
+
+
+def fit_for_groups(workers: Sequence[Worker], link: LinkSpeed) -> list[Worker]:
+    """`link` is a typical one. A guest is sent no header, so a layout with members has no guest at all."""
+    own = [each for each in workers if not (each.is_guest or is_far_worse(each.link or link, link))]
+    if not own:
+        return []
+    threads, memory_bytes = median(each.threads for each in own), median(each.memory_bytes for each in own)
+    return [
+        each
+        for each in own
+        if each.threads >= LEAST_SIZE_SHARE * threads and each.memory_bytes >= LEAST_SIZE_SHARE * memory_bytes
+    ]
+
+
+class GroupOptions:
+    """As `LayoutOptions`. The pace is that of one layer."""
+
+    def __init__(
+        self,
+        planner: GroupPlanner,
+        plan: GroupPlan,
+        speeds: dict[str, float],
+        sizes_bytes: Array,
+        room_bytes: float,
+        link: LinkSpeed,
+        now: Layout | None,
+    ) -> None:
+        """`speeds` has each node that may be used, where 1 is typical. The layout `now` may name others."""
+        self._planner, self._speeds, self._link = planner, speeds, link
+        self._sizes_bytes, self._room_bytes = sizes_bytes, room_bytes
+        self._now = now = now or Layout((Range("", 0, len(sizes_bytes)),))
+        self._places = np.repeat(np.arange(len(now.ranges)), np.diff(_cuts_of(now)))  # By site.
+        self.present = self._option(now)
+
+        fresh = (self._option(self._dealt(plan.cuts, plan.sizes, stay)) for stay in (True, False))
+        self._all = [replace(each, pace_s=each.pace_s * (DOUBT if now.members else 1)) for each in fresh]
+        sizes = [len(each.group) for each in now.ranges]
+        if now.members and sum(sizes) <= len(speeds) and not self.present.is_short_of_memory:
+            self._all[:0] = (self._option(self._dealt(_cuts_of(now), sizes, stay)) for stay in (True, False))
+        least_s = min(each.pace_s for each in self._all)
+        self.best = next(each for each in self._all if each.pace_s <= (1 + NOISE / 2) * least_s)
+
+    def all(self) -> list[LayoutOption]:
+        return self._all
+
+    def _dealt(self, cuts: list[int], sizes: list[int], do_members_stay: bool) -> Layout:
+        """The fastest node that is free goes to the slowest group that has a place for it."""
+        speeds, times_s = self._speeds, self._planner.times_s(cuts, sizes).tolist()
+        groups, free = self._kept_groups(cuts, sizes, do_members_stay)
+
+        def urgency(place: int) -> tuple[float, int]:
+            """It is as if the places that are still open went to the slowest nodes."""
+            lacking = sizes[place] - len(groups[place])
+            speed = sum(map(speeds.__getitem__, groups[place])) + lacking * speeds[free[-1]]
+            return -times_s[place] * sizes[place] / speed, place
+
+        open_places = [urgency(place) for place, size in enumerate(sizes) if len(groups[place]) < size]
+        heapq.heapify(open_places)
+        for name in free:
+            if open_places:
+                groups[place := heapq.heappop(open_places)[1]].append(name)
+                if len(groups[place]) < sizes[place]:
+                    heapq.heappush(open_places, urgency(place))
+        ranges = (Range(own[0], cuts[at], cuts[at + 1], tuple(own[1:])) for at, own in enumerate(groups))
+        return Layout(tuple(ranges), (0,) * (len(sizes) - 1))  # A swing would bring two large gates together.
+
+    def _kept_groups(
+        self, cuts: list[int], sizes: list[int], do_members_stay: bool
+    ) -> tuple[list[list[str]], list[str]]:
+        """By range, the nodes that it takes over from the group with most of its bytes. And all others."""
+        free = dict.fromkeys(sorted(self._speeds, key=lambda name: -self._speeds[name]))
+        pairs = zip(np.repeat(range(len(sizes)), np.diff(cuts)).tolist(), self._places.tolist(), strict=True)
+        overlaps = Counter[tuple[int, int]]()
+        for pair, size_bytes in zip(pairs, self._sizes_bytes.tolist(), strict=True):
+            overlaps[pair] += size_bytes
+        groups: list[list[str]] = [[] for _ in sizes]
+        for (place, old_place), _ in overlaps.most_common():
+            left = [name for name in self._now.ranges[old_place].group if name in free]
+            for name in left[: (sizes[place] if do_members_stay else 1) - len(groups[place])]:
+                groups[place].append(name)
+                del free[name]
+        return groups, list(free)
+
+    def _option(self, layout: Layout) -> LayoutOption:
+        cuts, groups = _cuts_of(layout), [each.group for each in layout.ranges]
+        sizes = np.array(list(map(len, groups)))
+        speeds = np.array([sum(self._speeds.get(name, 1.0) for name in group) for group in groups]) / sizes
+        times_s = self._planner.times_s(cuts, sizes.tolist(), speeds)
+
+        # A site that goes to another group crosses the links of all its nodes, and those of the old one.
+        now, places = self._now, np.repeat(np.arange(len(groups)), np.diff(cuts))
+        old_places = {name: at for at, each in enumerate(now.ranges) for name in each.group}
+        came_from = np.array([old_places.get(group[0], -1) for group in groups])
+        moved_bytes = self._sizes_bytes * (came_from[places] != self._places)
+        old_sizes = [len(each.group) for each in now.ranges]
+        most_bytes = max(
+            (range_sums(moved_bytes, cuts) / sizes).max(),
+            (range_sums(moved_bytes, _cuts_of(now)) / old_sizes).max(),
+        )
+        return LayoutOption(
+            layout=layout,
+            cuts=cuts,
+            pace_s=float(times_s.max()),
+            rest_s=0.0,
+            travel_s=most_bytes / self._link.bytes_per_s,
+            waits_for_links=False,
+            slowest=layout.ranges[int(times_s.argmax())].node,
+            is_short_of_memory=range_sums(self._sizes_bytes, cuts).max() > OVERFULL * self._room_bytes,
+        )
+
+
+def _cuts_of(layout: Layout) -> list[int]:
+    return [0, *(each.stop for each in layout.ranges)]

@@ -1,0 +1,132 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.speeds import Worker
+from bondchain.schemas.link_speed import LinkSpeed
+from tests.protocol.placement.test_balancer import Driver, brickwork
+
+FAST, SLOW = LinkSpeed(1e-4, 10e9 / 8), LinkSpeed(1e-3, 0.2e9 / 8)
+
+
+def peak(site_count: int, cap: int, sites_at_cap: int, fill: float) -> ChainState:
+    """Bonds that halve with each site from a plateau in the middle, down to 4."""
+    beyond = np.maximum(abs(np.arange(site_count + 1) - site_count // 2) - sites_at_cap // 2, 0)
+    bonds = np.maximum(cap * 0.5**beyond, 4).astype(int)
+    bonds[[0, -1]] = 1
+    return ChainState(np.full(site_count, 20), bonds, 148, fills=np.full(site_count, fill))
+
+
+SHORT_CHAIN, HOT_REGION, WIDE_CHAIN = (
+    peak(30, 8192, 4, 0.06),
+    peak(400, 4096, 4, 0.22),
+    peak(120, 8192, 94, 0.06),
+)
+
+
+def crew(count: int, link: LinkSpeed | None = FAST) -> list[Worker]:
+    return [Worker(f"n{k}", f"m{k}", 4, 2**36, link=link) for k in range(count)]
+
+
+def planned(state: ChainState, workers: list[Worker], may_spread: bool = True) -> Driver:
+    driver = Driver(brickwork(len(state.layers), 400), workers, cap=int(state.bonds.max()))
+    driver.balancer.may_spread = may_spread
+    driver.run(state, for_s=0.1)
+    driver.balancer.useful_threads(state)
+    return driver
+
+
+def group_sizes(driver: Driver) -> list[int]:
+    return [len(each.group) for each in driver.layout.ranges]
+
+
+@pytest.mark.parametrize("state", [SHORT_CHAIN, HOT_REGION], ids=["short chain", "hot region"])
+def test_two_large_gates_get_most_of_the_nodes(state: ChainState) -> None:
+    driver, middle = planned(state, crew(8)), len(state.layers) // 2
+    owners = {driver.layout.owner(site) for site in range(middle - 2, middle + 2)}
+    assert sum(len(driver.layout.range_of[name].group) for name in owners) >= 7
+    assert driver.balancer.member_threads >= 8 and "share its large gates" in driver.balancer.nodes_reason
+
+
+def test_the_groups_follow_the_large_gates_and_then_stay() -> None:
+    driver = planned(WIDE_CHAIN, crew(30))
+    assert group_sizes(driver) == [1] * 30
+    driver.run(peak(120, 8192, 4, 0.06), for_s=60)
+    move_count = len(driver.reasons)
+    assert max(group_sizes(driver)) >= 4 and move_count == 2
+    driver.run(peak(120, 8192, 4, 0.06), for_s=60)
+    assert len(driver.reasons) == move_count
+    driver.run(peak(120, 128, 94, 0.06), for_s=5)
+    assert not driver.layout.members
+
+
+@pytest.mark.parametrize(
+    ("state", "link"),
+    [
+        (WIDE_CHAIN, FAST),
+        (peak(30, 2048, 4, 1.0), SLOW),
+        (peak(400, 256, 4, 0.22), FAST),
+        (peak(1500, 1024, 1400, 1.0), FAST),
+    ],
+    ids=["every node is busy", "slow links", "small gates", "the long chain"],
+)
+def test_where_members_do_not_pay_nothing_changes(state: ChainState, link: LinkSpeed) -> None:
+    assert planned(state, crew(8, link)).layout == planned(state, crew(8, link), may_spread=False).layout
+
+
+def test_each_large_gate_of_a_wide_chain_gets_a_group_and_some_nodes_are_kept_spare() -> None:
+    sizes = group_sizes(planned(WIDE_CHAIN, crew(100)))
+    assert sizes.count(2) >= 44 and sum(sizes) <= 97
+
+
+def test_guests_and_nodes_that_are_small_or_badly_linked_take_no_part() -> None:
+    changes = {0: {"is_guest": True}, 2: {"is_guest": True}, 3: {"threads": 1}, 4: {"link": SLOW}}
+    workers = [replace(each, **changes.get(k, {})) for k, each in enumerate(crew(10))]
+    assert set(planned(SHORT_CHAIN, workers).layout.range_of) == {"n1", "n5", "n6", "n7", "n8", "n9"}
+
+
+def test_fast_members_make_up_for_slow_owners() -> None:
+    driver = planned(state := peak(40, 8192, 14, 0.06), crew(17))
+    groups = [each.group for each in driver.layout.ranges if each.members]
+    slow = {name for group in groups[:3] for name in group}
+    driver.run(state, for_s=400, speeds=[0.4 if each.name in slow else 1 for each in driver.workers])
+    assert not any(slow.issuperset(each.group) for each in driver.layout.ranges if each.members)
+
+
+def test_no_owner_gets_more_sites_than_it_could_load() -> None:
+    state = peak(120, 32768, 90, 0.04)
+    layout = planned(state, [replace(each, memory_bytes=24 * 2**30) for each in crew(70)]).layout
+    assert layout.members
+    assert max(state.sizes_bytes[sites].sum() for sites in layout.by_node.values()) < 8 * 2**30
+
+
+def test_a_member_that_is_taken_away_is_replaced_and_no_cut_moves() -> None:
+    driver = planned(WIDE_CHAIN, crew(100))
+    old, gone = driver.layout, driver.layout.members[7]
+    driver.workers = [each for each in driver.workers if each.name != gone]
+    driver.run(WIDE_CHAIN, for_s=0.05)
+    assert driver.layout.by_node == old.by_node and set(old.members) - set(driver.layout.members) == {gone}
+    assert len(driver.layout.members) == len(old.members)
+
+
+@pytest.mark.parametrize("reason", ["it may not spread", "only its reading is left"])
+def test_members_go_as_soon_as_they_are_of_no_use(reason: str) -> None:
+    driver = planned(SHORT_CHAIN, crew(8))
+    old, driver.balancer.may_spread = driver.layout, reason != "it may not spread"
+    state = replace(SHORT_CHAIN, layers=np.full(30, 400)) if driver.balancer.may_spread else SHORT_CHAIN
+    driver.run(state, for_s=0.05)
+    assert old.members and not driver.layout.members
+
+
+def test_sites_that_no_node_has_yet_reported_are_not_taken_for_hot_spots() -> None:
+    """Just after a load, a site may be on its way to a neighbour. It is guessed to be dense."""
+    state = peak(120, 32768, 90, 0.04)
+    workers = [replace(worker, threads=8) for worker in crew(47, LinkSpeed(7e-4, 1e8))]
+    driver, unseen = planned(state, workers), [53, 85, 91]
+    layout = driver.layout
+    guessed = replace(state, bonds=state.bonds.copy(), fills=np.full(120, 0.04), is_measured=False)
+    guessed.bonds[unseen], guessed.fills[unseen] = 32768 * 0.04**0.5, 1.0
+    driver.run(guessed, for_s=15)
+    assert len(driver.layout.ranges) == len(layout.ranges), driver.reasons
+    assert driver.layout == layout
