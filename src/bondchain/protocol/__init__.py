@@ -4,7 +4,7 @@ Each subfolder is one actor. node/ computes, and placement/ plans where. cluster
 run/ controls one run, and leader/ drives those three. The files here are what they all share.
 
     messages.py       what crosses the network
-    loans.py          what borrowers and lenders add to that
+    groups.py         what the nodes of groups add to that
     bounds.py         how large the values in those messages may be
     effects.py        what a state machine hears, and what it asks for
     tasks.py          the work that they ask for, as plain data

@@ -10,9 +10,12 @@ from typing import Any, NamedTuple
 from msgspec import Struct, field
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.loans import Held, Parcel, Round
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
+from bondchain.mps.spread.bundles import Gathering
+from bondchain.mps.spread.orders import PartName
+from bondchain.mps.spread.part import Made, Step as PartStep
+from bondchain.mps.tensor import Array
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
 from bondchain.mps.watch import Watch
 from bondchain.protocol.failures import NOWHERE, ProgramPlace
@@ -26,6 +29,7 @@ from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
 
 LEAST_WATCHED_S = 0.1  # A gate or a step of a reading that costs less is neither followed nor stopped.
+NEARLY_DONE_S = 2.0  # A node that must leave still finishes what will take no longer.
 
 
 class Task(Struct, eq=False, kw_only=True):
@@ -50,10 +54,20 @@ class TaskDone(Struct):
 
 
 class FindRoom(Task):
-    """Reserve its memory, and keep that for as long as the node has promised it: see node/intake.py."""
+    """Reserve its memory, and keep that for as long as the node has promised it."""
+
+
+class FindRoomForPeer(FindRoom):
+    """See node/intake.py."""
 
     peer: tuple[str, int]  # Its name, and the version at which it joined.
     wish_bytes: int
+
+
+class FindRoomForBlocks(FindRoom):
+    """See node/fetching.py."""
+
+    token: int
 
 
 # Computing.
@@ -136,68 +150,36 @@ class RunMember(ComputeTask):
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are runs of their own.
 
 
-# A gate in parts: see node/borrower.py, and mps/loans/ for what these call.
+# A gate on several nodes: see node/group.py, and mps/spread/ for what these call.
 
 
-class LoanTask(ComputeTask):
+class RunStep(ComputeTask):
+    """One step of one part. Gives `StepTaken`."""
+
+    name: PartName
+    step: PartStep  # A handle, and not an immutable value.
+    threads: int
+    is_lent: bool = False  # The gate is another node's.
+    gate_cost_s: float = 0.0  # These two are for the node's timings: the whole gate's, and this step's share.
+    modelled_s: float = 0.0
+
     @property
     def is_watched(self) -> bool:
         """However little it costs, since others wait for it."""
         return True
 
 
-class PartTask(LoanTask):
-    """What the owner of such a gate does."""
-
-    round: Round  # A handle, and not an immutable value.
-
-
-class PackRequest(PartTask):
-    """Gives the `Cargo` from which a lender can do the part's step."""
-
-    part: int
-    is_held: bool  # The lender has done the step before.
-
-
-class RunOwnStep(PartTask):
-    """Gives `OwnStepDone`."""
-
-    part: int
-    held: Held | None
-    threads: int
-
-
-class OwnStepDone(NamedTuple):
-    held: Held | None  # For the part's next step.
+class StepTaken(NamedTuple):
+    made: Made
     cpu_s: float
 
 
-class AcceptAnswer(PartTask):
-    """Check a lender's answer, and take it into the gate. Raises BadParcel if it is wrong."""
+class PlaceBlocks(ComputeTask):
+    """Copy one excerpt into a site that is being made whole."""
 
-    part: int
-    answer: Parcel
-    lender: str
-
-
-class Proceed(PartTask):
-    """End the round. Gives the next `Round`, or `Advanced`, or None if the gate must run whole."""
-
-    threads: int
-
-
-class RunLentStep(LoanTask):
-    """What a lender does. It names no run and no place, as no run answers for it. Gives `LentStepDone`."""
-
-    request: Parcel
-    held: Held | None
-    threads: int
-
-
-class LentStepDone(NamedTuple):
-    answer: Parcel
-    held: Held | None
-    cpu_s: float
+    gathering: Gathering  # A handle too.
+    number: int
+    blocks: list[Array]
 
 
 # Loading and saving a run's state.

@@ -165,7 +165,7 @@ class Reader:
         # the right half, and then only Schmidt values need the right environment.
         on_right = 2 + bool(final.plan.short.schmidt_bonds) if final.plan.draws_samples else 1
         for_bra = 2 * bool(self.request.bra_digest)
-        return 8 * tensor.data.size * (1 + on_right + for_bra)
+        return 8 * tensor.entry_count * (1 + on_right + for_bra)
 
     def carried_bytes(self, widest: Extent) -> int:
         """About the most that the walks of one reading carry at once."""

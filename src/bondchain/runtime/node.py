@@ -30,7 +30,6 @@ from bondchain.config.certificates import Holder
 from bondchain.config.cluster import Config, MachineConfig, canonical_host, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
-from bondchain.mps.loans import BadParcel
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.watch import Stopped
 from bondchain.protocol.bounds import MOST_BYTES
@@ -401,7 +400,7 @@ class NodeProcess:
             is_file_on_its_way = is_load and isinstance(error, FileNotFoundError)
             was_called_off = isinstance(error, OSError) and task.watch.is_stopped
             if not (is_file_on_its_way or was_called_off or isinstance(error, Stopped)):
-                is_bug = not isinstance(error, OSError | MemoryError | BadInput | BadParcel)
+                is_bug = not isinstance(error, OSError | MemoryError | BadInput)
                 log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
             if isinstance(error, OutOfMemory):
                 self._measured_s = 0.0  # The leader should soon hear if this node is low on memory.

@@ -15,7 +15,6 @@ from xxhash import xxh3_64_intdigest
 
 from bondchain.mps.cost import pair_cost_s
 from bondchain.mps.gate import Truncation, advance
-from bondchain.mps.loans import Round, run_step
 from bondchain.mps.native import kernel, watching
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_layer_and_indices, read_sites, write_sites, zero_site
@@ -41,7 +40,6 @@ from bondchain.protocol.files import (
     working_copy_of,
 )
 from bondchain.protocol.ledger import Inputs, points_in
-from bondchain.protocol.loans import Cargo
 from bondchain.protocol.names import job_number
 from bondchain.readout import step_queue
 from bondchain.readout.point import Point, decode_points
@@ -89,18 +87,11 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             modelled_s = pair_cost_s(new_left.tensor, new_right.tensor)
             cpu_s = max(0.0, new_right.cpu_s - right.cpu_s)
             return tasks.Advanced([new_left, new_right], Spent(modelled_s, cpu_s, gate_count=1))
-        case tasks.PackRequest(gate_round, part, is_held):
-            return Cargo(gate_round.request(part, is_held))
-        case tasks.RunOwnStep(gate_round, part, held, threads):
+        case tasks.RunStep(step=step, threads=threads):
             began_s = kernel.cpu_s()
-            return tasks.OwnStepDone(gate_round.run_here(part, held, threads), _cpu_since_s(began_s))
-        case tasks.RunLentStep(request, held, threads):
-            began_s = kernel.cpu_s()
-            return tasks.LentStepDone(*run_step(request, held, threads), _cpu_since_s(began_s))
-        case tasks.AcceptAnswer(gate_round, part, answer):
-            gate_round.accept(part, answer)
-        case tasks.Proceed(gate_round, threads):
-            return _proceed(gate_round, threads)
+            return tasks.StepTaken(step.run(threads), max(0.0, kernel.cpu_s() - began_s))
+        case tasks.PlaceBlocks(gathering, number, blocks):
+            gathering.place(number, blocks)
         case tasks.RunReadingSteps(reader, steps, threads):
             return [reader.run(step, threads) for step in steps]
         case tasks.RunMember(opened):
@@ -172,17 +163,6 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case _:
             raise NotImplementedError(type(task).__name__)
     return None
-
-
-def _cpu_since_s(began_s: float) -> float:
-    return max(0.0, kernel.cpu_s() - began_s)
-
-
-def _proceed(gate_round: Round, threads: int) -> Round | tasks.Advanced | None:
-    if not isinstance(outcome := gate_round.proceed(threads), tuple):
-        return outcome
-    left, right = outcome
-    return tasks.Advanced([left, right], Spent(pair_cost_s(left.tensor, right.tensor), gate_count=1))
 
 
 def _file_of(task: tasks.WriteWork) -> tuple[str, str, Callable[[IO[bytes]], object]]:

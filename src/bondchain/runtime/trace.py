@@ -15,10 +15,9 @@ import msgspec
 from msgspec import Struct
 
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.loans import LoanAnswer, LoanRequest
 from bondchain.protocol.messages import Envelope, Identity, sites_in
 from bondchain.protocol.node.link import size_bytes
-from bondchain.protocol.tasks import RunLentStep, Task
+from bondchain.protocol.tasks import Task
 
 # A trace shows where each core's time went. It is off because it gains a run nothing, and writes a line for
 # every event. Its cost was not measured. Turn it on to find a bottleneck (CONTRIBUTING.md). It has no journal
@@ -102,7 +101,7 @@ class Tracer:
 
     def did(self, since: tuple[float, float], task: Task) -> None:
         kind = type(task).__name__
-        label = task.place.work if task.place else "gates" if isinstance(task, RunLentStep) else kind
+        label = task.place.work if task.place else kind
         self.worked(since, label, task.place, kind)
 
     def waiting(self, cores: int, reason: str) -> None:
@@ -115,15 +114,9 @@ class Tracer:
             sites = [tracked.site for tracked in sites_in(payload)]
             content = ", ".join(f"site {site.index} after layer {site.layer - 1}" for site in sites)
             content = content or type(payload).__name__
-            link = message.sender, message.receiver, f"{message.run} {message.attempt}"
+            link = message.sender, message.receiver, f"{message.run} {message.attempt} {message.lane}"
             transmission = message.packet.transmission
             self._events.append(Passed(time.time(), *link, transmission, size_bytes(payload), content))
-        elif isinstance(message, LoanRequest | LoanAnswer):
-            loan, kind = (
-                (message.loan, "request") if isinstance(message, LoanRequest) else (message, "answer")
-            )
-            link = message.sender, message.receiver, f"{kind} {message.incarnation} {loan.number}"
-            self._events.append(Passed(time.time(), *link, loan.round, message.cargo.size_bytes, kind))
 
     def flush(self) -> None:
         """Call it from one thread. A full disk costs the trace, and not the run."""

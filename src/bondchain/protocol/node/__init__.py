@@ -9,19 +9,22 @@ to a site, at a cut and elsewhere.
     ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
     │  └─ FreshMark     fresh_mark.py   shows whether another machine shares its folder
     ├─ HeldFiles        held_files.py   stands in for a disk that takes no writes
-    ├─ Borrower         borrower.py     has other nodes do parts of large gates, where dealing.py says it pays
-    │  ├─ LentGate      lent_gate.py    makes the tasks of one such gate
-    │  └─ Account       accounts.py     follows one lender, and says when to give up on it
-    ├─ Lender           lender.py       does parts of other nodes' gates
-    ├─ Pace             pace.py         measures the node's speed, for both
+    ├─ Pace             pace.py         measures the node's speed at large gates
     ├─ BatchShare       batches.py      in place of a RunShare, for the small members of a list
     └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
        ├─ Control       control.py      after a failure, shows that the machine can compute
        ├─ WorkClock     work_clock.py   times the work that has been done since a checkpoint
        ├─ Links         link.py         deliver to other nodes exactly once. packets.py checks a guest's
+       ├─ GroupLinks    group_links.py  are the same for what groups say
        ├─ Intake        intake.py       finds memory for what other nodes wish to send
        └─ NodeSites     sites.py        decides where each site stops, and where it goes next
           ├─ GateQueue  gates.py        makes the tasks that apply gates
+          ├─ Group      group.py        computes large gates together with other nodes
+          │  ├─ SpreadGates  spread_gates.py  as an owner, deals their parts
+          │  ├─ Member       member.py        computes parts
+          │  ├─ Bundles      bundles.py       holds what those have written, and serves it
+          │  ├─ Fetching     fetching.py      gets blocks from their holders
+          │  └─ Gathers      gathering.py     makes spread sites whole
           ├─ Readings   readings.py     makes the tasks that read the state
           ├─ Points     points.py       writes what was read
           └─ Saver      saving.py       writes checkpoints, also from the old values of retained.py

@@ -10,6 +10,9 @@ in the *suspect layers*, where the run has just failed, runs alone so that anoth
 that looks at its sites, such as a measurement, needs Python (mps/dynamic/recipes.py). The first site of such
 a pair still waits in the loop, which runs no gate on it and gives both back once they have met.
 
+The header of a spread site waits there too, with a tensor that stands in for its own. If it has met its
+partner, or if the node has members, the pair goes to the node's group (group.py), which may give it back.
+
 Python knows a site in the loop only as it was when it went in. So that reports stay fresh, each tick calls
 some of the sites back, and they go in again.
 """
@@ -18,11 +21,14 @@ import heapq
 from bisect import bisect_left
 from collections.abc import Container, Iterator
 from itertools import chain
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from bondchain.mps.cost import pair_cost_s
 from bondchain.mps.memory import WIDEST_UNPLANNED, any_gate_bytes, gate_need
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site
+from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tiles import LAST_RANK, TileLoop, TilePace
 from bondchain.mps.views import Rows, SiteView, Wanted
 from bondchain.protocol.failures import ProgramPlace
@@ -47,6 +53,16 @@ LONGEST_GATHER_S = 0.003
 THREADS_PER_GATE = 4  # For each gate that is ready or under way, as one gate soon makes others ready.
 TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back, and how many in one tick.
 
+_STAND_IN = zero_site(0)
+
+
+class Pair(NamedTuple):
+    """Two sites whose next gate is the same."""
+
+    left: TrackedSite
+    right: TrackedSite
+    cost_s: float
+
 
 class GateQueue:
     def __init__(
@@ -66,7 +82,8 @@ class GateQueue:
         # Each site is in one of these three, under its index.
         self._in_loop: dict[int, TrackedSite] = {}
         self._in_pairs: dict[int, TrackedSite] = {}  # Its gate waits for a task of its own.
-        self._in_tasks: dict[int, TrackedSite] = {}  # That task is under way.
+        self._in_tasks: dict[int, TrackedSite] = {}  # That task is under way, or the group has the gate.
+        self.for_group: list[Pair] = []  # The group takes these.
         self._pairs: list[tuple[int, int, int]] = []  # A heap of the waiting gates: clock, rank and bond.
         self.waits_for_disk = False  # Meanwhile none of those starts.
         self._threads_in_loop = 0
@@ -95,9 +112,7 @@ class GateQueue:
         for bond in sorted({entering[index].bond for index in alone}):
             left, right = entering.get(bond), entering.get(bond + 1)
             if left and right and (left.layer, left.bond) == (right.layer, right.bond):
-                self._in_pairs |= {bond: entering.pop(bond), bond + 1: entering.pop(bond + 1)}
-                clock = max(left.site.clock, right.site.clock)
-                heapq.heappush(self._pairs, (clock, self._ranks.get(bond, LAST_RANK), bond))
+                self._add_pair(entering.pop(bond), entering.pop(bond + 1))
         if not entering:
             return
         if not self._in_loop:
@@ -110,9 +125,25 @@ class GateQueue:
         for index, tracked in entering.items():
             self._put(tracked, stops[tracked.layer], widest=0 if index in alone else self._widest)
 
+    def _add_pair(self, left: TrackedSite, right: TrackedSite) -> None:
+        if left.spread or right.spread or (self._attempt.members and not self.must_run_whole(left)):
+            self._in_tasks |= {left.bond: left, left.bond + 1: right}
+            self.for_group.append(Pair(left, right, pair_cost_s(left.site.tensor, right.site.tensor)))
+        else:
+            self._queue(left, right)
+
+    def _queue(self, left: TrackedSite, right: TrackedSite) -> None:
+        self._in_pairs |= {left.bond: left, left.bond + 1: right}
+        clock = max(left.site.clock, right.site.clock)
+        heapq.heappush(self._pairs, (clock, self._ranks.get(left.bond, LAST_RANK), left.bond))
+
     def _needs_own_task(self, tracked: TrackedSite) -> bool:
         is_wide = max(tracked.site.tensor.shape) > WIDEST_IN_TILES
-        return is_wide or tracked.layer in self._suspect_layers or self._program.is_at_recipe(tracked.site)
+        return is_wide or tracked.spread is not None or self.must_run_whole(tracked)
+
+    def must_run_whole(self, tracked: TrackedSite) -> bool:
+        """A gate in the suspect layers stays on this node, so that it can harm no further ones."""
+        return tracked.layer in self._suspect_layers or self._program.is_at_recipe(tracked.site)
 
     def _put(self, tracked: TrackedSite, stop: int, widest: int) -> None:
         """Put a site into the loop. Near a cut, it also stops where either bond passes to another node."""
@@ -128,8 +159,11 @@ class GateQueue:
             right_from = tracked.layer if tracked.bond == index else tracked.layer + 1
             left_stop = min(stop, layout.runs_until(self._name, index - 1, left_from))
             right_stop = min(stop, layout.runs_until(self._name, index, right_from))
+        site = tracked.site
+        if tracked.spread:
+            site = replace(site, tensor=_STAND_IN.tensor, schmidt=_STAND_IN.schmidt)
         self._loop.put(
-            tracked.site, left_stop, right_stop, widest, self._ranks.get(index, LAST_RANK), next_reading
+            site, left_stop, right_stop, widest, self._ranks.get(index, LAST_RANK), next_reading
         )
 
     def _find_cuts(self) -> None:
@@ -166,9 +200,9 @@ class GateQueue:
             return self._pair_task(heapq.heappop(self._pairs)[-1])
         return self._loop_task(may_wait) if self.ready_count else None
 
-    def free_threads(self, for_readings: int) -> None:
-        """Call threads out of the loop for readings, and one for each gate that waits for its own task."""
-        if count := min(for_readings + self._ready_pair_count, self._threads_in_loop):
+    def free_threads(self, for_others: int) -> None:
+        """Call threads out of the loop for other tasks, and one for each gate that waits for its own task."""
+        if count := min(for_others + self._ready_pair_count, self._threads_in_loop):
             self._loop.call_back(thread_count=count)
 
     def _pair_task(self, bond: int) -> RunGate:
@@ -206,6 +240,23 @@ class GateQueue:
             gather_s = min(swing_s / 4, LONGEST_GATHER_S / self._threads)
             longest_tile_s = gather_s / 2
         return TilePace(STAY_S, SHORTEST_TILE_S, longest_tile_s, gather_s, STAY_S if may_wait else 0.0)
+
+    # The group's gates.
+
+    def run_whole(self, pair: Pair) -> None:
+        self._queue(*self.take_pair(pair))
+
+    def take_pair(self, pair: Pair) -> tuple[TrackedSite, TrackedSite]:
+        return self._in_tasks.pop(pair.left.site.index), self._in_tasks.pop(pair.right.site.index)
+
+    def whole_bytes(self, pair: Pair) -> int:
+        return gate_need(self._program, pair.left.site, pair.right.site, self._truncation, self._threads)[0]
+
+    @property
+    def waiting_cost_s(self) -> float:
+        """Of the gates that wait for tasks of their own."""
+        tensors = ([self._in_pairs[bond + at].site.tensor for at in (0, 1)] for *_, bond in self._pairs)
+        return sum(pair_cost_s(*each) for each in tensors)
 
     # Sites go out.
 
@@ -276,5 +327,5 @@ def _take_from(held: dict[int, TrackedSite], sites: list[Site]) -> list[TrackedS
     """Remove these sites from where they were held, and give them their new values."""
     tracked_sites = [held.pop(site.index) for site in sites]
     for tracked, site in zip(tracked_sites, sites, strict=True):
-        tracked.site = site
+        tracked.site = tracked.site if tracked.spread else site
     return tracked_sites

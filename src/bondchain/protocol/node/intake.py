@@ -13,7 +13,7 @@ import math
 
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import UNASKED_PAYLOAD_BYTES, Links
-from bondchain.protocol.tasks import FindRoom
+from bondchain.protocol.tasks import FindRoomForPeer
 
 REFUSED_FOR_S = 5.0  # While the peer waits, and this node has no payload of its own on the wire.
 
@@ -35,14 +35,14 @@ class Intake:
             self._links.grant(peer, link.peers_wish_bytes)
             return
         self._sought.add(peer)
-        task = FindRoom(peer, link.peers_wish_bytes, run=self._attempt.run, memory_bytes=link.ungranted_bytes)
+        task = FindRoomForPeer(peer, link.peers_wish_bytes, run=self._attempt.run, memory_bytes=link.ungranted_bytes)
         self._attempt.node.effects.append(task)
 
-    def can_bear_refusal(self, task: FindRoom) -> bool:
+    def can_bear_refusal(self, task: FindRoomForPeer) -> bool:
         since_s = self._refused_since_s.get(task.peer, self._clock.now_s)
         return self._clock.waited_s(since_s) < REFUSED_FOR_S
 
-    def finish(self, task: FindRoom, is_found: bool) -> None:
+    def finish(self, task: FindRoomForPeer, is_found: bool) -> None:
         """A peer that waits keeps asking, which brings the next try."""
         peer, refused = task.peer, self._refused_since_s
         self._sought.remove(peer)

@@ -17,13 +17,15 @@ Payloads that are still on their way are dropped, and are later sent again like 
 """
 
 import math
+import sys
 from bisect import bisect_right
 from collections import OrderedDict, deque
 
 from msgspec import Struct
 
 from bondchain.protocol.effects import DropPackets, Send
-from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage
+from bondchain.protocol.groups import Carrier, Lane
+from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage, sites_in
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S
 
@@ -47,7 +49,7 @@ class _Unacknowledged(Struct):
 class Link:
     """One end of a link."""
 
-    def __init__(self) -> None:
+    def __init__(self, asks_for_room: bool = True) -> None:
         self.sent = self.sent_at_last_move = 0  # How many payloads.
         self.received = 0  # All payloads up to this number have come,
         self._also_received: set[int] = set()  # and these.
@@ -56,7 +58,8 @@ class Link:
         self._unsent: deque[Payload] = deque()  # The last few of those `sent`, while the window is full.
         # These count the bytes of all payloads so far. First ours, up to the end of each that is unsent,
         self._ends_bytes: deque[int] = deque()
-        self._transmitted_bytes = self._wish_bytes = self._peers_grant_bytes = 0
+        self._transmitted_bytes = self._wish_bytes = 0
+        self._peers_grant_bytes = 0 if asks_for_room else sys.maxsize
         self.peers_wish_bytes = self._granted_bytes = self._arrived_bytes = 0  # and then the peer's.
         self._transmission = self._echo = 0  # Our newest, and the peer's.
         self._echoed = 0  # The newest of ours that the peer has seen.
@@ -202,10 +205,10 @@ class Link:
 
 
 class Links:
-    """A node's links to the other participants of one attempt."""
+    """A node's links to the other participants of one attempt, in one lane."""
 
-    def __init__(self, attempt: AttemptContext) -> None:
-        self._attempt, self._clock = attempt, attempt.node.clock
+    def __init__(self, attempt: AttemptContext, lane: Lane = "sites") -> None:
+        self._attempt, self._clock, self._lane = attempt, attempt.node.clock, lane
         # A node can leave an attempt and join it again. The version at which it joined tells the two apart.
         self._own_end = attempt.node.name, attempt.plan.participants[attempt.node.name].joined
         self.by_peer: dict[tuple[str, int], Link] = {}
@@ -293,7 +296,7 @@ class Links:
 
     def _link_to(self, peer: tuple[str, int]) -> Link:
         if (link := self.by_peer.get(peer)) is None:
-            link = self.by_peer[peer] = Link()
+            link = self.by_peer[peer] = Link(asks_for_room=self._lane == "sites")
             link.is_held = self._are_held
         return link
 
@@ -303,7 +306,7 @@ class Links:
 
     def _post(self, peer: tuple[str, int], packet: Packet) -> None:
         run, plan, (name, joined) = self._attempt.run, self._attempt.plan, peer
-        envelope = Envelope(run, plan.attempt, plan.version, *self._own_end, name, joined, packet, plan.tag)
+        envelope = Envelope(run, plan.attempt, plan.version, *self._own_end, name, joined, packet, plan.tag, self._lane)
         self._attempt.node.effects.append(Send(plan.participants[name].address, envelope))
 
 
@@ -312,4 +315,6 @@ def size_bytes(payload: Payload) -> int:
         return sum(site.tensor.nbytes for site in payload.sites)
     if isinstance(payload, PieceMessage):
         return payload.piece.nbytes
-    return sum(tracked.site.tensor.nbytes for tracked in payload.tracked_sites)
+    if isinstance(payload, Carrier):
+        return payload.cargo.size_bytes
+    return sum(tracked.site.tensor.data.nbytes for tracked in sites_in(payload))

@@ -11,7 +11,6 @@ from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, NodeEffect, Quit, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.files import CheckpointName, folder_of, run_of
-from bondchain.protocol.loans import LoanAnswer, LoanList, LoanOffer, LoanRequest
 from bondchain.protocol.messages import (
     Assignment,
     Envelope,
@@ -24,23 +23,18 @@ from bondchain.protocol.messages import (
     check_own,
 )
 from bondchain.protocol.node.batches import BatchShare
-from bondchain.protocol.node.borrower import Borrower
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.node.dealing import Hand
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.held_files import HeldFiles
-from bondchain.protocol.node.lender import Lender
-from bondchain.protocol.node.pace import Pace
 from bondchain.protocol.node.share import RunShare
-from bondchain.protocol.node.under_way import TasksUnderWay
+from bondchain.protocol.node.under_way import REPORT_AFTER_S, TasksUnderWay
 from bondchain.protocol.tasks import (
     Advanced,
     ComputeTask,
     HoldWork,
     LoadSites,
-    PartTask,
-    RunGate,
-    RunLentStep,
+    RunStep,
+    StepTaken,
     Task,
     TaskDone,
     WriteShard,
@@ -55,9 +49,6 @@ TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can
 HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later, its link sends it again.
 UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
 SLIGHT_BYTES = 96 * 2**20  # A node always leaves more than this free: see system/memory.py.
-URGENT_THREADS = 2  # Beyond a node's own, for packing requests and accepting answers. They share the cores.
-# Parts of gates are planned only while they leave a node's memory no fuller than this.
-PARTS_UP_TO_SHARE = 0.8
 
 
 class Node:
@@ -66,7 +57,7 @@ class Node:
     ) -> None:
         self.identity, self._coordinators, self._last_death = identity, coordinators, last_death
         self._context = NodeContext(identity.name, identity.threads, memory_bytes=identity.memory_bytes)
-        self._clock = self._context.clock
+        self._clock, self._context.used_bytes = self._context.clock, self._used_bytes
         # The newest orders. Until the first come, these stand in, and no leader is known.
         self.orders = Orders((0, 0), identity.name, "", TELL_ALL_EVERY_S, (), None)
         self.run_shares: dict[str, RunShare] = {}
@@ -74,22 +65,18 @@ class Node:
         self.held_files = HeldFiles(self._context)
         self._early: list[tuple[float, Envelope]] = []  # With the time at which each arrived.
         self._tasks = TasksUnderWay(self._clock)  # All but the file keeper's.
-        self._running: dict[ComputeTask, None] = {}  # Those of them that have a thread, oldest first.
+        self._running = self._context.running  # Those of them that have a thread.
         self._turn = 0  # Counts the threads that were handed out.
         self._leaving_since_s: float | None = None
         self._notice_left_s: float | None = None
         self._coordinator_heard_s = -math.inf
-        # The rest is for reports, and for loans.
+        # The rest is for reports.
         self._pings: dict[str, int] = {}
         self._stopwatch, self._core_share = Stopwatch(), CoreShare()
         self._last_tick = Tick(0.0, memory_bytes=identity.memory_bytes)
         self._report_serial = 0
         self._told_leader_s = self._told_all_s = -TELL_ALL_EVERY_S
-        self._pace = Pace(identity.threads)
-        self._lender = Lender(self._context, self._hand_for_others)
-        self._borrower = Borrower(
-            self._context, identity.incarnation, self._pace, self._stopwatch, self._hand_for_own_gates
-        )
+        self._lent_s = 0.0
 
     def handle(self, event: Message | TaskDone | Tick) -> list[NodeEffect]:
         match event:
@@ -99,16 +86,14 @@ class Node:
                 self._open(event, self._clock.now_s)
             case Orders() if event.receiver == self.identity.name:
                 self._follow(event)
-            case LoanList() | LoanRequest() if event.receiver == self.identity.name:
-                self._lender.hear(event)
-            case LoanOffer() | LoanAnswer():
-                self._borrower.hear(event)
             case Ping():
                 self._pings[event.sender], self._coordinator_heard_s = event.serial, self._clock.now_s
             case Tick():
                 self._tick(event)
+        for share in self.run_shares.values():
+            if share.sites:
+                self._guarded(share, share.sites.work)
         self._start_compute_tasks()
-        self._start_lent_steps()
         effects, self._context.effects = self._context.effects, []
         for effect in effects:
             if isinstance(effect, Task) and effect.run:
@@ -123,17 +108,16 @@ class Node:
     @property
     def compute_task_count(self) -> int:
         """Each needs a thread, even if there are more of them than the node has cores."""
-        return len(self._running) + len(self._lender.running)
+        return len(self._running)
 
     @property
     def has_work(self) -> bool:
-        """Does it take part in a run, or may it lend to one?"""
-        return bool(self.run_shares or self.orders.lendings)
+        return bool(self.run_shares)
 
     @property
     def promised_bytes(self) -> int:
         """The memory that must stay reserved for payloads on their way here."""
-        return sum(share.intake.promised_bytes for share in self.run_shares.values() if share.sites)
+        return sum(share.promised_bytes for share in self.run_shares.values())
 
     @property
     def is_relieved(self) -> bool:
@@ -176,8 +160,6 @@ class Node:
             share.sites.waiting_for if share.sites else "loading" for share in self.run_shares.values()
         )
         reason = "own tasks" if self.compute_task_count else min(reasons, default="no run")
-        if self._borrower.gates and not self.compute_task_count:
-            reason = "lenders"
         return max(0, self.identity.threads - self.compute_task_count), reason
 
     def _without_the_disk(self, effects: list[NodeEffect]) -> list[NodeEffect]:
@@ -201,8 +183,6 @@ class Node:
         for assignment in orders.assignments:
             if share := shares.get(assignment.run):
                 self._guarded(share, share.follow, assignment)
-        self._borrower.follow(shares.values())
-        self._lender.follow(() if self.identity.guest else orders.lendings)
         self._open_early()
         if orders.file_orders:
             self._keeper = self._keeper or FileKeeper(self._context, orders.file_orders)
@@ -245,7 +225,7 @@ class Node:
         """Give free threads to the runs in turn. The cores that get no task help those that have one."""
         threads = self.identity.threads
         may_wait = threads > 1 and len(self.run_shares) == 1  # A waiting thread would keep other runs out.
-        while self._has_thread_for_shares():
+        while len(self._running) < threads:
             ready = [
                 share for share in self.run_shares.values() if share.ready_count or share.control.is_ready
             ]
@@ -260,56 +240,17 @@ class Node:
         if len(self.run_shares) > 1 and self._runs_with_long_tasks():
             self._give_spare_threads()
 
-    def _has_thread_for_shares(self) -> bool:
-        """The borrower's gates get threads first. Each also keeps one free, for its next round."""
-        borrower, threads = self._borrower, self.identity.threads
-        if not (borrower.gates or borrower.ended):
-            return len(self._running) < threads
-        borrower.work()
-        while borrower.ended:
-            done = borrower.ended.pop(0)
-            share = self._tasks.pop(done.task)
-            if not (self._is_closed(share) or share.failure):
-                self._guarded(share, share.finish, done.task, done.result)
-        while len(self._running) < threads + URGENT_THREADS and (task := borrower.next_task(is_urgent=True)):
-            self._start(task)
-        while len(self._running) < threads and (task := borrower.next_task(is_urgent=False)):
-            self._start(task)
-        taken_count = len(borrower.gates) + sum(not isinstance(task, PartTask) for task in self._running)
-        return max(taken_count, len(self._running)) < threads
-
-    def _start_lent_steps(self) -> None:
-        """Give the threads that the node's own work leaves free to parts of other nodes' gates.
-
-        The node's own work never has to wait for those parts.
-        """
-        while self._lender.waiting and self.compute_task_count < self.identity.threads:
-            self._context.effects.append(self._lender.next_task())
-
-    def _hand(self) -> Hand:
-        """The node's speed, its work under way and its free memory, counting only its own runs."""
-        work_s = sum(task.left_s for task in self._running if not isinstance(task, PartTask))
-        used_bytes = sum(task.memory_bytes for task in self._running if not isinstance(task, PartTask))
-        used_bytes += sum(share.held_bytes() for share in self.run_shares.values())
-        room_bytes = PARTS_UP_TO_SHARE * self._context.memory_bytes - used_bytes
-        return self._borrower.with_own_parts(Hand(self._pace.speed, work_s, 0.0, room_bytes))
-
-    def _hand_for_own_gates(self) -> Hand:
-        return self._lender.with_loans(self._hand())
-
-    def _hand_for_others(self) -> Hand:
-        has_work_waiting = any(share.ready_count for share in self.run_shares.values())
-        is_unfit = self._leaving_since_s is not None or self._last_tick.is_low_on_memory
-        hand = self._hand()
-        room_bytes = 0 if has_work_waiting or is_unfit else hand.room_bytes
-        return Hand(self._pace.speed_for_others, hand.work_s, hand.later_s, room_bytes)
+    def _used_bytes(self) -> int:
+        """A part of a gate counts among what its run holds, with all that its steps will need."""
+        declared_bytes = sum(task.memory_bytes for task in self._running if not isinstance(task, RunStep))
+        return declared_bytes + sum(share.held_bytes() for share in self.run_shares.values())
 
     def _give_spare_threads(self) -> None:
         """Give an extra thread, which shares a core, to each run that has none.
 
         Otherwise it could wait for minutes, until another run's long gate has ended.
         """
-        served = {task.run for task in (*self._running, *self._borrower.gates)}
+        served = {task.run for task in self._running}
         for run, share in self.run_shares.items():
             if run not in served and (share.ready_count or share.control.is_ready):
                 self._guarded(share, self._give_thread, share, False)
@@ -332,10 +273,7 @@ class Node:
 
     def _give_thread(self, share: RunShare, may_wait: bool) -> None:
         task = share.control.next_task() if share.control.is_ready else share.next_task(may_wait)
-        is_spare = len(self._running) >= self.identity.threads
-        if isinstance(task, RunGate) and not is_spare and self._borrower.takes(task, share):
-            self._tasks.add(task, share)
-        elif task:
+        if task:
             self._start(task)
 
     def _start(self, task: Task) -> None:
@@ -346,10 +284,7 @@ class Node:
     def _finish(self, done: TaskDone) -> None:
         task, result = done.task, done.result
         if isinstance(task, ComputeTask):
-            self._pace.see_end(task, has_succeeded=not isinstance(result, Exception))
-        if isinstance(task, RunLentStep):
-            self._lender.finish(task, result)
-            return
+            self._context.pace.see_end(task, has_succeeded=not isinstance(result, Exception))
         if isinstance(task, HoldWork):
             self._finish(written := self.held_files.finish(task, result))
             if isinstance(written.task, WriteShard):
@@ -366,9 +301,6 @@ class Node:
             del self._running[task]
         if self._is_closed(share) or share.failure:
             return
-        if isinstance(task, PartTask):
-            self._guarded(share, self._borrower.finish, task, result, done.took_s)
-            return
         is_refused = isinstance(result, OutOfMemory) and not share.may_do_with_less(task, result)
         if is_refused and self._make_room(share, result):
             self._start(task)
@@ -380,6 +312,10 @@ class Node:
             wall_s = done.took_s - spent.waited_s
             cpu_s = min(spent.cpu_s, wall_s * self.identity.threads)
             self._stopwatch.add(spent.modelled_s / spent.gate_count, spent.modelled_s, wall_s, cpu_s)
+        elif isinstance(task, RunStep) and isinstance(result, StepTaken):
+            cpu_s = min(result.cpu_s, done.took_s * self.identity.threads)
+            self._stopwatch.add(task.gate_cost_s, task.modelled_s, done.took_s, cpu_s)
+            self._lent_s += task.is_lent * max(done.took_s, cpu_s)
 
     def _stop_tasks(self, share: RunShare) -> None:
         for task in self._tasks.of(share):
@@ -393,10 +329,7 @@ class Node:
         """When memory runs out, the run that holds most gives way. False if that is the one that asked.
 
         But a guest can pad its packets with bytes that no run counts, so a shortage may be its run's doing.
-        And parts of gates give way before any run does.
         """
-        if self._lender.refuse_all() or self._borrower.run_all_whole():
-            return True
         counted_bytes = sum(each.held_bytes() for each in self.run_shares.values()) + refusal.needed_bytes
         if counted_bytes < UNEXPLAINED_BELOW_SHARE * refusal.limit_bytes and not share.has_guests:
             for suspect in (each for each in self.run_shares.values() if each.has_guests and each.sites):
@@ -424,13 +357,11 @@ class Node:
         self._context.link, self._context.moving_backlogs = tick.link, tick.moving_backlogs
         self._context.memory_bytes = tick.memory_bytes or self.identity.memory_bytes
         computing = [
-            task for task in (*self._running, *self._lender.running) if task not in tick.awaiting_memory
+            task for task in self._running if task not in tick.awaiting_memory
         ]
         if computing:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
-        self._pace.tick(now_s - before_s, computing)
-        self._lender.tick(not tick.awaiting_memory.isdisjoint(self._lender.running))
-        self._borrower.tick()
+        self._context.pace.tick(now_s - before_s, computing)
         do_tasks_await_sites = bool(tick.awaiting_memory and self.promised_bytes)
         self._tasks.tick(used_cpu_s > 0 or do_tasks_await_sites, tick.awaiting_memory)
         for share in self.run_shares.values():
@@ -446,8 +377,7 @@ class Node:
         self._open_early()
         # A report of a stuck task makes the leader end its attempt. Only a restart then frees its thread.
         stuck = filter(self._tasks.is_stuck, self._running)
-        is_loan_stuck = self._lender.hangs and not self.run_shares  # A loan is no reason to end an attempt.
-        if is_loan_stuck or any(self._is_closed(self._tasks.owner(task)) for task in stuck):
+        if any(self._is_closed(self._tasks.owner(task)) for task in stuck):
             self._context.effects.append(Quit())
         every_s = self.orders.report_every_s if self.run_shares else TELL_ALL_EVERY_S
         if now_s - self._told_leader_s >= every_s or now_s - self._told_all_s >= TELL_ALL_EVERY_S:
@@ -462,7 +392,8 @@ class Node:
         try:
             report = share.report()
             report.long_tasks = tuple(self._tasks.long_ones(share).values())
-            report.lent_tasks, report.failed_lenders = share.lent_tasks, self._borrower.shunned
+            if share.sites:
+                report.long_tasks += tuple(share.sites.group.spread_gates.long_tasks(REPORT_AFTER_S))
             report.busy |= self._tasks.is_getting_on(share)
             if share.has_guests:
                 check_own(report)
@@ -487,8 +418,8 @@ class Node:
             runs=runs,
             inventory=self._keeper.inventory() if self._keeper else None,
             timings=self._stopwatch.timings,
-            busy_s=self._stopwatch.busy_s + self._lender.lent_s,
-            lent_s=self._lender.lent_s,
+            busy_s=self._stopwatch.busy_s,
+            lent_s=min(self._lent_s, self._stopwatch.busy_s),
             stuck=bool(stuck),
             disk_errors=self._context.disk_errors,
             disk_error=self._context.disk_error,

@@ -1,4 +1,4 @@
-"""How fast a node gets through large gates and their parts. Borrowers plan by this.
+"""How fast a node gets through large gates and their parts. Owners deal by this.
 
 Its *speed* is the cost (mps/cost.py) that all its cores together work off in a second. The time of each tick
 is divided among the tasks that ran in it, and counts once they have ended.
@@ -8,15 +8,11 @@ import math
 from collections.abc import Iterable
 
 from bondchain.mps.cost import HELPER_WORTH
-from bondchain.protocol.tasks import ComputeTask, RunGate, RunLentStep, RunOwnStep
+from bondchain.protocol.tasks import ComputeTask, RunGate, RunStep
 
 PRIOR_S = 0.2  # A node is credited with so much work at the typical speed, so that a few ticks prove little.
 # Measurements fade over so much work, and over so much time. So a node that was slow gets another try.
 FADING_WORK_S, FADING_S = 10.0, 60.0
-# A node that has large gates of its own for this share of the time offers next to nothing: one of them would
-# too often hold up a part, and with it a whole gate.
-MOST_OWN_SHARE, LEAST_OFFERED_SHARE = 0.4, 0.05
-OWN_FADING_S = 5.0
 CLEAR_DIFFERENCE = 1.7  # Equal machines have measured speeds that far apart.
 
 
@@ -25,24 +21,16 @@ class Pace:
         self._typical_speed = _typical_speed(threads)
         self._taken_s: dict[ComputeTask, float] = {}  # By those under way.
         self._cost_s = self._wall_s = 0.0  # Of those that have ended.
-        self._own_share = 0.0  # Of the recent time: that in which it had large gates of its own.
 
     @property
     def speed(self) -> float:
         return (self._cost_s + PRIOR_S * self._typical_speed) / (self._wall_s + PRIOR_S)
-
-    @property
-    def speed_for_others(self) -> float:
-        """Its own gates go first, and those that it has lately had are likely to be followed by more."""
-        return self.speed * max(1 - self._own_share / MOST_OWN_SHARE, LEAST_OFFERED_SHARE)
 
     def tick(self, step_s: float, computing: Iterable[ComputeTask]) -> None:
         timed = list(filter(_is_timed, computing))
         for task in timed:
             self._taken_s[task] = self._taken_s.get(task, 0.0) + step_s / len(timed)
         self._fade(step_s / FADING_S)
-        has_own = any(not isinstance(task, RunLentStep) for task in timed)
-        self._own_share += (has_own - self._own_share) * step_s / OWN_FADING_S
 
     def see_end(self, task: ComputeTask, has_succeeded: bool) -> None:
         if _is_timed(task):
@@ -70,4 +58,4 @@ def _typical_speed(threads: int) -> float:
 
 
 def _is_timed(task: ComputeTask) -> bool:
-    return task.is_watched and isinstance(task, RunGate | RunOwnStep | RunLentStep)
+    return task.is_watched and isinstance(task, RunGate | RunStep)

@@ -50,6 +50,7 @@ class Readings:
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._offered_views: dict[int, list[SiteView]] = defaultdict(list)  # By the number of the reading.
+        self._wishes: list[int] = []
         self._running_tasks = 0
         self._saved_count = 0  # How many of `layers` are saved.
         # By layer, for the readings behind the oldest that is not saved: the memory that each may come to
@@ -101,7 +102,7 @@ class Readings:
         Call `end_offers` after the last site.
         """
         site = tracked.site
-        is_small = not is_large(site.tensor)
+        is_small = not (tracked.spread or is_large(site.tensor))
         needs_only_view = self._is_long and is_small and site.index not in self._reader.resting_sites
         if not is_small and site.index in self._attempt.owned_sites:
             self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
@@ -120,8 +121,19 @@ class Readings:
                 self._count_memory(layer, site)
             tracked.read_count += 1
             assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
-            self.add(self._reader.begin(layer, site))
+            if tracked.spread:
+                self._wishes.append(layer)
+            else:
+                self.begin(layer, site)
         return horizon
+
+    def take_wishes(self) -> tuple[int, ...]:
+        """The layers of the readings that want the spread site which was just offered: see group.py."""
+        wishes, self._wishes = self._wishes, []
+        return tuple(wishes)
+
+    def begin(self, layer: int, site: Site) -> None:
+        self.add(self._reader.begin(layer, site))
 
     def end_offers(self) -> None:
         if self._offered_views:

@@ -48,7 +48,8 @@ class RetainedSites:
         return dict(counts)
 
     def is_too_large(self, site: Site) -> bool:
-        return site.tensor.nbytes > self._largest_bytes
+        """So is any spread site, whose header has no entries."""
+        return not 0 < site.tensor.data.nbytes <= self._largest_bytes
 
     def follow(self, rule: Retention) -> None:
         self.rule, self._largest_bytes = rule, rule.largest_site_bytes

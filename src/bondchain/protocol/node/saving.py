@@ -44,6 +44,7 @@ class Saver:
         self.pinned_bytes = 0  # What only writes keep in memory, as `is_disk_behind` last found.
         self._left_over: set[WriteShard] = set()  # Those of dropped checkpoints that are still under way.
         self._failed_write = 0, ""  # The last that failed: the serial of its checkpoint, and the error.
+        self._wishes: list[int] = []
 
     @property
     def snapshot(self) -> "Snapshot | None":
@@ -117,7 +118,10 @@ class Saver:
             elif site.layer > checkpoint.layer or self._has_no_room_for(snapshot, site):
                 snapshot.miss()
             else:
-                self._give(snapshot, site)
+                if tracked.spread:
+                    self._wishes.append(checkpoint.serial)
+                else:
+                    self._give(snapshot, site)
                 if checkpoint.from_retained and self.retained.is_too_large(site):
                     # A node with another rule must not retain this value, and give it once more.
                     tracked.retained_through = checkpoint.layer
@@ -127,6 +131,23 @@ class Saver:
             was_just_given = self._taker_of(layer) is not None
             if not was_just_given:
                 self.retain(layer, [site])
+
+    def take_wishes(self) -> tuple[int, ...]:
+        """The serials of the checkpoints that want the spread site which was just offered: see group.py."""
+        wishes, self._wishes = self._wishes, []
+        return tuple(wishes)
+
+    def expect(self, serials: Collection[int]) -> list["Snapshot"]:
+        """Of those that are still pending. A value counts as given here while it is being gathered."""
+        snapshots = [each for each in self.snapshots if each.checkpoint.serial in serials and not each.missed]
+        for snapshot in snapshots:
+            snapshot.given_count += 1
+        return snapshots
+
+    def give_expected(self, snapshots: list["Snapshot"], site: Site) -> None:
+        for snapshot in (each for each in snapshots if each in self.snapshots):
+            snapshot.given_count -= 1
+            self._give(snapshot, site)
 
     def retain(self, layer: int, sites: Sequence[Site]) -> None:
         """Old values go to the checkpoint that needs them, or else stay on a node that will not leave."""

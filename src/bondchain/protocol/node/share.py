@@ -21,15 +21,17 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext, NodeContext
 from bondchain.protocol.node.control import Control
+from bondchain.protocol.node.group_links import GroupLinks
 from bondchain.protocol.node.intake import Intake
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.packets import check_payload
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.node.work_clock import WorkClock
-from bondchain.protocol.tasks import ComputeTask, FindRoom, Loaded, LoadSites, RunControl, Task
+from bondchain.protocol.tasks import ComputeTask, FindRoom, FindRoomForBlocks, FindRoomForPeer, Loaded, LoadSites, RunControl, Task
 
 RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
 RECIPES_MEMORY_SHARE = 1 / 8  # Of the node's memory, for a run's decoded recipes.
+MEMBERS_HEARD_WITHIN_S = 0.5
 NARROW_SITES = 256  # Up to so many sites are described afresh in every report.
 PAGE_SITES, PAGE_EVERY_S = 2048, 0.25  # For more. Describing them then takes a few percent of a core.
 
@@ -42,11 +44,10 @@ class RunShare:
         self.attempt = AttemptContext(node, assignment.run, assignment.inputs, assignment.plan)
         self.joined = assignment.plan.participants[node.name].joined
         self.control, self.links = Control(self.attempt), Links(self.attempt)
-        self.intake = Intake(self.attempt, self.links)
+        self.intake, self.group_links = Intake(self.attempt, self.links), GroupLinks(self.attempt)
         self.sites: NodeSites | None = None  # Only while it is computing.
         self.failure: Failure | None = None
         self.stepped_s = -math.inf  # When a task that is under way was last seen to get on.
-        self.lent_tasks = 0  # The steps that lenders have done of its finished gates.
         self._site_table = SiteTable()
         self._load_at_s = 0.0  # Infinite while a load is under way, and when none is needed any more.
         self._work_clock = WorkClock(node.clock.now_s)
@@ -54,10 +55,12 @@ class RunShare:
     def follow(self, assignment: Assignment) -> None:
         self.assignment, plan = assignment, assignment.plan
         self.links.hold(self._node.name in assignment.held_senders)
+        self.group_links.hold(self._node.name in assignment.held_senders)
         if plan is not None and plan.version > self.attempt.plan.version:
             has_new_layout = plan.epoch > self.attempt.plan.epoch
             self.attempt.plan = plan
             self.links.forget_leavers()
+            self.group_links.forget_leavers()
             if self.sites:
                 self.sites.adopt_plan()
             if has_new_layout:
@@ -71,6 +74,9 @@ class RunShare:
         return self.sites is not None and envelope.version <= self.attempt.plan.version
 
     def open(self, envelope: Envelope) -> None:
+        if envelope.lane != "sites":  # No guest can send one: see runtime/net/peers.py.
+            self.group_links.open(envelope)
+            return
         if self.sites and (payload := self.links.open(envelope)):
             if self.attempt.plan.participants[envelope.sender].guest:
                 check_payload(payload, self.sites.program)
@@ -79,11 +85,22 @@ class RunShare:
 
     def tick(self) -> None:
         is_busy, has_gates = (self.sites.is_busy, bool(self.sites.gates)) if self.sites else (False, False)
+        is_busy |= self._are_members_getting_on
         self._work_clock.tick(self._node.clock.now_s, is_busy, has_gates)
         self._try_to_load()
         if self.sites:
             self.sites.tick()
             self.links.tick()
+            self.group_links.tick()
+
+    @property
+    def _are_members_getting_on(self) -> bool:
+        got_on_s = self.sites.group.spread_gates.got_on_s if self.sites else -math.inf
+        return self._node.clock.now_s - got_on_s < MEMBERS_HEARD_WITHIN_S
+
+    @property
+    def promised_bytes(self) -> int:
+        return self.intake.promised_bytes + self.sites.group.fetching.promised_bytes if self.sites else 0
 
     @property
     def ready_count(self) -> int:
@@ -96,17 +113,19 @@ class RunShare:
     def finish(self, task: Task, result: object) -> None:
         match task, result:
             case LoadSites(), Loaded(program, reader, sites, bra):
-                self.sites = NodeSites(self.attempt, self.links, program, reader)
+                self.sites = NodeSites(self.attempt, self.links, self.group_links, program, reader)
                 self.sites.follow(self.assignment)
                 self.sites.readings.add_bra(zip((site.index for site in sites), bra, strict=False))
                 self.sites.take_loaded(sites)
                 self._node.has_news = True
             case LoadSites(), OSError():  # A file is missing or damaged, and the file keeper will bring it.
                 self._load_at_s = self._node.clock.now_s + RETRY_LOAD_S
-            case FindRoom(), Exception() as error if not self.intake.can_bear_refusal(task):
+            case FindRoom(), Exception() as error if not self._can_bear_refusal(task):
                 self.fail(error)
-            case FindRoom(), _:
+            case FindRoomForPeer(), _:
                 self.intake.finish(task, is_found=result is None)
+            case FindRoomForBlocks(), _ if self.sites:
+                self.sites.group.fetching.finish(task, is_found=result is None)
             case ComputeTask(), Stopped() if self.sites:
                 self.sites.take_back(task)
             case _, Exception() as error if task.place:  # A write has no place, and may fail without harm.
@@ -119,7 +138,12 @@ class RunShare:
 
     def may_do_with_less(self, task: Task, refusal: OutOfMemory) -> bool:
         """Was the task's memory only a guess, or can it wait? Then no other run should give way for it."""
-        return isinstance(task, FindRoom) and self.intake.can_bear_refusal(task)
+        return self._can_bear_refusal(task)
+
+    def _can_bear_refusal(self, task: Task) -> bool:
+        if isinstance(task, FindRoomForBlocks) and self.sites:
+            return self.sites.group.fetching.can_bear_refusal(task)
+        return isinstance(task, FindRoomForPeer) and self.intake.can_bear_refusal(task)
 
     @property
     def has_guests(self) -> bool:
@@ -142,12 +166,14 @@ class RunShare:
         """Let go of the sites now. A task that is still under way could keep them beyond the next load."""
         self.sites, self._site_table = None, SiteTable()
         self.links.by_peer.clear()
+        self.group_links.close()
 
     def report(self) -> RunReport:
         sites, plan = self.sites, self.attempt.plan
         tables = self._site_table.page(sites, self._node.clock.now_s) if sites else describe([])
         report = RunReport(self.attempt.run, plan.attempt, plan.version, *tables, failure=self.failure)
         report.traffic, report.unanswered_s = self.links.traffic(), self.links.unanswered_s()
+        self.group_links.add_to(report.traffic, report.unanswered_s)
         report.settled_epoch = plan.epoch if self.links.has_move_arrived else 0
         if sites is None:
             report.busy = not (self.control.has_passed or self.failure)
@@ -155,7 +181,9 @@ class RunShare:
         report.loaded, report.horizon, report.surprise = True, sites.horizon, self._site_table.surprise
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy or self.links.are_carrying
         report.busy |= self.intake.is_waiting  # Perhaps for another run's long gate, as a task might.
-        report.empty = sites.is_empty and self.links.are_settled
+        report.busy |= self.group_links.are_carrying or sites.group.fetching.is_waiting_for_room
+        report.empty = sites.is_empty and self.links.are_settled and self.group_links.are_settled
+        report.lent_tasks = sites.group.spread_gates.lent_count
         report.reading_done, report.reads_locally = sites.readings.done_share, sites.readings.are_local
         if len(report.sites):
             self._work_clock.see_slowest(report.slowest_layer)

@@ -15,7 +15,8 @@ Whenever a site is loaded, arrives or comes back from its gates, `_place` looks 
 checkpoint or reading that is due there keeps the site's present value. The site then goes to exactly one of
 three places: a link to another node (link.py), the queue for gates here (gates.py), or the *parked* sites,
 which wait for the leader to raise the horizon, or for a reading to be saved and so make room for the next.
-A site that is too large to be retained has a nearer horizon than the others (retained.py).
+A spread site may first have to wait for its entries (group.py). A site that is too large to be retained has
+a nearer horizon than the others (retained.py).
 
 While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
 or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off.
@@ -44,6 +45,8 @@ from bondchain.protocol.messages import (
 )
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import DYNAMIC_SITES_AT_ONCE, OPENING_S, SITES_AT_ONCE, GateQueue
+from bondchain.protocol.node.group import Group
+from bondchain.protocol.node.group_links import GroupLinks
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.points import Points
 from bondchain.protocol.node.readings import Readings
@@ -55,7 +58,7 @@ SITE_BATCH_BYTES = 2**18
 
 
 class NodeSites:
-    def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
+    def __init__(self, attempt: AttemptContext, links: Links, group_links: GroupLinks, program: Program, reader: Reader) -> None:
         self._attempt, self._node, self._links, self.program = attempt, attempt.node, links, program
         self.horizon = attempt.plan.start_layer
         self._large_horizon = NEVER  # Unlike the horizon, it may also fall.
@@ -68,6 +71,7 @@ class NodeSites:
             attempt, program, self.readings.layers, reader.resting_sites, self.readings.wanted_in_rows
         )
         self.saver = Saver(attempt, links, program)
+        self.group = Group(attempt, group_links, program, self.gates, self.saver, self.readings)
         self.points = Points(attempt, self.readings.layers)
         # All through the attempt, sites stop at both ends of the suspect layers (gates.py).
         self._fixed_stops = sorted([*attempt.plan.suspect_layers, NEVER])
@@ -111,7 +115,12 @@ class NodeSites:
             horizon = self.readings.offer(tracked, self.horizon)
             if tracked.layer >= self._large_horizon and self.saver.retained.is_too_large(tracked.site):
                 horizon = self._large_horizon
-            if (node := self._destination(tracked)) != self._node.name:
+            node = self._destination(tracked)
+            if tracked.spread:
+                self.group.send_to_be_gathered(tracked)
+                if self.group.holds_back(tracked, node):
+                    continue
+            if node != self._node.name:
                 leaving[node].append(tracked)
             elif tracked.layer >= horizon:
                 self._parked[index] = tracked
@@ -151,6 +160,11 @@ class NodeSites:
             case OldValues(layer, sites):
                 self.saver.retain(layer, sites)
 
+    def work(self) -> None:
+        """Call it after each event."""
+        while tracked_sites := self.group.work():
+            self._place_all(tracked_sites)
+
     def finish(self, task: tasks.Task, result: Any) -> None:
         """Only a write's result can be an exception here. Any other failure has ended the attempt."""
         self._running_tasks -= isinstance(task, tasks.ComputeTask)
@@ -159,6 +173,12 @@ class NodeSites:
                 if result.spent.gate_count:  # A task that found nothing to do must not pass for progress.
                     self.finished_tasks += 1
                 self._place_all(self.gates.finish(task, result))
+            case tasks.RunStep():
+                self.finished_tasks += 1
+                self.group.member.finish(task, result.made)
+            case tasks.PlaceBlocks():
+                self.finished_tasks += 1
+                self.group.gathers.finish(task)
             case tasks.RunReadingSteps(steps=steps):
                 self.finished_tasks += 1
                 for point in self.readings.finish(steps, result):
@@ -171,7 +191,7 @@ class NodeSites:
     def take_back(self, task: tasks.ComputeTask) -> None:
         """Take back what a task was working on, when it is stopped because this node leaves.
 
-        That goes to the new owner as it was before the task.
+        That goes to the new owner as it was before the task. The step of a dropped part leaves nothing.
         """
         self._running_tasks -= 1
         match task:
@@ -185,12 +205,14 @@ class NodeSites:
         self.saver.adopt_plan()
         resting, self._parked = [*self._parked.values(), *self.gates.adopt_plan()], {}
         self.readings.adopt_plan()
+        self.group.spread_gates.adopt_plan()
         self._place_all(sorted(resting, key=lambda tracked: tracked.layer))
         self.saver.hand_on_if_leaving()
 
     def follow(self, assignment: Assignment) -> None:
         if assignment.retention:  # It must be known before sites may run further ahead.
             self.saver.retained.follow(assignment.retention)
+        self.group.follow(assignment)
         has_more_room = self.readings.see_saved(assignment.read_through)
         has_large_horizon_risen = assignment.large_horizon > self._large_horizon
         self._large_horizon = assignment.large_horizon
@@ -208,6 +230,7 @@ class NodeSites:
     def tick(self) -> None:
         self._opening_s_at_tick = self.program.opening_s
         self.points.tick()
+        self.group.tick()
         # Sites that are called back may have to wait for their pages. Two partners could then take turns in
         # the backlog for ever, so that is worked off first.
         if not (self._backlog and self.program.is_dynamic):
@@ -226,28 +249,36 @@ class NodeSites:
     @property
     def ready_count(self) -> int:
         """How many more tasks could start now."""
-        return self.gates.ready_count + self.readings.queue.ready_count
+        return self.gates.ready_count + self.readings.queue.ready_count + self.group.ready_count
 
     def next_task(self, may_wait: bool) -> tasks.ComputeTask | None:
-        """Readings go first while they have less than their share of the threads, or no gate is ready."""
-        has_only_readings = self.readings.queue.ready_count and not self.gates.ready_count
-        is_readings_turn = self.readings.threads_owed or has_only_readings
-        task = self.readings.next_task() if is_readings_turn else self.gates.next_task(may_wait)
+        """Readings go first while they have less than their share of the threads, or no gate is ready.
+
+        Other nodes wait for the group's tasks, so those go before the gates that this node runs alone.
+        """
+        has_gates = self.gates.ready_count or self.group.ready_count
+        task: tasks.ComputeTask | None
+        if self.readings.threads_owed or (self.readings.queue.ready_count and not has_gates):
+            task = self.readings.next_task()
+        elif self.group.ready_count:
+            task = self.group.next_task()
+        else:
+            task = self.gates.next_task(may_wait)
         self._running_tasks += task is not None
         return task
 
     def call_back_threads(self) -> None:
         """All threads are taken. Small gates can use any number at any time, so they give way to the rest."""
-        self.gates.free_threads(for_readings=self.readings.threads_owed)
+        self.gates.free_threads(self.readings.threads_owed + self.group.ready_count)
 
     # What is here.
 
     def tracked_sites(self) -> Iterator[TrackedSite]:
-        return chain(self._parked.values(), self.gates, self._backlog)
+        return chain(self._parked.values(), self.gates, self._backlog, self.group.tracked_sites())
 
     @property
     def count(self) -> int:
-        return len(self._parked) + len(self.gates) + len(self._backlog)
+        return len(self._parked) + len(self.gates) + len(self._backlog) + len(self.group.gathers.waiting)
 
     @property
     def is_busy(self) -> bool:
@@ -256,22 +287,24 @@ class NodeSites:
     @property
     def is_empty(self) -> bool:
         holds_no_values = self.readings.queue.is_empty and self.points.is_empty and self.saver.is_empty
-        return holds_no_values and not self.count and not self.is_busy
+        return holds_no_values and self.group.is_empty and not self.count and not self.is_busy
 
     @property
     def waiting_for(self) -> str:
         """Why no task is ready, when none is under way."""
+        if reason := self.group.waiting_for:
+            return reason
         if self._parked and self.horizon < self.program.depth:
             return "horizon"
         return "neighbour" if self.gates or not self.readings.queue.is_empty else "no work"
 
     def held_bytes(self) -> int:
-        """The sites, their old values, the pieces of readings and the decoded recipes that are here."""
-        site_bytes = sum(tracked.site.tensor.nbytes for tracked in self.tracked_sites())
+        """The sites and bundles, their old values, the pieces of readings and the decoded recipes."""
+        site_bytes = sum(tracked.site.tensor.data.nbytes for tracked in self.tracked_sites())
         beside_bytes = (
             self.saver.retained.size_bytes + self.saver.pinned_bytes + self.readings.queue.held_bytes()
         )
-        return site_bytes + beside_bytes + self.program.cached_bytes
+        return site_bytes + beside_bytes + self.group.held_bytes() + self.program.cached_bytes
 
 
 def _in_batches(tracked_sites: list[TrackedSite]) -> Iterator[SiteBatch]:

@@ -13,11 +13,12 @@ from bondchain.mps.cost import TERMS_PER_S
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.node.share import RunShare
 from bondchain.protocol.tasks import (
+    NEARLY_DONE_S,
     ComputeTask,
     LoadSites,
-    PartTask,
     RunGate,
     RunReadingSteps,
+    RunStep,
     Task,
     WriteShard,
     WriteWork,
@@ -28,7 +29,6 @@ REPORT_AFTER_S = 1.0  # Reports tell of each task that is older.
 OVERDUE_PER_COST = 100  # Beyond the run's patience, a task may stand still for so many times its cost,
 LONGEST_STEP_S = 0.1  # or this many times, if it is a gate or nothing on the node computes.
 COMPUTING_FACTOR = 10  # While the node's tasks are seen to use a core, it gets so many times as long.
-NEARLY_DONE_S = 2.0  # A node that must leave still finishes what will take no longer.
 
 
 class _Entry(Struct):
@@ -82,7 +82,7 @@ class TasksUnderWay:
         step_s = min(task.cost_s, LONGEST_STEP_S)
         if waited_s(max(stepped_s, self._worked_s)) > patience_s + OVERDUE_PER_COST * step_s:
             return True
-        uncounted_s = step_s if isinstance(task, RunGate | PartTask) else task.cost_s
+        uncounted_s = step_s if isinstance(task, RunGate | RunStep) else task.cost_s
         return waited_s(stepped_s) > COMPUTING_FACTOR * (patience_s + OVERDUE_PER_COST * uncounted_s)
 
     def is_getting_on(self, share: RunShare) -> bool:

@@ -1,16 +1,18 @@
-"""A message as bytes: a frame with its msgpack, and then a packet's large arrays or a loan's cargo, raw.
+"""A message as bytes: a frame with its msgpack, and then a packet's large arrays or its cargo, raw.
 
-Those are sent from where they lie, which is safe because sites are immutable, and received in place.
+Those are sent from where they lie, which is safe because sites are immutable, and received in place. A cargo's
+pieces may be small or strided. Its stream's thread copies those together, a portion at a time.
 """
 
 import math
 from collections.abc import Callable, Iterator
+from itertools import accumulate
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from bondchain.protocol.loans import Cargo
+from bondchain.protocol.groups import Cargo
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.precedence import INWARD
 from bondchain.runtime.net.stream import Charge, Stream, frame
@@ -41,26 +43,53 @@ def portions(data: memoryview) -> Iterator[memoryview]:
     return (data[start : start + PORTION_BYTES] for start in range(0, len(data), PORTION_BYTES))
 
 
+def portions_of(cargo: Cargo) -> Iterator[memoryview]:
+    """Each is valid until the next is taken."""
+    buffer, used = np.empty(min(cargo.size_bytes, 2 * PORTION_BYTES), np.uint8), 0
+    for run in (run for piece in cargo.pieces for run in _runs_of(piece)):
+        is_sent_in_place = run.flags.c_contiguous and run.nbytes >= PORTION_BYTES // 4
+        if used and (is_sent_in_place or used >= PORTION_BYTES):
+            yield buffer[:used].data
+            used = 0
+        if is_sent_in_place:
+            yield from portions(_bytes_of(run))
+        else:
+            buffer[used : used + run.nbytes].view(run.dtype).reshape(run.shape)[...] = run
+            used += run.nbytes
+    if used:
+        yield buffer[:used].data
+
+
+def _runs_of(piece: np.ndarray) -> Iterator[np.ndarray]:
+    """Each is contiguous, or no larger than a portion."""
+    if piece.flags.c_contiguous or piece.nbytes <= PORTION_BYTES:
+        yield piece
+    elif row_count := PORTION_BYTES // piece[0].nbytes:
+        yield from (piece[top : top + row_count] for top in range(0, len(piece), row_count))
+    else:
+        yield from (run for row in piece for run in _runs_of(row))
+
+
 class FrameWriter:
     """Call it from one thread at a time."""
 
     def __init__(self) -> None:
         self._arrays: list[memoryview] = []
-        self._is_packet = False
+        self._is_packet = self._gives_way = False
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self._set_aside)
 
     def pieces(self, message: Message) -> list[memoryview]:
-        """What to write to a stream, one after another."""
+        """What to write to a stream, one after another. The portions of any cargo must follow."""
         self._is_packet, self._arrays = isinstance(message, Envelope), []  # The last call may have raised.
+        self._gives_way = isinstance(message, Envelope) and message.lane == "gathers"
         head = frame(packed(message, self._encoder))
         arrays, self._arrays = self._arrays, []
         return [head, *arrays]
 
-    def _set_aside(self, array: np.ndarray | Cargo) -> tuple[str, tuple[int, ...], memoryview | None]:
+    def _set_aside(self, array: np.ndarray | Cargo) -> tuple[object, ...]:
         """What stands for an array in the msgpack: its type, its shape, and its bytes unless they follow."""
         if isinstance(array, Cargo):
-            self._arrays += (_bytes_of(piece) for piece in array.pieces if piece.size)
-            return np.dtype(np.uint8).str, (array.size_bytes,), None
+            return self._gives_way, [(piece.dtype.str, piece.shape) for piece in array.pieces]
         data = _bytes_of(np.ascontiguousarray(array))
         if array.nbytes <= INLINE_BYTES or not self._is_packet:
             return array.dtype.str, array.shape, data
@@ -98,6 +127,8 @@ class FrameReader:
         return message
 
     def _read_array(self, kind: type, description: Any) -> np.ndarray | Cargo:
+        if kind is Cargo:
+            return self._read_cargo(*description)
         dtype, shape, inline = description
         self._take(math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize)
         array = np.empty(shape, _NUMBER_TYPES[dtype])
@@ -105,11 +136,28 @@ class FrameReader:
             _bytes_of(array)[:] = inline
         else:
             with INWARD.crossing():
-                if self._receive_array:
-                    self._receive_array(self.stream, _bytes_of(array), kind is Cargo)
-                else:
-                    self.stream.receive_into(_bytes_of(array))
-        return Cargo((array,)) if kind is Cargo else array
+                self._receive(_bytes_of(array), is_cargo=False)
+        return array
+
+    def _read_cargo(self, gives_way: bool, forms: list[tuple[str, list[int]]]) -> Cargo:
+        sizes = [math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize for dtype, shape in forms]
+        self._take(sum(sizes))
+        data = np.empty(sum(sizes), np.uint8)
+        if gives_way:
+            for portion in portions(data.data):
+                INWARD.give_way(len(portion))
+                self._receive(portion, is_cargo=True)
+        elif data.size:
+            with INWARD.crossing():
+                self._receive(data.data, is_cargo=True)
+        starts = accumulate(sizes, initial=0)
+        return Cargo([np.ndarray(shape, dtype, data, start) for (dtype, shape), start in zip(forms, starts, strict=False)])
+
+    def _receive(self, data: memoryview, is_cargo: bool) -> None:
+        if self._receive_array:
+            self._receive_array(self.stream, data, is_cargo)
+        else:
+            self.stream.receive_into(data)
 
     def _take(self, size_bytes: int) -> None:
         if not 0 <= size_bytes <= self._room_bytes:

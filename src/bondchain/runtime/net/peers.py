@@ -4,8 +4,7 @@ A site at a cut is on the critical path, so the thread that made it also sends i
 room: no other thread has to be woken and given a core first. Nothing that could block is done that way.
 Connecting, and waiting for room, are left to a thread that each peer has.
 
-Loans have two more streams to a peer. Their large cargoes go on one, by its thread, and hold up no site.
-All else about them goes on the other, so that a lender is heard while a cargo or a site crosses.
+Each lane of packets has its own stream to a peer (protocol/groups.py). Cargoes go by their stream's thread.
 
 Messages on one stream arrive in order or not at all. Those that a broken connection takes along are lost.
 Orders and reports are repeated anyway, and a link sends its packets again (protocol/node/link.py).
@@ -21,16 +20,15 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import nullcontext, suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
-from itertools import chain
 
 from bondchain.config.certificates import Holder
 from bondchain.protocol.cluster.roster import MOST_GUEST_NODES
 from bondchain.protocol.effects import CallRefused, HungUp
-from bondchain.protocol.loans import LoanAnswer, LoanList, LoanMessage, LoanOffer, LoanRequest
+from bondchain.protocol.groups import CARGO_LANES, Carrier
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
-from bondchain.runtime.net.encoding import INLINE_BYTES, FrameReader, FrameWriter, ReceiveArray, portions
+from bondchain.runtime.net.encoding import FrameReader, FrameWriter, ReceiveArray, portions_of
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
 from bondchain.runtime.net.precedence import OUTWARD, Precedence
 from bondchain.runtime.net.slow_link import AHEAD_S, Booking, Wire
@@ -71,9 +69,7 @@ def may_say(sender: Holder, message: Message) -> bool:
     """Is the holder of this certificate the one that the message claims to be from?"""
     match message:
         case Envelope():
-            return sender.runs(message.sender)
-        case LoanList() | LoanOffer() | LoanRequest() | LoanAnswer():
-            return sender.runs(message.sender) and sender.role != "guest"
+            return sender.runs(message.sender) and (message.lane == "sites" or sender.role != "guest")
         case Report(identity=claimed):
             is_honest_guest = claimed.guest or sender.role != "guest"
             return sender.is_machine(claimed.machine) and sender.runs(claimed.name) and is_honest_guest
@@ -84,10 +80,10 @@ def may_say(sender: Holder, message: Message) -> bool:
 def may_hear(receiver: Holder, message: Message) -> bool:
     """Another machine may have taken over the address that a message is sent to."""
     match message:
-        case Envelope() | Orders():
+        case Envelope():
+            return receiver.runs(message.receiver) and (message.lane == "sites" or receiver.role != "guest")
+        case Orders():
             return receiver.runs(message.receiver)
-        case LoanList() | LoanOffer() | LoanRequest() | LoanAnswer():
-            return receiver.runs(message.receiver) and receiver.role != "guest"
         case Report():
             return receiver.role == "coordinator"
         case Ping():
@@ -300,7 +296,7 @@ class Peer:
             try:
                 self._stream = stream = self._stream or self._connect()
                 stream.set_patience(None)
-                with OUTWARD.crossing() if self._for_packets else nullcontext():
+                with self._crossing():
                     self._send_queue(stream, may_wait=True)
                 stream.set_patience(0)
             except (OSError, MemoryError) as error:
@@ -311,6 +307,9 @@ class Peer:
                 return error.with_traceback(None)  # Its frames would keep a message in memory.
         return None
 
+    def _crossing(self) -> AbstractContextManager[None]:
+        return OUTWARD.crossing() if self._for_packets else nullcontext()
+
     def _connect(self) -> Stream:
         stream = call(self._trust, self._address, SERVICE)
         self.connected_s.append(time.monotonic())
@@ -320,11 +319,11 @@ class Peer:
         """False if the socket is full, or a pretended link is."""
         while self._unsent or self.queue:
             if not self._unsent:
-                if self._wire and self._wire.is_full and not may_wait:
+                if self._is_wire_full() and not may_wait:
                     return False
                 message, pieces = self.queue.popleft()
                 if may_hear(stream.peer, message) and self._is_due(message):
-                    self._begin(stream, pieces)
+                    self._begin(stream, message, pieces)
             elif self._wire and self._booking and len(self._unsent) == 1:
                 if not may_wait:
                     return False
@@ -335,12 +334,15 @@ class Peer:
                 return False
         return True
 
-    def _begin(self, stream: Stream, pieces: list[memoryview]) -> None:
+    def _begin(self, stream: Stream, message: Message, pieces: list[memoryview]) -> None:
         booking = self._wire.wait_for_turn(sum(map(len, pieces))) if self._wire else None
         self._booking = booking if len(pieces) > 1 else None
         if self._booking:  # The last byte waits until all would have crossed, which copies may put off.
             pieces = [*pieces[:-1], pieces[-1][:-1], pieces[-1][-1:]]
         self._unsent.extend(pieces)
+
+    def _is_wire_full(self) -> bool:
+        return self._wire is not None and self._wire.is_full
 
     def _disconnect(self) -> None:
         if self._stream:
@@ -349,27 +351,65 @@ class Peer:
         self._unsent.clear()
 
 
+class PartsPeer(Peer):
+    """For the small packets of groups. On a real link they slip in between the bytes of large ones."""
+
+    def _is_wire_full(self) -> bool:
+        return False
+
+    def _begin(self, stream: Stream, message: Message, pieces: list[memoryview]) -> None:
+        if self._wire:
+            self._wire.book(sum(map(len, pieces)))
+        self._unsent.extend(pieces)
+
+
 class CargoPeer(Peer):
-    """For large cargoes. The thread that made one has the next to make, or a step of its own to do."""
+    """For cargoes. The thread that asked for one has a step to do, or other streams to read."""
 
     _precedence = Precedence()  # A process has one link.
+    _has_moved = False
 
     def flush(self) -> None:
         self._has_work.set()
+
+    def has_backlog_moved(self) -> bool:
+        has_moved, self._has_moved = self._has_moved, False
+        return has_moved or super().has_backlog_moved()
 
     def _connect_and_send(self) -> Exception | None:
         if self._stream and has_hung_up(self._stream.socket):
             self._disconnect()
         return super()._connect_and_send()
 
-    def _begin(self, stream: Stream, pieces: list[memoryview]) -> None:
-        with self._precedence.sending(sum(map(len, pieces))) as give_way:
-            for portion in chain.from_iterable(map(portions, pieces)):
-                give_way()
-                if self._wire:
-                    self._wire.wait_for_turn(len(portion))
-                if stream.write(portion):
-                    raise TimeoutError("the other side does not read")
+    def _crossing(self) -> AbstractContextManager[None]:
+        return nullcontext()
+
+    def _begin(self, stream: Stream, message: Message, pieces: list[memoryview]) -> None:
+        for piece in pieces:
+            _write_all(stream, piece)
+        assert isinstance(message, Envelope)
+        if not isinstance(carrier := message.packet.payload, Carrier):
+            return
+        if message.lane == "gathers":
+            self._send_cargo(stream, message, carrier, OUTWARD.give_way)
+            return
+        with OUTWARD.crossing(), self._precedence.sending(carrier.urgency) as give_way:
+            self._send_cargo(stream, message, carrier, lambda _: give_way())
+
+    def _send_cargo(self, stream: Stream, message: Message, carrier: Carrier, give_way: Callable[[int], None]) -> None:
+        for portion in portions_of(carrier.cargo):
+            give_way(len(portion))
+            if not self._is_due(message):
+                raise ConnectionAbortedError("its attempt is over")
+            if self._wire:
+                self._wire.wait_for_turn(len(portion))
+            _write_all(stream, portion)
+            self._has_moved = True
+
+
+def _write_all(stream: Stream, data: memoryview) -> None:
+    if stream.write(data):
+        raise TimeoutError("the other side does not read")
 
 
 class Peers:
@@ -391,10 +431,10 @@ class Peers:
 
     def post(self, address: str, message: Message) -> Peer | None:
         """Queue a message, and return the peer to flush. Messages leave in the order of these calls."""
-        key = address, (lane := _lane_of(message))
+        key = address, (lane := message.lane if isinstance(message, Envelope) else "orders")
         if (peer := self._peers.get(key)) is None:
-            kind = CargoPeer if lane == "cargoes" else Peer
-            wire = self._wire if lane in ("packets", "cargoes") else None
+            kind = CargoPeer if lane in CARGO_LANES else PartsPeer if lane == "parts" else Peer
+            wire = None if lane == "orders" else self._wire
             try:
                 peer = kind(self._trust, address, lane != "orders", self._is_due, self._tell, wire)
             except RuntimeError:
@@ -408,8 +448,9 @@ class Peers:
 
     def drop_packets(self, address: str) -> None:
         """Later ones go over a new stream."""
-        if peer := self._peers.pop((address, "packets"), None):
-            peer.abort()
+        for lane in "sites", *CARGO_LANES:
+            if peer := self._peers.pop((address, lane), None):
+                peer.abort()
 
     def moving_backlogs(self) -> set[str]:
         """The nodes to which packets are crawling: protocol/run/slow_links.py says who wants to know."""
@@ -426,16 +467,3 @@ class Peers:
             for key in self._peers.keys() - self._used:
                 self._peers.pop(key).close()
             self._used, self._tidied_s = set(), time.monotonic()
-
-
-def _lane_of(message: Message) -> str:
-    """Which of the streams to its address it takes."""
-    if isinstance(message, LoanRequest | LoanAnswer) and message.cargo.size_bytes > INLINE_BYTES:
-        return "cargoes"
-    return (
-        "packets"
-        if isinstance(message, Envelope)
-        else "loans"
-        if isinstance(message, LoanMessage)
-        else "orders"
-    )

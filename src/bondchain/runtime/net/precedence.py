@@ -1,10 +1,10 @@
 """In which order sites, cargoes and the copies of checkpoints use a node's one link.
 
-TCP would share the link evenly, so all cargoes would arrive late, and the largest last. But that one has the
-most work waiting for it. So each cargo gives way to any larger one, for as long as that keeps moving.
+TCP would share the link evenly, so all cargoes would arrive late, and those of the longest parts last. So each
+gives way to any that is more urgent (protocol/node/member.py), for as long as that keeps moving.
 
-A gate waits for each site and cargo, and nothing waits for a checkpoint. So its copies give way to both. They
-never stand still, or a link that is always busy would keep the run from being saved.
+A gate waits for each site and cargo, and nothing waits for a checkpoint. So its gathers and its copies give way
+to both. They never stand still, or a link that is always busy would keep the run from being saved.
 """
 
 import math
@@ -22,16 +22,16 @@ LONGEST_WAIT_S = 1.0  # Of one chunk, however many copies there are. A fetcher g
 class Precedence:
     def __init__(self) -> None:
         self._has_ended = threading.Condition()
-        self._moved_s: dict[tuple[int, int], float] = {}  # By the size and the thread of each cargo.
+        self._moved_s: dict[tuple[float, int], float] = {}  # By the urgency and the thread of each cargo.
 
     @contextmanager
-    def sending(self, size_bytes: int) -> Iterator[Callable[[], None]]:
+    def sending(self, urgency: float) -> Iterator[Callable[[], None]]:
         """Gives a function to call before each portion, which waits until that may go."""
-        key = size_bytes, threading.get_ident()
+        key = urgency, threading.get_ident()
 
         def give_way() -> None:
             with self._has_ended:
-                while (wait_s := self._larger_moved_s(key) + STUCK_AFTER_S - time.monotonic()) > 0:
+                while (wait_s := self._more_urgent_moved_s(key) + STUCK_AFTER_S - time.monotonic()) > 0:
                     self._has_ended.wait(wait_s)
                 self._moved_s[key] = time.monotonic()
 
@@ -42,7 +42,7 @@ class Precedence:
                 self._moved_s.pop(key, None)
                 self._has_ended.notify_all()
 
-    def _larger_moved_s(self, key: tuple[int, int]) -> float:
+    def _more_urgent_moved_s(self, key: tuple[float, int]) -> float:
         return max((moved_s for other, moved_s in self._moved_s.items() if other > key), default=-math.inf)
 
 

@@ -2,7 +2,8 @@
 gets its packets as if over a link of 1 Gbit/s with a round trip of 2 ms.
 
 A node has one link, which all its peers share in each direction. A packet waits for its turn at the sender,
-and again at the receiver. A loan's cargo goes in portions, each of which does so, and others get in between.
+and again at the receiver. A cargo goes in portions, each of which does so, and others get in between. The
+small packets of groups take their bytes from the link, but wait for no turn.
 The real connection works meanwhile, as encryption does while a real link carries the bytes.
 A copy of a file takes half of the link from the packets that cross meanwhile, as a second TCP stream would.
 Orders, reports and disks are not slowed. The node's measurement of its link is.
@@ -14,7 +15,6 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from typing import NamedTuple
 
-from bondchain.protocol.loans import LoanMessage
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.protocol.node.link import size_bytes
 from bondchain.runtime.net.encoding import INLINE_BYTES, portions
@@ -94,11 +94,11 @@ class SlowLink:
         self._deliver, self._delay_s = deliver, link.delay_s
         self.outward, self.inward = Wire(link.bytes_per_s), Wire(link.bytes_per_s)
         self._packets: SimpleQueue[tuple[Booking | float, Message]] = SimpleQueue()
-        self._loans: SimpleQueue[tuple[Booking | float, Message]] = SimpleQueue()
+        self._of_groups: SimpleQueue[tuple[Booking | float, Message]] = SimpleQueue()
         self._lock, self._reader = threading.Lock(), _ReaderThread()
         self._crossing: dict[str, Booking] = {}  # By sender: its last packet, until that has crossed.
         start_thread("stream", self._pass_on, self._packets)
-        start_thread("stream", self._pass_on, self._loans)
+        start_thread("stream", self._pass_on, self._of_groups)
 
     def moving_backlogs(self) -> set[str]:
         """The senders whose sockets would show one, if the link were real."""
@@ -122,7 +122,10 @@ class SlowLink:
             self.inward.wait_until_crossed(booking)
 
     def __call__(self, message: Message) -> None:
-        if isinstance(message, Envelope):
+        if isinstance(message, Envelope) and message.lane != "sites":
+            self._of_groups.put((time.monotonic(), message))
+            self._reader.booked_bytes, self._reader.booking = 0, None
+        elif isinstance(message, Envelope):
             payload, reader = message.packet.payload, self._reader
             rest_bytes = max(0, (size_bytes(payload) if payload else 0) - reader.booked_bytes)
             with self._lock:
@@ -132,8 +135,6 @@ class SlowLink:
                 self._crossing[message.sender] = booking
                 self._packets.put((booking, message))
             reader.booked_bytes, reader.booking = 0, None
-        elif isinstance(message, LoanMessage):
-            self._loans.put((time.monotonic(), message))
         else:
             self._deliver(message)
 

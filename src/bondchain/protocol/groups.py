@@ -1,0 +1,125 @@
+"""What the nodes of groups say to each other. node/group.py says what a group is.
+
+    member ── Standing ──> owner      How fast and how busy it is.
+           <─ Compute ───             Its parts of one gate.
+           ── Reported ─>             A part is weighed, or written, or has failed a check.
+           <─ Write ─────             What the gate keeps,
+           <─ Drop ──────             or that this try is over.
+
+    reader ── Fetch ─────> holder     For a part, a gather or a move.
+           <─ Blocks ────
+      slice ─ SliceRows ─> slice
+        any ─ Release ───> holder     No header names these bundles any more.
+        any ─ Gather ────> any        Make this site whole, and save it or read it.
+
+All are payloads of an attempt's links (node/link.py), so each comes exactly once. They come in any order.
+"""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from bondchain.mps.site import Site
+from bondchain.mps.spread.bundles import Excerpt
+from bondchain.mps.spread.header import BundleName, Spread
+from bondchain.mps.spread.orders import Choice, PartName, PartOrder, Report, Rows
+from bondchain.mps.tensor import Array
+
+# Two nodes have a link and a stream for each lane, so that nothing waits behind what is larger or less urgent:
+# sites and readings; all small payloads of groups; the cargoes that gates wait for; and those of `Gather`s.
+Lane = Literal["sites", "parts", "blocks", "gathers"]
+CARGO_LANES: tuple[Lane, ...] = ("blocks", "gathers")
+
+
+class Cargo:
+    """Arrays that are sent from where they lie. They may be strided, and arrive with the same shapes."""
+
+    def __init__(self, pieces: list[Array]) -> None:
+        self.pieces = pieces
+        self.size_bytes = sum(piece.nbytes for piece in pieces)
+
+
+class TryName(NamedTuple):
+    """One dealing of one gate. On each bond, later ones are greater."""
+
+    bond: int
+    clock: int
+    try_number: int
+
+    @classmethod
+    def of(cls, part: PartName) -> "TryName":
+        return cls(part.bond, part.clock, part.try_number)
+
+
+class _Payload(Struct, frozen=True, eq=False, tag=True):
+    pass
+
+
+class Standing(_Payload, frozen=True):
+    serial: int
+    speed: float  # See node/pace.py.
+    link_bytes_per_s: float
+    other_work_s: float  # The cost of what it has under way, beside this owner's parts.
+    room_bytes: int  # For those parts.
+    is_emptying: bool  # Some of its memory will soon be free, with no further gate.
+    done_s: tuple[tuple[PartName, float], ...]  # The cost of what it has done of each of them.
+
+
+class Compute(_Payload, frozen=True):
+    orders: tuple[PartOrder, ...]
+    layer: int
+    gate_cost_s: float  # By mps/cost.py. The leader compares nodes by that,
+    scale: float  # which is so many times the cost of all the gate's steps.
+
+
+class Reported(_Payload, frozen=True):
+    report: Report
+
+
+class Write(_Payload, frozen=True):
+    choices: tuple[Choice, ...]
+
+
+class Drop(_Payload, frozen=True):
+    name: TryName
+
+
+class Fetch(_Payload, frozen=True):
+    token: int  # The reader's.
+    excerpts: tuple[Excerpt, ...]
+    urgency: float  # Of all cargoes that wait for a node's link, the most urgent goes first.
+    # For a `Gather`: all the site's bundles that the holder has. Each was kept for this.
+    gathered: tuple[BundleName, ...] = ()
+
+
+class Blocks(_Payload, frozen=True):
+    token: int
+    piece_counts: tuple[tuple[int, int], ...]  # For each excerpt in the cargo: its number, and its pieces.
+    cargo: Cargo
+    urgency: float
+
+
+class SliceRows(_Payload, frozen=True):
+    rows: Rows  # But for its numbers, which are the cargo.
+    cargo: Cargo
+    urgency: float
+
+
+class Release(_Payload, frozen=True):
+    names: tuple[BundleName, ...]
+    gather_count: int  # So many `Gather`s have named them.
+
+
+class Gather(_Payload, frozen=True):
+    site: Site
+    spread: Spread
+    checkpoint_serials: tuple[int, ...]
+    reading_layers: tuple[int, ...]
+
+
+class Knock(_Payload, frozen=True):
+    """It only has to be acknowledged."""
+
+
+Carrier = Blocks | SliceRows
+GroupPayload = Standing | Compute | Reported | Write | Drop | Fetch | Carrier | Release | Gather | Knock

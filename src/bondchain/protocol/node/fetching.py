@@ -1,0 +1,107 @@
+"""Fetching excerpts of bundles from their holders, of which this node may be one.
+
+The memory for them is found first, and stays promised until they have come, as for sites (intake.py). Holders
+need neither a thread nor memory in order to answer, so no promise waits for another.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from itertools import count, islice
+
+from msgspec import Struct
+
+from bondchain.mps.spread.bundles import Excerpt
+from bondchain.mps.spread.header import Bundle
+from bondchain.mps.tensor import Array
+from bondchain.protocol.groups import Blocks, Fetch
+from bondchain.protocol.node.bundles import names_by_holder
+from bondchain.protocol.node.context import NodeContext
+from bondchain.protocol.node.group_links import GroupLinks
+from bondchain.protocol.node.intake import REFUSED_FOR_S
+from bondchain.protocol.node.link import UNASKED_PAYLOAD_BYTES
+from bondchain.protocol.tasks import FindRoomForBlocks
+
+TakeBlocks = Callable[[int, list[Array]], None]  # Of the excerpt with this number.
+
+
+class _Wanted(Struct):
+    fetches: dict[str, Fetch]  # By holder. Empty once they are sent.
+    take: TakeBlocks
+    lacking_count: int  # Of excerpts.
+    lacking_bytes: int  # Of those that other nodes hold.
+    refused_since_s: float | None = None
+
+
+class Fetching:
+    def __init__(self, node: NodeContext, run: str, links: GroupLinks) -> None:
+        self._node, self._run, self._links = node, run, links
+        self._wanted: dict[int, _Wanted] = {}  # By token.
+        self._tokens = count()
+        self._refused: list[FindRoomForBlocks] = []  # They are tried again at the next tick.
+
+    def fetch(
+        self, excerpts: Sequence[Excerpt], urgency: float, take: TakeBlocks, gathered: tuple[Bundle, ...] = ()
+    ) -> int:
+        """Returns a token. For a `Gather`, each holder of `gathered` is told, even if nothing is wanted of it."""
+        token, names, by_holder = next(self._tokens), names_by_holder(gathered), defaultdict(list)
+        for excerpt in excerpts:
+            by_holder[excerpt.holder].append(excerpt)
+        fetches = {
+            holder: Fetch(token, tuple(by_holder[holder]), urgency, names.get(holder, ()))
+            for holder in (*by_holder, *names)
+        }
+        size_bytes = sum(each.size_bytes for each in excerpts if each.holder != self._node.name)
+        wanted = _Wanted(fetches, take, len(excerpts), size_bytes)
+        if excerpts:
+            self._wanted[token] = wanted
+        if size_bytes > UNASKED_PAYLOAD_BYTES:
+            self._node.effects.append(FindRoomForBlocks(token, run=self._run, memory_bytes=size_bytes))
+        else:
+            self._send(wanted)
+        return token
+
+    def call_off(self, token: int) -> None:
+        self._wanted.pop(token, None)
+
+    def take(self, holder: str, blocks: Blocks) -> None:
+        if (wanted := self._wanted.get(blocks.token)) is None:
+            return
+        wanted.lacking_count -= len(blocks.piece_counts)
+        wanted.lacking_bytes -= blocks.cargo.size_bytes * (holder != self._node.name)
+        if not wanted.lacking_count:
+            del self._wanted[blocks.token]
+        pieces = iter(blocks.cargo.pieces)
+        for number, piece_count in blocks.piece_counts:
+            wanted.take(number, list(islice(pieces, piece_count)))
+
+    def can_bear_refusal(self, task: FindRoomForBlocks) -> bool:
+        wanted = self._wanted.get(task.token)
+        since_s = wanted and wanted.refused_since_s
+        return since_s is None or self._node.clock.waited_s(since_s) < REFUSED_FOR_S
+
+    def finish(self, task: FindRoomForBlocks, is_found: bool) -> None:
+        if (wanted := self._wanted.get(task.token)) is None:
+            return
+        if is_found:
+            self._send(wanted)
+            return
+        if wanted.refused_since_s is None:
+            wanted.refused_since_s = self._node.clock.now_s
+        self._refused.append(task)
+
+    def tick(self) -> None:
+        refused, self._refused = self._refused, []
+        self._node.effects += refused
+
+    @property
+    def is_waiting_for_room(self) -> bool:
+        return any(wanted.fetches for wanted in self._wanted.values())
+
+    @property
+    def promised_bytes(self) -> int:
+        return sum(max(0, wanted.lacking_bytes) for wanted in self._wanted.values() if not wanted.fetches)
+
+    def _send(self, wanted: _Wanted) -> None:
+        fetches, wanted.fetches = wanted.fetches, {}
+        for holder, fetch in fetches.items():
+            self._links.send(holder, fetch)

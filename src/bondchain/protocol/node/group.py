@@ -1,0 +1,220 @@
+"""A node in a *group*: the owner of a range and its *members*, which compute the range's large gates together.
+
+Such a gate leaves its two sites *spread* (mps/spread/). Their entries stay in bundles, on the nodes that wrote
+them. Their headers are owned, placed and sent as whole sites are (sites.py), so each site still has one owner.
+The parts of the next gate fetch their blocks straight from the holders, in this group or in another.
+
+Every node of an attempt has all four roles below, since layouts change while gates are under way. It speaks
+to itself as it does to others. All of this ends with the attempt, so nothing here knows of a dead node.
+journal/network/groups.md has the reasons and the measurements.
+"""
+
+import math
+from collections.abc import Iterator
+from functools import partial
+
+from bondchain.mps.program import Program
+from bondchain.mps.site import Site
+from bondchain.protocol import groups
+from bondchain.protocol.groups import Gather, GroupPayload, Standing
+from bondchain.protocol.messages import Assignment, TrackedSite
+from bondchain.protocol.node.bundles import Bundles
+from bondchain.protocol.node.context import AttemptContext
+from bondchain.protocol.node.fetching import Fetching
+from bondchain.protocol.node.gates import GateQueue
+from bondchain.protocol.node.gathering import Gathers
+from bondchain.protocol.node.group_links import GroupLinks
+from bondchain.protocol.node.member import Member
+from bondchain.protocol.node.readings import Readings
+from bondchain.protocol.node.saving import Saver, Snapshot
+from bondchain.protocol.node.spread_gates import SpreadGates
+from bondchain.protocol.tasks import NEARLY_DONE_S, PlaceBlocks, RunStep
+
+TELL_EVERY_S, TELL_IDLE_EVERY_S = 0.1, 2.0  # A member's standing: while it has work, and otherwise.
+# Parts are dealt only while they leave a node's memory no fuller than this.
+PARTS_UP_TO_SHARE = 0.8
+UNMEASURED_BYTES_PER_S = 1.25e9  # Links are measured within seconds of a node's start, unless it is busy.
+
+
+class Group:
+    def __init__(
+        self,
+        attempt: AttemptContext,
+        links: GroupLinks,
+        program: Program,
+        gates: GateQueue,
+        saver: Saver,
+        readings: Readings,
+    ) -> None:
+        self._attempt, self._node, self._links, self._program = attempt, attempt.node, links, program
+        self._gates, self._saver, self._readings = gates, saver, readings
+        self.bundles, self.fetching = Bundles(links), Fetching(attempt.node, attempt.run, links)
+        self.member = Member(attempt, links, self.bundles, self.fetching)
+        self.gathers = Gathers(attempt, self.bundles, self.fetching)
+        self.spread_gates = SpreadGates(attempt, program, gates, links, self.bundles)
+        self._hurried: tuple[str, ...] = ()
+        self._must_rest = False
+        # Of its last standing.
+        self._serial, self._told_s, self._was_idle = 0, -math.inf, False
+        self._told: tuple[str, int] | None = None
+
+    # Spread sites, as they are placed.
+
+    def send_to_be_gathered(self, tracked: TrackedSite) -> None:
+        """For the checkpoints and the readings that have just been offered this site, and want it."""
+        serials, layers = self._saver.take_wishes(), self._readings.take_wishes()
+        if tracked.spread and (serials or layers):
+            tracked.gather_count += 1
+            order = Gather(tracked.site, tracked.spread, serials, layers)
+            self._links.send(self._gatherer_of(tracked, is_read=bool(layers)), order)
+
+    def _gatherer_of(self, tracked: TrackedSite, is_read: bool) -> str:
+        """The holders take turns at checkpoints, so that their links and disks share the work."""
+        assert tracked.spread is not None
+        plan, index = self._attempt.plan, tracked.site.index
+        owner = plan.layout.owner(index)
+        able = [name for name in plan.layout.range_of[owner].group if name in tracked.spread.holders]
+        chosen = able[index % len(able)] if able and not is_read else owner
+        return self._node.name if plan.participants[chosen].guest else chosen
+
+    def holds_back(self, tracked: TrackedSite, destination: str) -> bool:
+        """Whether a spread site must first be made whole, or have bundles moved. If so, that begins."""
+        assert tracked.spread is not None
+        plan, is_ours = self._attempt.plan, destination == self._node.name
+        has_gate = tracked.layer < self._program.depth
+        is_for_whole_gate = has_gate and (not self._attempt.members or self._gates.must_run_whole(tracked))
+        if plan.participants[destination].guest or (is_ours and is_for_whole_gate):
+            self.gathers.make_whole(tracked)
+            return True
+        leaving = [each for each in tracked.spread.bundles if each.holder not in plan.layout.range_of]
+        if is_ours and leaving:
+            self.gathers.move_here(tracked, leaving)
+            return True
+        return False
+
+    # What makes it work.
+
+    def work(self) -> list[TrackedSite]:
+        """Do all that can be done now. Returns the sites that have to be placed again."""
+        spread_gates, inbox = self.spread_gates, self._links.inbox
+        if not (inbox or self._gates.for_group or spread_gates.waiting or spread_gates.done or self.gathers.done):
+            return []
+        while True:
+            while self._gates.for_group:
+                spread_gates.add(self._gates.for_group.pop(0))
+            while spread_gates.to_make_whole:
+                self.gathers.make_whole(spread_gates.to_make_whole.pop())
+            if inbox:
+                self._hear(*inbox.popleft())
+            elif spread_gates.done or self.gathers.done:
+                done, spread_gates.done, self.gathers.done = spread_gates.done + self.gathers.done, [], []
+                return done
+            elif spread_gates.may_deal and not self._must_rest:
+                spread_gates.see_standing(self._node.name, self._standing_for(self._node.name))
+                spread_gates.deal()
+            else:
+                return []
+
+    def _hear(self, sender: str, payload: GroupPayload) -> None:
+        match payload:
+            case groups.Fetch():
+                self.bundles.serve(sender, payload)
+            case groups.Blocks():
+                self.fetching.take(sender, payload)
+            case groups.Release():
+                self.bundles.release(payload)
+            case groups.Standing():
+                self.spread_gates.see_standing(sender, payload)
+            case groups.Reported(report):
+                self.spread_gates.take(report)
+            case groups.Compute():
+                self.member.begin(sender, payload)
+            case groups.SliceRows():
+                self.member.take_rows(payload)
+            case groups.Write():
+                self.member.write(payload)
+            case groups.Drop(name):
+                self.member.drop(name)
+            case groups.Gather(checkpoint_serials=serials, reading_layers=layers):
+                snapshots = self._saver.expect(serials)
+                self.gathers.gather(payload, partial(self._give, snapshots, layers) if snapshots or layers else None)
+
+    def _give(self, snapshots: list[Snapshot], layers: tuple[int, ...], site: Site) -> None:
+        self._saver.give_expected(snapshots, site)
+        for layer in layers:
+            self._readings.begin(layer, site)
+
+    def follow(self, assignment: Assignment) -> None:
+        self._hurried, self._must_rest = assignment.hurried, assignment.must_rest
+
+    def tick(self) -> None:
+        self.fetching.tick()
+        self.spread_gates.tick()
+        if self._hurried:
+            self.spread_gates.hurry(self._hurried, NEARLY_DONE_S)
+        own = self._attempt.plan.layout.range_of.get(self._node.name)
+        if own and own.members:
+            self._tell_standing(own.node)
+
+    def _tell_standing(self, owner: str) -> None:
+        now_s, told = self._node.clock.now_s, (owner, self._attempt.plan.participants[owner].joined)
+        is_idle = not (self.member.parts or self._node.running or self._is_emptying)
+        every_s = TELL_IDLE_EVERY_S if is_idle and self._was_idle else TELL_EVERY_S
+        if told != self._told or (now_s - self._told_s >= every_s and self._links.is_answering(owner)):
+            self._told, self._told_s, self._was_idle = told, now_s, is_idle
+            self._links.send(owner, self._standing_for(owner))
+
+    def _standing_for(self, owner: str) -> Standing:
+        node = self._node
+        self._serial += 1
+        free_bytes = int(PARTS_UP_TO_SHARE * node.memory_bytes) - node.used_bytes()
+        return Standing(
+            self._serial,
+            node.pace.speed,
+            node.link.bytes_per_s if node.link else UNMEASURED_BYTES_PER_S,
+            node.other_work_s,
+            free_bytes + self.member.held_bytes(owner),
+            self._is_emptying or self.member.held_bytes() > self.member.held_bytes(owner),
+            self.member.done_for(owner),
+        )
+
+    @property
+    def _is_emptying(self) -> bool:
+        has_task = any(task.run == self._attempt.run for task in self._node.running)
+        return bool(has_task or self._saver.pinned_bytes or self.gathers.under_way)
+
+    # Its tasks.
+
+    @property
+    def ready_count(self) -> int:
+        return self.gathers.ready_count + self.member.ready_count
+
+    def next_task(self) -> PlaceBlocks | RunStep:
+        """Placing is brief, and frees memory."""
+        return self.gathers.next_task() if self.gathers.ready_count else self.member.next_task()
+
+    # What is here.
+
+    def tracked_sites(self) -> Iterator[TrackedSite]:
+        """Beside those of its gates, which the `GateQueue` lists."""
+        spread_gates = self.spread_gates
+        yield from (*self.gathers.waiting.values(), *self.gathers.done)
+        yield from (*spread_gates.done, *spread_gates.to_make_whole)
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.bundles.held or self.member.parts or self.gathers.under_way or self.gathers.waiting)
+
+    def held_bytes(self) -> int:
+        return self.bundles.size_bytes + self.member.held_bytes() + self.gathers.held_bytes()
+
+    @property
+    def waiting_for(self) -> str:
+        """Why it has no task ready. Empty if it waits for nothing."""
+        if self.member.parts:
+            return self.member.waiting_for
+        if self.gathers.waiting or self.gathers.under_way:
+            return "gathers"
+        if self.spread_gates.waiting or self.spread_gates.dealt:
+            return "members"
+        return "owner" if self._node.name in self._attempt.plan.layout.members else ""

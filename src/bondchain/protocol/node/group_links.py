@@ -1,0 +1,92 @@
+"""The links on which a node speaks with groups: one to each peer for each lane but that of sites.
+
+None of them asks for room. A reader has found that before it fetches (fetching.py), and the rest is small or
+is in an owner's books (spread_gates.py).
+
+A cargo may wait for minutes behind more urgent ones for other peers, so its link's silence means nothing.
+Meanwhile the sender *knocks* on the lane of parts, and only that lane tells whether the peer is cut off.
+"""
+
+from collections import Counter, deque
+
+from bondchain.protocol.groups import CARGO_LANES, Compute, Gather, GroupPayload, Knock, Lane
+from bondchain.protocol.messages import Envelope
+from bondchain.protocol.node.context import AttemptContext
+from bondchain.protocol.node.link import Links
+
+TICK_EVERY_S = 0.1  # Nothing waits for an acknowledgement here, so several payloads can share one.
+KNOCK_EVERY_S = 0.5
+
+
+class GroupLinks:
+    def __init__(self, attempt: AttemptContext) -> None:
+        self._attempt, self._node = attempt, attempt.node
+        self.lanes = {lane: Links(attempt, lane) for lane in ("parts", *CARGO_LANES)}
+        self.inbox: deque[tuple[str, GroupPayload]] = deque()  # With the sender, which may be this node.
+        # By name and the version at which it joined: the payloads that bring work. Only those can keep a
+        # node from leaving, and none is sent to one that the layout does not name.
+        self._sent, self._received = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
+        self._tick_s = self._knock_s = 0.0
+
+    def send(self, name: str, payload: GroupPayload, lane: Lane = "parts") -> None:
+        """What is left to say to a node that has gone concerns only tries that were dropped."""
+        if name == self._node.name:
+            self.inbox.append((name, payload))
+        elif participant := self._attempt.plan.participants.get(name):
+            self._sent[name, participant.joined] += isinstance(payload, Compute | Gather)
+            self.lanes[lane].send(name, payload)
+
+    def open(self, envelope: Envelope) -> None:
+        if isinstance(payload := self.lanes[envelope.lane].open(envelope), GroupPayload):
+            self._received[envelope.sender, envelope.sender_joined] += isinstance(payload, Compute | Gather)
+            self.inbox.append((envelope.sender, payload))
+
+    def tick(self) -> None:
+        now_s, parts = self._node.clock.now_s, self.lanes["parts"]
+        if now_s < self._tick_s:
+            return
+        self._tick_s = now_s + TICK_EVERY_S
+        if now_s >= self._knock_s:
+            self._knock_s = now_s + KNOCK_EVERY_S
+            for peer in self._awaiting_cargoes():
+                if peer not in parts.by_peer or parts.by_peer[peer].settled:
+                    parts.send(peer[0], Knock())
+        for links in self.lanes.values():
+            links.tick()
+
+    def hold(self, are_held: bool) -> None:
+        for lane in CARGO_LANES:
+            self.lanes[lane].hold(are_held)
+
+    def forget_leavers(self) -> None:
+        for links in self.lanes.values():
+            links.forget_leavers()
+
+    def close(self) -> None:
+        self.inbox.clear()
+        for links in self.lanes.values():
+            links.by_peer.clear()
+
+    @property
+    def are_settled(self) -> bool:
+        return not self.inbox and all(links.are_settled for links in self.lanes.values())
+
+    @property
+    def are_carrying(self) -> bool:
+        return any(name in self._node.moving_backlogs for name, _ in self._awaiting_cargoes())
+
+    def is_answering(self, name: str) -> bool:
+        link = self.lanes["parts"].by_peer.get((name, self._attempt.plan.participants[name].joined))
+        return link is None or not link.unanswered_s(self._node.clock.now_s)
+
+    def add_to(self, traffic: dict[str, tuple[int, int]], unanswered_s: dict[str, float]) -> None:
+        parts = self.lanes["parts"]
+        for peer in parts.by_peer:
+            sent, received = traffic.get(peer[0], (0, 0))
+            traffic[peer[0]] = sent + self._sent[peer], received + self._received[peer]
+        for name, wait_s in parts.unanswered_s().items():
+            unanswered_s[name] = max(wait_s, unanswered_s.get(name, 0.0))
+
+    def _awaiting_cargoes(self) -> list[tuple[str, int]]:
+        links = (each for lane in CARGO_LANES for each in self.lanes[lane].by_peer.items())
+        return [peer for peer, link in links if not link.settled]

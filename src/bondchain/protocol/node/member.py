@@ -1,0 +1,165 @@
+"""The parts of gates that a node computes, as a member or for itself. mps/spread/part.py has their steps.
+
+    Compute ──> fetching ──> steps ──> Weighed ... Write ──> steps ──> Written: its bundles stay here
+                   └───────────┴─────────┴──────────┴──────────┴──> Drop: it goes, with all that it has written
+
+Each step is a task that names its run and its gate, so a failure is blamed as that of a whole gate would be.
+"""
+
+import heapq
+from collections import defaultdict
+from functools import partial
+from itertools import count
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.mps.spread.orders import PartName, PartOrder, Rows, Weighed
+from bondchain.mps.spread.part import Made, Part
+from bondchain.mps.tensor import Array
+from bondchain.protocol.failures import ProgramPlace
+from bondchain.protocol.groups import Cargo, Compute, Reported, SliceRows, TryName, Write
+from bondchain.protocol.node.bundles import Bundles
+from bondchain.protocol.node.context import AttemptContext
+from bondchain.protocol.node.fetching import Fetching
+from bondchain.protocol.node.group_links import GroupLinks
+from bondchain.protocol.tasks import RunStep
+
+_NO_NUMBERS = np.empty(0, np.uint8)
+
+
+class _Begun(Struct, eq=False):
+    part: Part
+    order: PartOrder
+    owner: str
+    compute: Compute  # Without its orders.
+    token: int = 0  # Of its fetch,
+    lacking_count: int = 0  # and the excerpts that have yet to come.
+    task: RunStep | None = None  # It waits for a thread, or is under way.
+    done_s: float = 0.0  # The cost of the steps before that.
+    is_weighed: bool = False
+    is_chosen: bool = False
+
+
+class Member:
+    def __init__(self, attempt: AttemptContext, links: GroupLinks, bundles: Bundles, fetching: Fetching) -> None:
+        self._node, self._run = attempt.node, attempt.run
+        self._links, self._bundles, self._fetching = links, bundles, fetching
+        self.parts: dict[PartName, _Begun] = {}
+        self._ready: list[tuple[int, bool, float, int, RunStep]] = []  # A heap.
+        self._serials = count()
+        self._dropped: dict[int, TryName] = {}  # By bond: the last. Its `Compute` may still be on its way.
+        self._early_rows: dict[PartName, list[Rows]] = defaultdict(list)  # Likewise.
+
+    # What it is told.
+
+    def begin(self, owner: str, compute: Compute) -> None:
+        if self._is_dropped(name := TryName.of(compute.orders[0].name)):
+            return
+        for order in compute.orders:
+            begun = self.parts[order.name] = _Begun(Part(order), order, owner, replace(compute, orders=()))
+            for rows in self._early_rows.pop(order.name, ()):
+                begun.part.take_rows(rows)
+            urgency = order.weighing_s / (1 + order.weighing_s) - compute.layer
+            begun.lacking_count = len(order.excerpts)
+            begun.token = self._fetching.fetch(order.excerpts, urgency, partial(self._take_blocks, begun))
+            self._go_on(begun)
+        self._forget_rows_up_to(name)
+
+    def take_rows(self, message: SliceRows) -> None:
+        rows = replace(message.rows, numbers=message.cargo.pieces[0])
+        if begun := self.parts.get(rows.to):
+            begun.part.take_rows(rows)
+            self._go_on(begun)
+        elif not self._is_dropped(TryName.of(rows.to)):
+            self._early_rows[rows.to].append(rows)
+
+    def write(self, write: Write) -> None:
+        for choice in write.choices:
+            if begun := self.parts.get(choice.name):
+                begun.part.take_choice(choice)
+                begun.is_chosen = True
+                self._go_on(begun)
+
+    def drop(self, dropped: TryName) -> None:
+        self._dropped[dropped.bond] = max(dropped, self._dropped.get(dropped.bond, dropped))
+        for name in [name for name in self.parts if TryName.of(name) == dropped]:
+            begun = self.parts.pop(name)
+            self._fetching.call_off(begun.token)
+            if begun.task:
+                begun.task.watch.stop()
+        self._ready = sorted(entry for entry in self._ready if entry[-1].name in self.parts)
+        self._forget_rows_up_to(dropped)
+        self._bundles.drop(dropped)
+
+    # Its tasks.
+
+    @property
+    def ready_count(self) -> int:
+        return len(self._ready)
+
+    def next_task(self) -> RunStep:
+        return heapq.heappop(self._ready)[-1]
+
+    def finish(self, task: RunStep, made: Made) -> None:
+        if (begun := self.parts.get(task.name)) is None:
+            return
+        begun.task, begun.done_s = None, begun.done_s + task.cost_s
+        for name, entries in made.bundles.items():
+            self._bundles.hold(name, entries, TryName.of(task.name))
+        for rows in made.rows:
+            message = SliceRows(replace(rows, numbers=_NO_NUMBERS), Cargo([rows.numbers]), 1 - begun.compute.layer)
+            self._links.send(rows.node, message, "blocks")
+        if made.report:
+            self._links.send(begun.owner, Reported(made.report))
+            begun.is_weighed = True
+        if made.report is None or isinstance(made.report, Weighed):
+            self._go_on(begun)
+        else:
+            del self.parts[task.name]
+
+    # What is here.
+
+    def done_for(self, owner: str) -> tuple[tuple[PartName, float], ...]:
+        own = (each for each in self.parts.values() if each.owner == owner)
+        return tuple(
+            (each.order.name, each.done_s + (each.task.cost_s - each.task.left_s if each.task else 0.0))
+            for each in own
+        )
+
+    def held_bytes(self, owner: str | None = None) -> int:
+        """The most that its parts will take, or those of this owner."""
+        return sum(each.order.memory_bytes for each in self.parts.values() if owner in (None, each.owner))
+
+    @property
+    def waiting_for(self) -> str:
+        """Why no step is ready, if it has parts."""
+        if any(each.lacking_count for each in self.parts.values()):
+            return "blocks"
+        awaits_choice = all(each.is_weighed and not each.is_chosen for each in self.parts.values())
+        return "other parts" if awaits_choice else "other slices"
+
+    def _take_blocks(self, begun: _Begun, number: int, blocks: list[Array]) -> None:
+        begun.lacking_count -= 1
+        begun.part.take_blocks(number, blocks)
+        self._go_on(begun)
+
+    def _go_on(self, begun: _Begun) -> None:
+        """The lowest layer goes first. In it, what ends a gate does, and then the costliest part."""
+        if begun.task or (step := begun.part.next_step()) is None:
+            return
+        name, compute, run = begun.order.name, begun.compute, self._run
+        task = begun.task = RunStep(name, step, self._node.threads, run=run, cost_s=step.cost_s)
+        task.place = ProgramPlace(run, "gates", name.bond, name.bond + 1, compute.layer, compute.layer)
+        task.memory_bytes, task.is_lent = step.memory_bytes, begun.owner != self._node.name
+        task.gate_cost_s, task.modelled_s = compute.gate_cost_s, compute.scale * step.cost_s
+        rank = compute.layer, not begun.is_chosen, -begun.order.weighing_s
+        heapq.heappush(self._ready, (*rank, next(self._serials), task))
+
+    def _is_dropped(self, name: TryName) -> bool:
+        return name.bond in self._dropped and name <= self._dropped[name.bond]
+
+    def _forget_rows_up_to(self, last: TryName) -> None:
+        for name in [name for name in self._early_rows if name.bond == last.bond and TryName.of(name) <= last]:
+            del self._early_rows[name]
