@@ -9,7 +9,7 @@ import pytest
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.effects import Send, Tick
 from bondchain.protocol.failures import classify
-from bondchain.protocol.tasks import ComputeTask, FindRoom
+from bondchain.protocol.tasks import ComputeTask, FindRoomForPeer
 from bondchain.runtime.net import peers
 from bondchain.runtime.node import NodeProcess
 from bondchain.system import memory
@@ -50,7 +50,7 @@ def test_room_for_sites_stays_reserved_until_they_have_come(process):
     process._budget.reserve_first.return_value = 100
     process._release_unpromised = partial(NodeProcess._release_unpromised, process)
     process._feed, process._node.handle.return_value = process.feed, []
-    process._wishes.get.side_effect = [FindRoom(("a-0", 1), 100, memory_bytes=100), EOFError]
+    process._wishes.get.side_effect = [FindRoomForPeer(("a-0", 1), 100, memory_bytes=100), EOFError]
     with pytest.raises(EOFError):
         NodeProcess._find_room_for_wishes(process)
     assert process._budget.release.call_args_list == [call(30)]

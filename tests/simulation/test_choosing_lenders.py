@@ -4,6 +4,7 @@ from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 import pytest
+from tests.simulation.harness.loans import loans_kept_by, small_loans
 
 from bondchain.protocol.placement.balancer import Balancer
 from bondchain.readout.request import Request
@@ -12,7 +13,6 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_notice import give_notice
 from tests.simulation.files.test_renamed_machines import declare
 from tests.simulation.harm.poison import Poison
-from tests.simulation.harness.loans import loans_kept_by, small_loans
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene

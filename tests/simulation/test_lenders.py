@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
+from tests.simulation.harness.loans import loans_kept_by, small_loans
 
 from bondchain.protocol.leader.commands import Cancel, Declare, Retune
 from bondchain.protocol.tasks import RunGate, RunLentStep, RunOwnStep
@@ -13,7 +14,6 @@ from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.lenders import OWNERS, FewOwners
 from tests.simulation.harness import simulation
-from tests.simulation.harness.loans import loans_kept_by, small_loans
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene

@@ -25,8 +25,9 @@ from bondchain.mps.spread.header import BundleName, Spread
 from bondchain.mps.spread.orders import Choice, PartName, PartOrder, Report, Rows
 from bondchain.mps.tensor import Array
 
-# Two nodes have a link and a stream for each lane, so that nothing waits behind what is larger or less urgent:
-# sites and readings; all small payloads of groups; the cargoes that gates wait for; and those of `Gather`s.
+# Two nodes have a link and a stream for each lane, so that nothing waits behind what is larger or less
+# urgent: sites and readings; all small payloads of groups; the cargoes that gates wait for; and those of
+# `Gather`s.
 Lane = Literal["sites", "parts", "blocks", "gathers"]
 CARGO_LANES: tuple[Lane, ...] = ("blocks", "gathers")
 

@@ -1,9 +1,9 @@
 import math
 
 import pytest
+from bondchain.protocol.node.dealing import Hand, deal
 
 from bondchain.mps.loans import LoanStep
-from bondchain.protocol.node.dealing import Hand, deal
 from bondchain.schemas.link_speed import LinkSpeed
 
 TEN_GBIT, OWNER = LinkSpeed(1e-4, 1.25e9), Hand(3.0, 0.0, 0.0, math.inf)

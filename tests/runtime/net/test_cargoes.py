@@ -6,8 +6,8 @@ from functools import partial
 from queue import SimpleQueue
 
 import numpy as np
-
 from bondchain.protocol.loans import Cargo, LoanAnswer, LoanList
+
 from bondchain.runtime.net import precedence
 from bondchain.runtime.net.encoding import PORTION_BYTES, FrameWriter
 from bondchain.runtime.net.peers import Peers, may_hear, receive_messages

@@ -2,9 +2,10 @@
 
 from functools import partial
 
+from tests.simulation.harness.loans import loans_kept_by
+
 from bondchain.protocol.placement.balancer import Balancer
 from tests.simulation.harm.faults import Faults
-from tests.simulation.harness.loans import loans_kept_by
 from tests.simulation.harness.processes import Fuse, NodeProcess
 
 OWNERS = "m0", "m1"  # The machines that own all sites. The first is the coordinator's.

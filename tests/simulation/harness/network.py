@@ -5,19 +5,19 @@ from collections import Counter
 import msgspec
 import numpy as np
 
-from bondchain.protocol.loans import Cargo
+from bondchain.protocol.groups import Cargo
 from bondchain.protocol.messages import Message
 
 
 def _pack(array):
     if isinstance(array, Cargo):
-        return b"".join(piece.tobytes() for piece in array.pieces)
+        return list(map(_pack, array.pieces))
     return array.dtype.str, array.shape, array.tobytes()
 
 
 def _unpack(kind, packed):
     if kind is Cargo:
-        return Cargo((np.frombuffer(packed, np.uint8),))
+        return Cargo([_unpack(np.ndarray, each) for each in packed])
     dtype, shape, data = packed
     return np.ndarray(shape, dtype, data)  # Read-only, so that a write to a site is an error.
 

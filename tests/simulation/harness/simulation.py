@@ -9,6 +9,7 @@ from functools import partial
 from unittest.mock import patch
 
 from msgspec.structs import replace
+from tests.simulation.harness.loans import small_loans
 
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -35,7 +36,6 @@ from tests.simulation.harness.limits import (
     WINDOW_SITES,
     draw_small_limits,
 )
-from tests.simulation.harness.loans import small_loans
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import (

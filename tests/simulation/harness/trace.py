@@ -3,7 +3,6 @@
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, Quit, Send
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.coordinator import Ask
-from bondchain.protocol.loans import LoanAnswer, LoanList, LoanOffer, LoanRequest
 from bondchain.protocol.messages import Envelope, OldValues, Orders, Ping, Report, sites_in
 from bondchain.protocol.tasks import Task, TaskDone
 
@@ -18,7 +17,8 @@ def _words(thing):
         case Send(address, message):
             return f"to {address}: {_words(message)}"
         case Envelope():
-            return f"packet {thing.run} attempt={thing.attempt} from={thing.sender} {_packet(thing.packet)}"
+            return f"packet {thing.run} attempt={thing.attempt} from={thing.sender} {thing.lane}
+            {_packet(thing.packet)}"
         case Orders():
             runs = [
                 f"{each.run} horizon={each.horizon}" + (f" plan={each.plan.version}" if each.plan else "")
@@ -27,15 +27,6 @@ def _words(thing):
             ordered = thing.file_orders.transfers if thing.file_orders else ()
             transfers = [f"fetch {short(transfer.name)}" for transfer in ordered]
             return f"orders {thing.sequence_number} {'; '.join(runs + transfers)}"
-        case LoanList():
-            return f"list of {thing.sender} serial={thing.serial} {[loan.number for loan in thing.loans]}"
-        case LoanOffer():
-            return f"offer of {thing.sender} echo={thing.echo} has={list(thing.progress)}"
-        case LoanRequest():
-            return f"request of {thing.sender} loan={thing.loan.number} round={thing.loan.round}"
-        case LoanAnswer():
-            kind = "answer" if thing.cargo.size_bytes else "refusal"
-            return f"{kind} of {thing.sender} loan={thing.number} round={thing.round}"
         case Ping():
             return f"ping from {thing.sender}"
         case Report():

@@ -8,12 +8,13 @@ Each check here yields (promise, detail) for whatever is not so yet.
 
 from itertools import chain
 
+from tests.simulation.harness.loans import loans_kept_by
+
 from bondchain.protocol.cluster import review
 from bondchain.protocol.files import DRAINED, MARKS, folder_of, run_of, size_of
 from bondchain.protocol.ledger import files_of
 from bondchain.protocol.names import job_of
 from tests.simulation.harm.kept_runs import is_kept_run
-from tests.simulation.harness.loans import loans_kept_by
 from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.world import Breach

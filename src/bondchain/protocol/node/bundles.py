@@ -1,8 +1,8 @@
 """The bundles that a node holds (mps/spread/header.py). It serves them to any reader, and then frees them.
 
 A bundle is needed while a header names it, and by each `Gather` that has set out from that header. The first
-ends with a `Release`, which says how many of the second there were. Their fetches may come before it or after.
-Parts and moves need no count, since whoever has the header releases nothing before they have ended.
+ends with a `Release`, which says how many of the second there were. Their fetches may come before it or
+after. Parts and moves need no count, since whoever has the header releases nothing before they have ended.
 """
 
 from collections.abc import Iterator
@@ -15,7 +15,8 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.groups import Blocks, Cargo, Fetch, Release, TryName
 from bondchain.protocol.node.group_links import GroupLinks
 
-# Smaller excerpts share a cargo. A larger cargo would cost no less, and its first ones would wait for the rest.
+# Smaller excerpts share a cargo. A larger cargo would cost no less, and its first ones would wait for the
+# rest.
 CARGO_BYTES = 2**24
 
 
@@ -34,7 +35,9 @@ class Bundles:
         # The entries of whole sites, while this node's gates read them. They are counted as sites.
         self.of_whole_sites: dict[BundleName, Array] = {}
 
-    def hold(self, name: BundleName, entries: Array, written_in: TryName | None, gather_count: int = 0) -> None:
+    def hold(
+        self, name: BundleName, entries: Array, written_in: TryName | None, gather_count: int = 0
+    ) -> None:
         """`gather_count` is for a bundle that has moved here. So many gathers have gone to other holders."""
         if name not in self.held:
             self.held[name] = _Held(entries, written_in)
@@ -61,7 +64,9 @@ class Bundles:
             for excerpts in _in_cargoes(fetch.excerpts):
                 cuts = [cut(self._entries(each.bundle), each) for each in excerpts]
                 counts = tuple((each.number, len(own)) for each, own in zip(excerpts, cuts, strict=True))
-                blocks = Blocks(fetch.token, counts, Cargo([piece for own in cuts for piece in own]), fetch.urgency)
+                blocks = Blocks(
+                    fetch.token, counts, Cargo([piece for own in cuts for piece in own]), fetch.urgency
+                )
                 self._links.send(reader, blocks, "gathers" if fetch.gathered else "blocks")
         for name in fetch.gathered:
             self._count_gathers(name, -1)

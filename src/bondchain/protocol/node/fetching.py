@@ -42,7 +42,7 @@ class Fetching:
     def fetch(
         self, excerpts: Sequence[Excerpt], urgency: float, take: TakeBlocks, gathered: tuple[Bundle, ...] = ()
     ) -> int:
-        """Returns a token. For a `Gather`, each holder of `gathered` is told, even if nothing is wanted of it."""
+        """Gives a token. For a `Gather`, each holder of `gathered` is told, even if it is to send nothing."""
         token, names, by_holder = next(self._tokens), names_by_holder(gathered), defaultdict(list)
         for excerpt in excerpts:
             by_holder[excerpt.holder].append(excerpt)
@@ -76,7 +76,7 @@ class Fetching:
 
     def can_bear_refusal(self, task: FindRoomForBlocks) -> bool:
         wanted = self._wanted.get(task.token)
-        since_s = wanted and wanted.refused_since_s
+        since_s = wanted.refused_since_s if wanted else None
         return since_s is None or self._node.clock.waited_s(since_s) < REFUSED_FOR_S
 
     def finish(self, task: FindRoomForBlocks, is_found: bool) -> None:

@@ -162,9 +162,7 @@ class GateQueue:
         site = tracked.site
         if tracked.spread:
             site = replace(site, tensor=_STAND_IN.tensor, schmidt=_STAND_IN.schmidt)
-        self._loop.put(
-            site, left_stop, right_stop, widest, self._ranks.get(index, LAST_RANK), next_reading
-        )
+        self._loop.put(site, left_stop, right_stop, widest, self._ranks.get(index, LAST_RANK), next_reading)
 
     def _find_cuts(self) -> None:
         site_count = self._program.site_count

@@ -62,7 +62,9 @@ class Gathers:
     def make_whole(self, tracked: TrackedSite) -> None:
         assert tracked.spread is not None
         self.waiting[tracked.site.index] = tracked
-        self._begin(Header(tracked.site, tracked.spread), partial(self._see_whole, tracked), 1 - tracked.layer)
+        self._begin(
+            Header(tracked.site, tracked.spread), partial(self._see_whole, tracked), 1 - tracked.layer
+        )
 
     def move_here(self, tracked: TrackedSite, bundles: list[Bundle]) -> None:
         self.waiting[tracked.site.index], lacking = tracked, dict(enumerate(bundles))
@@ -88,9 +90,13 @@ class Gathers:
     def held_bytes(self) -> int:
         return sum(each.gathering.size_bytes for each in self.under_way)
 
-    def _begin(self, header: Header, take: TakeSite, urgency: float, gathered: tuple[Bundle, ...] = ()) -> None:
+    def _begin(
+        self, header: Header, take: TakeSite, urgency: float, gathered: tuple[Bundle, ...] = ()
+    ) -> None:
         site, gathering = header.site, Gathering(header)
-        place = ProgramPlace(self._attempt.run, "gates", site.index, site.index, site.layer - 1, site.layer - 1)
+        place = ProgramPlace(
+            self._attempt.run, "gates", site.index, site.index, site.layer - 1, site.layer - 1
+        )
         gather = _Gather(gathering, place, len(gathering.excerpts), [take])
         self.under_way[gather] = site.index, site.clock
         self._fetching.fetch(gathering.excerpts, urgency, partial(self._take_blocks, gather), gathered)
@@ -108,7 +114,9 @@ class Gathers:
         tracked.site, tracked.spread, tracked.gather_count = site, None, 0
         self.done.append(self.waiting.pop(site.index))
 
-    def _see_moved(self, tracked: TrackedSite, lacking: dict[int, Bundle], number: int, blocks: list[Array]) -> None:
+    def _see_moved(
+        self, tracked: TrackedSite, lacking: dict[int, Bundle], number: int, blocks: list[Array]
+    ) -> None:
         assert tracked.spread is not None
         bundle, (entries,) = lacking.pop(number), blocks
         self._bundles.hold(bundle.name, entries.reshape(-1), None, tracked.gather_count)

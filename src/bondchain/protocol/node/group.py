@@ -1,8 +1,8 @@
-"""A node in a *group*: the owner of a range and its *members*, which compute the range's large gates together.
+"""A node in a *group*: the owner of a range and its *members*, which compute its large gates together.
 
-Such a gate leaves its two sites *spread* (mps/spread/). Their entries stay in bundles, on the nodes that wrote
-them. Their headers are owned, placed and sent as whole sites are (sites.py), so each site still has one owner.
-The parts of the next gate fetch their blocks straight from the holders, in this group or in another.
+Such a gate leaves its two sites *spread* (mps/spread/). Their entries stay in bundles, on the nodes that
+wrote them. Their headers are owned, placed and sent as whole sites are (sites.py), so each site still has one
+owner. The parts of the next gate fetch their blocks straight from the holders, in this group or in another.
 
 Every node of an attempt has all four roles below, since layouts change while gates are under way. It speaks
 to itself as it does to others. All of this ends with the attempt, so nothing here knows of a dead node.
@@ -97,7 +97,9 @@ class Group:
     def work(self) -> list[TrackedSite]:
         """Do all that can be done now. Returns the sites that have to be placed again."""
         spread_gates, inbox = self.spread_gates, self._links.inbox
-        if not (inbox or self._gates.for_group or spread_gates.waiting or spread_gates.done or self.gathers.done):
+        if not (
+            inbox or self._gates.for_group or spread_gates.waiting or spread_gates.done or self.gathers.done
+        ):
             return []
         while True:
             while self._gates.for_group:
@@ -137,7 +139,9 @@ class Group:
                 self.member.drop(name)
             case groups.Gather(checkpoint_serials=serials, reading_layers=layers):
                 snapshots = self._saver.expect(serials)
-                self.gathers.gather(payload, partial(self._give, snapshots, layers) if snapshots or layers else None)
+                self.gathers.gather(
+                    payload, partial(self._give, snapshots, layers) if snapshots or layers else None
+                )
 
     def _give(self, snapshots: list[Snapshot], layers: tuple[int, ...], site: Site) -> None:
         self._saver.give_expected(snapshots, site)

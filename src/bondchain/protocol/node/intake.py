@@ -35,7 +35,9 @@ class Intake:
             self._links.grant(peer, link.peers_wish_bytes)
             return
         self._sought.add(peer)
-        task = FindRoomForPeer(peer, link.peers_wish_bytes, run=self._attempt.run, memory_bytes=link.ungranted_bytes)
+        task = FindRoomForPeer(
+            peer, link.peers_wish_bytes, run=self._attempt.run, memory_bytes=link.ungranted_bytes
+        )
         self._attempt.node.effects.append(task)
 
     def can_bear_refusal(self, task: FindRoomForPeer) -> bool:

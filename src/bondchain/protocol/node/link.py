@@ -306,7 +306,9 @@ class Links:
 
     def _post(self, peer: tuple[str, int], packet: Packet) -> None:
         run, plan, (name, joined) = self._attempt.run, self._attempt.plan, peer
-        envelope = Envelope(run, plan.attempt, plan.version, *self._own_end, name, joined, packet, plan.tag, self._lane)
+        envelope = Envelope(
+            run, plan.attempt, plan.version, *self._own_end, name, joined, packet, plan.tag, self._lane
+        )
         self._attempt.node.effects.append(Send(plan.participants[name].address, envelope))
 
 

@@ -1,7 +1,7 @@
 """The parts of gates that a node computes, as a member or for itself. mps/spread/part.py has their steps.
 
     Compute ──> fetching ──> steps ──> Weighed ... Write ──> steps ──> Written: its bundles stay here
-                   └───────────┴─────────┴──────────┴──────────┴──> Drop: it goes, with all that it has written
+                   └───────────┴─────────┴──────────┴──────────┴──> Drop: it goes, with all that it wrote
 
 Each step is a task that names its run and its gate, so a failure is blamed as that of a whole gate would be.
 """
@@ -43,7 +43,9 @@ class _Begun(Struct, eq=False):
 
 
 class Member:
-    def __init__(self, attempt: AttemptContext, links: GroupLinks, bundles: Bundles, fetching: Fetching) -> None:
+    def __init__(
+        self, attempt: AttemptContext, links: GroupLinks, bundles: Bundles, fetching: Fetching
+    ) -> None:
         self._node, self._run = attempt.node, attempt.run
         self._links, self._bundles, self._fetching = links, bundles, fetching
         self.parts: dict[PartName, _Begun] = {}
@@ -109,7 +111,9 @@ class Member:
         for name, entries in made.bundles.items():
             self._bundles.hold(name, entries, TryName.of(task.name))
         for rows in made.rows:
-            message = SliceRows(replace(rows, numbers=_NO_NUMBERS), Cargo([rows.numbers]), 1 - begun.compute.layer)
+            message = SliceRows(
+                replace(rows, numbers=_NO_NUMBERS), Cargo([rows.numbers]), 1 - begun.compute.layer
+            )
             self._links.send(rows.node, message, "blocks")
         if made.report:
             self._links.send(begun.owner, Reported(made.report))
@@ -161,5 +165,7 @@ class Member:
         return name.bond in self._dropped and name <= self._dropped[name.bond]
 
     def _forget_rows_up_to(self, last: TryName) -> None:
-        for name in [name for name in self._early_rows if name.bond == last.bond and TryName.of(name) <= last]:
+        for name in [
+            name for name in self._early_rows if name.bond == last.bond and TryName.of(name) <= last
+        ]:
             del self._early_rows[name]

@@ -356,9 +356,7 @@ class Node:
         now_s, self._last_tick = self._clock.now_s, tick
         self._context.link, self._context.moving_backlogs = tick.link, tick.moving_backlogs
         self._context.memory_bytes = tick.memory_bytes or self.identity.memory_bytes
-        computing = [
-            task for task in self._running if task not in tick.awaiting_memory
-        ]
+        computing = [task for task in self._running if task not in tick.awaiting_memory]
         if computing:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
         self._context.pace.tick(now_s - before_s, computing)

@@ -27,7 +27,16 @@ from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.packets import check_payload
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.node.work_clock import WorkClock
-from bondchain.protocol.tasks import ComputeTask, FindRoom, FindRoomForBlocks, FindRoomForPeer, Loaded, LoadSites, RunControl, Task
+from bondchain.protocol.tasks import (
+    ComputeTask,
+    FindRoom,
+    FindRoomForBlocks,
+    FindRoomForPeer,
+    Loaded,
+    LoadSites,
+    RunControl,
+    Task,
+)
 
 RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
 RECIPES_MEMORY_SHARE = 1 / 8  # Of the node's memory, for a run's decoded recipes.

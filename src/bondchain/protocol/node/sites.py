@@ -58,7 +58,9 @@ SITE_BATCH_BYTES = 2**18
 
 
 class NodeSites:
-    def __init__(self, attempt: AttemptContext, links: Links, group_links: GroupLinks, program: Program, reader: Reader) -> None:
+    def __init__(
+        self, attempt: AttemptContext, links: Links, group_links: GroupLinks, program: Program, reader: Reader
+    ) -> None:
         self._attempt, self._node, self._links, self.program = attempt, attempt.node, links, program
         self.horizon = attempt.plan.start_layer
         self._large_horizon = NEVER  # Unlike the horizon, it may also fall.

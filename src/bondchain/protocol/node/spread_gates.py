@@ -34,7 +34,7 @@ from bondchain.schemas.long_task import LongTask
 # Dealing and messages take some milliseconds, which a gate that is over sooner would feel. Once its sites
 # are spread, it takes less to keep them so.
 SHORTEST_SPREAD_S, SHORTEST_KEPT_SPREAD_S = 0.04, 0.015
-LEAST_GAIN = 1.25  # Less may be an error of the estimate.
+LEAST_SPREAD_GAIN = 1.25  # Less may be an error of the estimate.
 WAITING_SHARE = 0.25  # A gate may wait for so much of its time for members that have yet to be heard.
 
 
@@ -185,7 +185,11 @@ class SpreadGates:
             assert deal is not None
         whole_s = (hands[0].load_s + gate.plan.cost_s) / hands[0].speed
         would_be_whole = not (left.spread or right.spread or gate.name)
-        if would_be_whole and LEAST_GAIN * deal.duration_s > whole_s and self._fits_whole(gate, hands[0]):
+        if (
+            would_be_whole
+            and LEAST_SPREAD_GAIN * deal.duration_s > whole_s
+            and self._fits_whole(gate, hands[0])
+        ):
             self._run_whole(gate.pair)
         else:
             left.try_count = try_number
@@ -207,7 +211,9 @@ class SpreadGates:
         for part in (part for gate in self.dealt.values() for part in gate.parts.values()):
             loads_s[part.order.node] += part.left_s
             booked_bytes[part.order.node] += part.order.memory_bytes
-        loads_s[node.name] += self._gates.waiting_cost_s + node.other_work_s - standings[node.name].other_work_s
+        loads_s[node.name] += (
+            self._gates.waiting_cost_s + node.other_work_s - standings[node.name].other_work_s
+        )
         return [
             Hand(
                 name,
@@ -224,7 +230,8 @@ class SpreadGates:
         """Of the group's large gates in this layer. Those that have yet to come are like those two below."""
         layer = gate.pair.left.layer
         return gate.pair.cost_s / max(
-            gate.pair.cost_s, sum(cost_s for last, cost_s in self._last_gates.values() if layer - last in (0, 2))
+            gate.pair.cost_s,
+            sum(cost_s for last, cost_s in self._last_gates.values() if layer - last in (0, 2)),
         )
 
     def _send(self, gate: _Gate, deal: Deal) -> None:

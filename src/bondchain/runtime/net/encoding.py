@@ -1,7 +1,7 @@
 """A message as bytes: a frame with its msgpack, and then a packet's large arrays or its cargo, raw.
 
-Those are sent from where they lie, which is safe because sites are immutable, and received in place. A cargo's
-pieces may be small or strided. Its stream's thread copies those together, a portion at a time.
+Those are sent from where they lie, which is safe because sites are immutable, and received in place. A
+cargo's pieces may be small or strided. Its stream's thread copies those together, a portion at a time.
 """
 
 import math
@@ -151,7 +151,12 @@ class FrameReader:
             with INWARD.crossing():
                 self._receive(data.data, is_cargo=True)
         starts = accumulate(sizes, initial=0)
-        return Cargo([np.ndarray(shape, dtype, data, start) for (dtype, shape), start in zip(forms, starts, strict=False)])
+        return Cargo(
+            [
+                np.ndarray(shape, dtype, data, start)
+                for (dtype, shape), start in zip(forms, starts, strict=False)
+            ]
+        )
 
     def _receive(self, data: memoryview, is_cargo: bool) -> None:
         if self._receive_array:

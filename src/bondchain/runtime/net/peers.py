@@ -396,7 +396,9 @@ class CargoPeer(Peer):
         with OUTWARD.crossing(), self._precedence.sending(carrier.urgency) as give_way:
             self._send_cargo(stream, message, carrier, lambda _: give_way())
 
-    def _send_cargo(self, stream: Stream, message: Message, carrier: Carrier, give_way: Callable[[int], None]) -> None:
+    def _send_cargo(
+        self, stream: Stream, message: Message, carrier: Carrier, give_way: Callable[[int], None]
+    ) -> None:
         for portion in portions_of(carrier.cargo):
             give_way(len(portion))
             if not self._is_due(message):

@@ -1,10 +1,10 @@
 """In which order sites, cargoes and the copies of checkpoints use a node's one link.
 
-TCP would share the link evenly, so all cargoes would arrive late, and those of the longest parts last. So each
-gives way to any that is more urgent (protocol/node/member.py), for as long as that keeps moving.
+TCP would share the link evenly, so all cargoes would arrive late, and those of the longest parts last. So
+each gives way to any that is more urgent (protocol/node/member.py), for as long as that keeps moving.
 
-A gate waits for each site and cargo, and nothing waits for a checkpoint. So its gathers and its copies give way
-to both. They never stand still, or a link that is always busy would keep the run from being saved.
+A gate waits for each site and cargo, and nothing waits for a checkpoint. So its gathers and its copies give
+way to both. They never stand still, or a link that is always busy would keep the run from being saved.
 """
 
 import math
