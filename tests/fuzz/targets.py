@@ -33,11 +33,11 @@ from tests.fuzz.cones import cones
 from tests.fuzz.dialects import DIALECTS
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
-from tests.fuzz.loans import damaged_loans, lent_gates
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.physics import matrix_elements, physicists_readings, woven_matrix_elements
 from tests.fuzz.series import series, series_in_a_loop
 from tests.fuzz.shots import shared_shots
+from tests.fuzz.spread import spread_gates
 from tests.fuzz.states import held_states
 from tests.fuzz.written import WRITTEN
 from tests.mps.dynamic import chains
@@ -214,7 +214,7 @@ def products(seed: int) -> str:
 
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
-KERNEL = gates, blocks, lent_gates, damaged_loans, tiles, staircases, products
+KERNEL = gates, blocks, spread_gates, tiles, staircases, products
 ROUTES = woven_programs, woven_runs, woven_matrix_elements, held_states
 TARGETS = {
     target.__name__: target

@@ -10,9 +10,9 @@ from bondchain.readout.bra import as_bra
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
 from bondchain.reference.loop import run_reference
-from tests.mps.loans.lent import as_program, lent
 from tests.mps.oracles import brickwork, dense, mean, program_of
 from tests.mps.pairs import bits, sites_of, with_spectrum
+from tests.mps.spread.dealt import as_program, spread
 from tests.mps.symmetries import graded_gate
 
 QUBITS, STRONG_LAYERS = 12, 9
@@ -79,14 +79,14 @@ def test_a_cut_that_drops_only_zeros_is_charged_nothing(bond):
 
 
 @pytest.mark.parametrize("manner", range(3))
-def test_such_a_loss_is_the_same_on_threads_and_on_loan(manner, set_knob):
+def test_such_a_loss_is_the_same_on_threads_and_in_parts(manner, set_knob):
     values = np.repeat([1, 1e-10], 290) / 290**0.5
     gate, truncation = (*sites_of(with_spectrum(290, 290, lambda _: values)), np.eye(4) + 0j), Truncation(400)
     whole = advance(*as_program(gate, 0.0), truncation)
     assert whole[1].discarded_amplitude == pytest.approx(1e-10, 0.01, 0)
     set_knob("forced_manner", manner)
     assert bits(advance(*as_program(gate, 0.0), truncation, 3)) == bits(whole)
-    assert bits(lent(gate, truncation, 3, discarded=0.0)[0]) == bits(whole)
+    assert bits(spread(gate, truncation, 3, discarded=0.0)) == bits(whole)
 
 
 @pytest.mark.parametrize("sizes", [(107,), (9, 60, 131, 20)])

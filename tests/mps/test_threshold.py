@@ -13,7 +13,6 @@ from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
-from tests.mps.loans.lent import as_program, lent
 from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of
 from tests.mps.pairs import (
     bits,
@@ -24,6 +23,7 @@ from tests.mps.pairs import (
     sites_of,
     with_spectrum,
 )
+from tests.mps.spread.dealt import as_program, spread
 from tests.mps.symmetries import KINDS, charged_gate, evolved, symmetric_brickwork
 from tests.mps.test_update import assert_follows_the_rule
 
@@ -115,9 +115,9 @@ def test_single_precision_neither_hides_nor_drops_a_light_state_beside_a_heavy_o
     assert true_loss(old, matrix, new) ** 0.5 <= 1.01 * new[1].discarded_amplitude + 1e-12
     assert new[1].discarded <= 2 * in_double[1].discarded + 2e-9
 
-    by_lenders, _ = lent((*old, matrix), under(2e-8), 3, discarded=0.0)
+    in_parts = spread((*old, matrix), under(2e-8), 3, discarded=0.0)
     whole = advance(*as_program((*old, matrix), 0.0), under(2e-8))
-    assert bits(by_lenders) == bits(whole) if by_lenders else whole[1].single_precision_misses
+    assert bits(in_parts) == bits(whole)
 
 
 @pytest.mark.parametrize("kind", ["dense", "Z2", "U(1)"])
@@ -132,8 +132,8 @@ def test_each_gate_of_a_quench_in_single_precision_owns_up_to_its_loss_and_to_li
             if new[1].tensor.is_single:
                 losses.append((true_loss(old, matrix, new), new[1].discarded - old[1].discarded))
                 gate, lost = (*old, matrix), old[1].discarded
-                by_lenders, _ = lent(gate, under(3e-8), 3, discarded=lost)
-                assert by_lenders[1].discarded == new[1].discarded
+                in_parts = spread(gate, under(3e-8), 3, discarded=lost)
+                assert in_parts[1].discarded == new[1].discarded
     true, counted = np.transpose(losses)
     assert np.sum((true > 1e-9) & (true < 1e-6)) > 10
     assert np.all(true <= counted + 1e-11) and np.all(counted <= 1.25 * true + 1e-9)
@@ -142,13 +142,13 @@ def test_each_gate_of_a_quench_in_single_precision_owns_up_to_its_loss_and_to_li
 @pytest.mark.parametrize("rule", RULES)
 @pytest.mark.parametrize(("threshold", "precision"), [(1e-5, "auto"), (1e-9, "auto"), (1e-5, "double")])
 @pytest.mark.parametrize("kind", ["dense", *WITH_BLOCKS])
-def test_bits_depend_on_no_lender_thread_or_manner_of_memory(kind, threshold, precision, rule, set_knob):
+def test_bits_depend_on_no_dealing_thread_or_manner_of_memory(kind, threshold, precision, rule, set_knob):
     gate = random_gate(290, 200, 270, 12) if kind == "dense" else charged_gate(*WITH_BLOCKS[kind], decay=0.94)
     truncation = under(threshold, precision=precision, rule=rule)
     expected = advance(*as_program(gate, 0.0), truncation)
     tries = expected[1].single_precision_gates, expected[1].single_precision_misses
     assert tries == {"double": (0, 0), "auto": (1, 0) if threshold > 1e-9 else (0, 1)}[precision]
-    assert bits(lent(gate, truncation, 8, np.random.default_rng(0), discarded=0.0)[0]) == bits(expected)
+    assert bits(spread(gate, truncation, 8, np.random.default_rng(0), discarded=0.0)) == bits(expected)
     for manner in 1, 2:
         set_knob("forced_manner", manner)
         assert bits(advance(*as_program(gate, 0.0), truncation, threads=3)) == bits(expected)

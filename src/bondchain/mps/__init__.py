@@ -22,7 +22,7 @@
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise
-    loans/          one gate on several machines, in steps that can be taken anywhere
+    spread/         one gate on several machines, whose sites stay where they were written
     tiles.py        the loop that runs a node's small gates
     views.py        a site as that loop keeps it for a local reading
     watch.py        following and stopping a long gate from another thread

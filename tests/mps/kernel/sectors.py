@@ -1,4 +1,4 @@
-"""Gates by blocks against known singular values: in each precision, plain and compensated, whole and lent.
+"""Gates by blocks against known singular values: in each precision, plain and compensated, whole and spread.
 
 Each component has one of the awkward spectra of spectra.py, or a steep one. Often all have the same,
 so that the cap falls between equal weights of different components. To try many:
@@ -20,10 +20,10 @@ from bondchain.mps.site import Site
 from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.mps.update import LEAST_COMPENSATED, MOST_GAIN
 from tests.mps.kernel.spectra import WEIGHTS, Trial, pair_of, unitary
-from tests.mps.loans.lent import as_program, lent
 from tests.mps.pairs import bits
+from tests.mps.spread.dealt import as_program, spread
 
-LARGE_FROM = 10**7  # These seeds have components that threads share, and that loans cut into slices.
+LARGE_FROM = 10**7  # These seeds have components that threads share, and that are cut into slices.
 CUTOFF = 1e-14
 CZ = np.diag([1, 1, 1, -1])
 STEEP_WEIGHTS = {name: WEIGHTS[name] for name in ("far levels", "graded", "pairs", "one heavy")} | {
@@ -115,7 +115,7 @@ def _try_seed(seed):
     truncation = Truncation(cap, CUTOFF, precision)
     truncations = truncation, replace(truncation, rule="compensated")
     plain, compensated = both = [advance(*as_program(gate, 0.0), each) for each in truncations]
-    on_loan, _ = lent(gate, truncations[seed % 2], int(rng.integers(2, 9)), discarded=0.0)
+    in_parts = spread(gate, truncations[seed % 2], int(rng.integers(2, 9)), discarded=0.0)
 
     new, exact, cut, mended = plain[1], state_of(*gate), state_of(*plain), state_of(*compensated)
     rows = new.tensor.dense().reshape(kept := len(new.schmidt), -1).astype(complex)
@@ -141,7 +141,7 @@ def _try_seed(seed):
             0,
             0,
         ),
-        "a loan changed its bits": (on_loan is not None and bits(on_loan) != bits(both[seed % 2]), 0, 0),
+        "spreading changed its bits": (in_parts is not None and bits(in_parts) != bits(both[seed % 2]), 0, 0),
     }
     column = 1 if new.single_precision_gates else 0
     faults = [
@@ -149,7 +149,7 @@ def _try_seed(seed):
         for fault, (error, *limits) in errors.items()
         if not error <= limits[column]
     ]
-    return Trial(seed, ("double", "single")[column] + (", lent" if on_loan else ""), faults)
+    return Trial(seed, ("double", "single")[column] + (", spread" if in_parts else ""), faults)
 
 
 if __name__ == "__main__":

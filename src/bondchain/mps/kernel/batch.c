@@ -57,7 +57,7 @@ typedef struct {
     double cutoff, threshold, most_drift;
     int threads, allows_single, compensates;
     double cost_s[4]; /* The three terms of cost.py, and the factor for single precision. */
-    Script *script;   /* Only for a lent gate. */
+    Script *script;   /* Only for a spread gate. */
 } Batch; /* What all its gates have in common, as gate.settings_for_kernel packs it. */
 
 typedef struct {

@@ -38,6 +38,7 @@ typedef struct {
     Component *components, **order; /* They are worked through in that order, on which no bit depends. */
     Size count;
     Block **left_blocks, **right_blocks; /* In each site, the first block of each left sector. */
+    bool makes_bundles; /* The new sites' blocks then lie one after another: see spread/header.py. */
 } Plan;
 
 INLINE Size row_strip(Size sector, int qubit) { return 2 * sector + qubit; }
@@ -198,7 +199,8 @@ static void lay_out_left(Plan *plan, Table *t) {
     for (Size i = 0, offset = 0; i < plan->row_strip_count; i++) {
         Strip *strip = plan->strips + i, *first = strip - i % 2; /* A sector's two strips lie side by side. */
         strip->down = kept_in(first) + kept_in(first + 1), strip->offset = offset + i % 2 * kept_in(first);
-        offset += i % 2 * strip->size * strip->down;
+        if (plan->makes_bundles) strip->down = kept_in(strip), strip->offset = offset;
+        offset += (i % 2 || plan->makes_bundles) * strip->size * strip->down;
         if (kept_in(strip)) places(t)[t->block_count++] = (Place){i / 2, i % 2, strip->component->sector};
     }
     for (Component *c = plan->components; c < plan->components + plan->count; c++)

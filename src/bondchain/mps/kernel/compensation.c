@@ -57,8 +57,10 @@ static void compensate(Gate *g) {
     }
     double new_weight = weight + 2 * excess + squared_excess, normaliser = 1 / sqrt(new_weight);
     FOR_EACH_LEFT_STATE {
+        g->row_factors[state] *= normaliser;
+        if (g->settings.script) continue; /* Whoever reads a spread site applies them: see placing.c. */
         Row row = new_row(g, first, a);
-        scale_into(first->down, row, g->row_factors[state] * normaliser, row);
+        scale_into(first->down, row, g->row_factors[state], row);
     }
     /* The factors turn the state away from the cut one. That is a loss of fidelity like the cut itself. */
     double turned = MAX(0, squared_excess - excess * excess / weight) / new_weight;

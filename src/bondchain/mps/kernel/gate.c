@@ -12,7 +12,7 @@
  * the arithmetic of a component, and turns.c takes them all through it.
  *
  * Whatever the gate as a whole must know, it adds up from what its components report. So it reads no entry of a
- * site, and any machine that has a component's blocks can compute that component (loan.c). */
+ * site, and any machine that has a component's blocks can compute that component (part.c). */
 #include "kernel.h"
 
 /* The arithmetic is compiled as one piece, once for each precision. Each file builds on those above it. */
@@ -71,9 +71,9 @@ typedef struct {
     Size task_doubles;
     bool may_share;
     Size first_of_turn; /* In the plan's order. */
-    const char *wanted_rows; /* If a loan merges only some rows of its component: a flag for each. */
+    const char *wanted_rows; /* If a slice merges only some rows of its component: a flag for each. */
     Size tile_rows, tiles_down, tiles_across;
-    const int32_t *probed; /* If a loan probes only some of the old sites' blocks: see reweighting.c. */
+    const int32_t *probed; /* If it probes only some of the old sites' blocks: see reweighting.c. */
     ExactSum *images;      /* What the old sites make of that probe. */
     Size kept_count;
     double kept_weight;
@@ -207,16 +207,10 @@ static void merge_task(Work work, void *input, Size index) {
     for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
 }
 
-/* Give these components of the plan's order their matrices, out of their lasting memory, and fill those. */
-static void merge(Work work, Gate *g, Size first, Size end) {
+/* Merge these components of the plan's order, or the wanted rows of one. */
+static void fill_matrices(Work work, Gate *g, Size first, Size end) {
     const Plan *plan = &g->plan;
-    for (Size i = first; i < end; i++) {
-        const Component *c = plan->order[i];
-        Part *part = part_of(g, c);
-        Split *s = &part->split;
-        *s = (Split){take_matrix(&part->lasting, c->rows, c->columns), s->row_weights, .weights = s->weights};
-        part->is_to_merge = true;
-    }
+    for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = true;
     Size largest = 1;
     for (Size i = 0; i < plan->strip_count; i++)
         if (plan->strips[i].component) largest = MAX(largest, plan->strips[i].size);
@@ -228,6 +222,17 @@ static void merge(Work work, Gate *g, Size first, Size end) {
     share(work, plan->left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
     if (!g->matrix) *g->parts->split.matrix.first.re = 1;
     for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = false;
+}
+
+/* Give them their matrices first, out of their lasting memory. */
+static void merge(Work work, Gate *g, Size first, Size end) {
+    for (Size i = first; i < end; i++) {
+        const Component *c = g->plan.order[i];
+        Part *part = part_of(g, c);
+        Split *s = &part->split;
+        *s = (Split){take_matrix(&part->lasting, c->rows, c->columns), s->row_weights, .weights = s->weights};
+    }
+    fill_matrices(work, g, first, end);
 }
 
 static void weigh_rows(const Gate *g) {
@@ -352,25 +357,25 @@ INLINE double tally_of_row(const Gate *g, const Strip *strip, Size a) {
 #include "compensation.c"
 #include "residual.c"
 
-/* Find a weighed component's *results*: its kept vectors, and its matrix times those. Returns false if they
- * fail a check. */
-static bool find_results(const Gate *g, const Component *c, Part *part) {
+/* The matrix times the vectors, which then go back into the order of the columns. False if a check fails. */
+static bool find_left(const Gate *g, const Component *c, Part *part) {
     Split *s = &part->split;
     Work work = part->passing;
-    bool has_residual = g->tally == LOST_WEIGHTS && MAX(c->kept, s->slice.kept) < MIN(c->rows, c->columns);
-    if (has_residual && s->slice.count ? !tally_residual_of_slice(g, c, part)
-                                       : !find_vectors(&work, s, g->out.route, c->kept))
-        return false;
-    work = part->passing,
     take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */
     s->left = take_matrix(&work, c->rows, c->kept);
     multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
     if (IS_SINGLE && !are_weights_resolved(work, g, s)) return false;
-    if (has_residual && !s->slice.count)
+    if (!s->slice.count && has_residual(g, c, c->kept))
         tally_residual(work, (Residual){s->matrix, s->left, s->vectors, part->tallies});
     if (g->tally == KEPT_WEIGHTS) tally_kept(work, part);
     if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;
+}
+
+/* Find a weighed component's *results*: its kept vectors, and its matrix times those. */
+static bool find_results(const Gate *g, const Component *c, Part *part) {
+    Work work = part->passing;
+    return find_vectors(&work, &part->split, g->out.route, c->kept) && find_left(g, c, part);
 }
 
 INLINE void fetch_entries(const Tensor *t, Size offset, Size count) {
@@ -399,11 +404,16 @@ static void write_schmidt(const Gate *g, const Component *c, const Split *s) {
 }
 
 static void write_right(Work work, const Gate *g, const Component *c, const Split *s) {
-    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1,
-         transposed(s->vectors));
+    const Plan *plan = &g->plan;
     write_schmidt(g, c, s);
+    if (!plan->makes_bundles)
+        return copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1, transposed(s->vectors));
+    for (const Strip *strip = plan->strips + plan->row_strip_count; strip < plan->strips + plan->strip_count; strip++)
+        if (strip->component == c)
+            copy(work, view(g->out.right.data, c->offset + c->kept * strip->start, c->kept, strip->size, strip->size),
+                 1, transposed(block(s->vectors, strip->start, 0, strip->size, c->kept)));
 }
 
 #include "turns.c"
-#include "loan.c"
+#include "part.c"
 #include "script.c"

@@ -186,7 +186,7 @@ typedef struct {
     double drift;           /* If this is not 0, it may blur so much wherever the threshold hides that. */
     bool compensates;       /* See compensation.c. */
     bool finds_reweighting; /* See reweighting.c. */
-    struct Script *script;  /* Only a lent gate has one. See script.c. */
+    struct Script *script;  /* Only a spread gate has one. See script.c. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT, PAUSED } Route;
@@ -211,42 +211,41 @@ typedef struct {
 bool probe_site(const Tensor *site, bool is_left_site, const int32_t *wanted, ExactSum *image);
 double reweighting_of(const ExactSum *images, const double *schmidt, Size size);
 
-/* ---- Lent gates: loan.c does a part of one, and script.c does the rest at the gate's owner ---- */
+/* ---- Spread gates: part.c does a part of one, and script.c does the rest at the gate's owner ---- */
 
 typedef struct {
     Size max_bond;
     double cutoff, threshold;
     int is_single, route, compensates, slice, slice_count, threads, component_count, probed_count;
     int32_t lists[]; /* The part's components, each named by its first strip. Then what it probes. */
-} Terms;             /* As loans/steps.py packs them. */
+} Terms;             /* As spread/part.py packs them. */
 
-typedef enum { MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, WRITE } Action;
+typedef enum { MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, FIND, WRITE, TAKE_VECTORS, CHECK } Action;
 typedef struct {
     Action action;
-    const void *given; /* loan.c says what these two hold for each action. */
+    const void *given; /* part.c says what these two hold for each action. */
     void *numbers;
     Size given_bytes, number_bytes;
 } Errand;
 
-typedef struct Loan {
-    Outcome (*run)(struct Loan *, Errand); /* In the loan's precision. */
-    Size bytes;                            /* All that it will allocate. */
+typedef struct GatePart {
+    Outcome (*run)(struct GatePart *, Errand); /* In the part's precision. */
+    Size bytes;                                /* All that it will allocate. */
     Scratch scratch;
     void *plan_memory;
-} Loan;
+} GatePart;
 
 typedef struct Script {
     Size failed_count, try_count; /* Tries that are known to fail, and those that this call has come to. */
     const double *weights;        /* Of the try after the failed ones, if its parts have been weighed. */
-    void *sites[2];               /* The data of its new sites, if they have been written as well, */
-    double *tallies;              /* and then the sums of its parts' tallies and images. */
+    double *tallies;              /* If they have been written as well: the sums of their tallies and images, */
     ExactSum *images;
+    double *row_factors; /* and room for compensation's factors. */
     /* The rest says what the call has paused for. */
     int is_single, route, tally;
     int32_t *labels; /* The component of each strip, or -1. */
     Size *kept;      /* For each component. */
     double kept_weight;
-    Tensor blank[2]; /* The new sites, with no entries yet. */
 } Script;
 
 enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32, FILLED = 64 };
@@ -257,6 +256,6 @@ typedef struct {
 } Contraction; /* As environment.py packs it. */
 
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings); /* May fail. */
-Loan *begin_loan_in_single(Tensor left, Tensor right, const void *matrix, const Terms *);
+GatePart *begin_gate_part_in_single(Tensor left, Tensor right, const void *matrix, const Terms *);
 Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share,
                          Size *scratch_bytes);

@@ -171,11 +171,21 @@ static Needs needs_twice(const Demand *d, Size bytes) {
 
 INLINE bool is_large_gate(Needs direct) { return direct.lasting_doubles >= IN_PLACE_FROM || forced_manner; }
 
-/* The old sites are gone by a loan's second stage, so it cannot go TWICE. */
-static Needs needs_of_loan(const Demand *d) {
+/* The old sites are gone by the second stage of a spread gate's part, so it cannot go TWICE. */
+static Needs needs_of_part(const Demand *d) {
     Needs direct = needs_directly(d), in_place = needs_in_place(d, direct);
     direct.bytes = bytes_with_sites(d, direct);
     return is_large_gate(direct) && (in_place.bytes < direct.bytes || forced_manner) ? in_place : direct;
+}
+
+/* A slice still needs its matrix once it has written its share of the sites. */
+static Needs needs_of_slice(const Demand *d, Size slice_count) {
+    const Component *c = d->plan->components;
+    Needs needs = needs_directly(d);
+    needs.gap_doubles += side_of(c); /* Its own weights. */
+    Size kept = MIN(c->count, DIVIDE_UP(c->count, slice_count * STRIP_COLUMNS) * STRIP_COLUMNS);
+    needs.bytes = bytes_with_sites(d, needs) - (c->count - kept) * (c->rows + c->columns) * sizeof(Complex);
+    return needs;
 }
 
 /* Claim the memory of the quickest manner, or else go in one that needs less. False if none can be had. */

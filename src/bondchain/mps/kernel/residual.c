@@ -35,36 +35,8 @@ static void tally_residual(Work work, Residual r) {
     share(work, DIVIDE_UP(r.matrix.rows, RESIDUAL_ROWS), residual_task, &r);
 }
 
-/* No row's residual can be found from only some of the vectors. So each slice that keeps any finds them all,
- * tallies its share of the rows, and then goes on with its own vectors. Returns false as `find_vectors` does. */
-static bool tally_residual_of_slice(const Gate *g, const Component *c, Part *part) {
-    Split *s = &part->split, whole = *s;
-    Slice slice = s->slice;
-    Work work = part->passing;
-    whole.slice = (Slice){0, 1, slice.kept};
-    if (!find_vectors(&work, &whole, g->out.route, slice.kept)) return false;
-
-    Size slice_count = MIN(slice.count, DIVIDE_UP(slice.kept, STRIP_COLUMNS));
-    Size tile_count = DIVIDE_UP(c->rows, RESIDUAL_ROWS);
-    Size top = tile_count * slice.index / slice_count * RESIDUAL_ROWS;
-    Size bottom = MIN(c->rows, tile_count * (slice.index + 1) / slice_count * RESIDUAL_ROWS);
-    if (top < bottom) {
-        Work room = work;
-        Matrix rows = block(s->matrix, top, 0, bottom - top, c->columns);
-        Matrix left = take_matrix(&room, rows.rows, slice.kept);
-        multiply(room, left, SET, rows, conjugated(whole.vectors));
-        tally_residual(room, (Residual){rows, left, whole.vectors, part->tallies + top});
-    }
-
-    Work start = part->passing;
-    Matrix own = take_matrix(&work, c->columns, c->kept);
-    for (Size j = 0; j < c->kept; j += STRIP_COLUMNS) {
-        Size width = MIN(STRIP_COLUMNS, c->kept - j);
-        Matrix strip = block(whole.vectors, 0, whole_column(slice, j), c->columns, width);
-        copy(work, block(own, 0, j, c->columns, width), 1, strip);
-    }
-    copy(work, s->vectors = take_matrix(&start, c->columns, c->kept), 1, own);
-    return true;
+INLINE bool has_residual(const Gate *g, const Component *c, Size kept) {
+    return g->tally == LOST_WEIGHTS && kept < MIN(c->rows, c->columns);
 }
 
 /* ---- In the gate ---- */

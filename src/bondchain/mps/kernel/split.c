@@ -14,7 +14,7 @@
 
 extern int spoiled_routes; /* For tests: so many of the first routes give wrong vectors. */
 
-/* The strips of a large component's `kept` vectors can be dealt out to `count` machines. See loan.c. */
+/* The strips of a large component's `kept` vectors can be dealt out to `count` machines. See part.c. */
 typedef struct {
     Size index, count, kept;
 } Slice;
@@ -39,7 +39,7 @@ typedef struct {
     Reduction reduction;
     double *eigenvalues;
     Matrix wide; /* If this has rows, it has the same weights and vectors, and its other side was reduced. */
-    Matrix gram; /* Of a matrix that is not wide. A loan may have filled it beforehand. */
+    Matrix gram; /* Of a matrix that is not wide. Slices may have filled it beforehand. */
     Slice slice; /* If this has a count, only those vectors are found. */
 } Split;
 
@@ -318,5 +318,5 @@ static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
         return false;
     if (IS_SINGLE) restore_lengths(*work, s->vectors);
     if ((int)route < spoiled_routes) *s->vectors.first.re += 1e-6;
-    return s->slice.count || passes_probe(*work, s); /* The gate's owner probes all slices together. */
+    return s->slice.count || passes_probe(*work, s); /* Slices are probed together: see part.c. */
 }

@@ -60,8 +60,7 @@ static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
     for (; end < g->plan.count && (end == first || g->may_share); end++) {
         const Component *c = g->plan.order[end];
         Size passing = c->weighing_doubles;
-        if (stage == WRITING)
-            passing = writing_doubles(c, g->out.route, MAX(c->kept, part_of(g, c)->split.slice.kept));
+        if (stage == WRITING) passing = writing_doubles(c, g->out.route, c->kept);
         if (is_twice) passing = MAX(passing, c->weighing_doubles);
         if (end > first && gap.end - gap.next < passing + is_twice * c->lasting_doubles) break;
         if (is_twice) part_of(g, c)->lasting = take_work(&gap, c->lasting_doubles);
@@ -157,7 +156,7 @@ static Route write_in_place(Work gap, Gate *g, Size sector_count) {
 INLINE Size image_doubles(const Gate *g) { return 2 * g->right.left * sizeof(ExactSum) / sizeof(double); }
 
 /* Probing is a long task for each old site, which the merge can hide. It reads the sites in the gate's
- * precision, since a part may have been sent no more. */
+ * precision, since a part of a spread gate has no more. */
 static void opening_task(Work work, void *input, Size index) {
     Gate *g = input;
     work.may_share = g->may_share;

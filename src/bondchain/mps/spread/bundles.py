@@ -1,12 +1,37 @@
-"""Blocks are cut out of bundles by their holders, and put together by whoever reads them."""
+"""Blocks are cut out of bundles by their holders, and put together by whoever reads them.
 
-from collections.abc import Sequence
+Cutting gives views. Putting together is the one copy that an entry needs on its way (kernel/placing.c).
+"""
 
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
+from numpy.lib.stride_tricks import as_strided
 
+from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.site import Site
-from bondchain.mps.spread.header import Bundle, BundleName, Header
-from bondchain.mps.tensor import Array
+from bondchain.mps.spread.header import Bundle, BundleName, Header, Origin, count_in_slice
+from bondchain.mps.tensor import Array, Pattern, Place, read_pattern, sector_slices
+
+MOST_EXCERPT_BYTES = 32 * 2**20  # One is put in its place while the next is on its way.
+
+
+class Span(Struct, frozen=True, array_like=True):
+    """Some rows of a block. All its numbers count entries or states."""
+
+    start: int  # In the bundle, where `down` leads from one row to the next.
+    down: int
+    rows: int
+    columns: int
+    first_row: int  # Among those of the block that the bundle has.
+    block_start: int  # Of the whole block, in the tensor that is put together.
+    block_down: int
+    first_state: int  # Of the block's left sector.
 
 
 class Excerpt(Struct, frozen=True, array_like=True):
@@ -16,30 +41,171 @@ class Excerpt(Struct, frozen=True, array_like=True):
     bundle: BundleName
     holder: str
     size_bytes: int
-    copied_bytes: int  # What `cut` allocates. Only the bundle of a whole site can need any.
+    spans: tuple[Span, ...]
+    slices: tuple[tuple[int, int], tuple[int, int]]  # The bundle's index and count, for rows and for columns.
+
+
+class Operand(Struct, frozen=True, array_like=True):
+    """A tensor that is to be put together. It may have only some of its site's blocks."""
+
+    table: bytes
+    is_single: bool
+    row_factors: bytes
+
+    @property
+    def size_bytes(self) -> int:
+        return read_pattern(self.table).entry_count * (8 if self.is_single else 16)
+
+    def allocate(self, has_entries: bool = True) -> Array:
+        """The pages of rows that are never placed are never touched."""
+        entry_count = read_pattern(self.table).entry_count if has_entries else 0
+        return np.empty(entry_count, np.complex64 if self.is_single else complex)
+
+
+class Located(NamedTuple):
+    """Where a block lies in some entries, or what a slice has of it."""
+
+    start: int
+    down: int
+    rows: int
+    columns: int
+
+
+def blocks_in_tensor(pattern: Pattern) -> dict[Place, Located]:
+    found, start = {}, 0
+    for left, group in groupby(pattern.places, lambda place: place[0]):
+        places, rows = list(group), pattern.left_sizes[left]
+        columns = sector_slices([pattern.right_sizes[right] for _, _, right in places])
+        for place, own in zip(places, columns, strict=True):
+            found[place] = Located(start + own.start, columns[-1].stop, rows, own.stop - own.start)
+        start += rows * columns[-1].stop
+    return found
+
+
+def blocks_in_bundle(pattern: Pattern, bundle: Bundle) -> dict[Place, Located]:
+    if bundle.origin == Origin.WHOLE:
+        return blocks_in_tensor(pattern)
+    found, start, sectors, is_left = {}, 0, set(bundle.sectors), bundle.origin == Origin.LEFT
+    for place in pattern.places:
+        if place[2 * is_left] in sectors:
+            sides = [pattern.left_sizes[place[0]], pattern.right_sizes[place[2]]]
+            sides[is_left] = count_in_slice(sides[is_left], bundle.slice_index, bundle.slice_count)
+            found[place] = Located(start, sides[1], *sides)
+            start += sides[0] * sides[1]
+    return found
+
+
+class Catalogue:
+    """Where each block of a spread site is held."""
+
+    def __init__(self, header: Header) -> None:
+        self.pattern, self.entry_bytes = header.site.tensor.pattern, header.site.tensor.data.itemsize
+        self._blocks = [(own, blocks_in_bundle(self.pattern, own)) for own in header.spread.bundles]
+        self.bytes_by_holder: dict[Place, dict[str, int]] = defaultdict(lambda: defaultdict(int))
+        for bundle, blocks in self._blocks:
+            for place, block in blocks.items():
+                self.bytes_by_holder[place][bundle.holder] += block.rows * block.columns * self.entry_bytes
+
+    def excerpts(self, wanted: Mapping[Place, range], first_number: int = 0) -> list[Excerpt]:
+        """For these rows of these blocks, to be put into a tensor that has no other blocks."""
+        targets = blocks_in_tensor(self.pattern._replace(places=tuple(sorted(wanted))))
+        sectors, found = sector_slices(self.pattern.left_sizes), list[Excerpt]()
+        for bundle, blocks in self._blocks:
+            own, whole = (bundle.slice_index, bundle.slice_count), (0, 1)
+            slices, spans = (whole, own) if bundle.origin == Origin.LEFT else (own, whole), []
+            for place in sorted(wanted.keys() & blocks.keys()):
+                (start, down, _, columns), rows = blocks[place], wanted[place]
+                top, bottom = (count_in_slice(edge, *slices[0]) for edge in (rows.start, rows.stop))
+                target = *targets[place][:2], sectors[place[0]].start
+                spans.append(Span(start + top * down, down, bottom - top, columns, top, *target))
+            for some in _portions(_joined(spans), MOST_EXCERPT_BYTES // self.entry_bytes):
+                number, size = first_number + len(found), sum(span.rows * span.columns for span in some)
+                found.append(
+                    Excerpt(number, bundle.name, bundle.holder, size * self.entry_bytes, tuple(some), slices)
+                )
+        return found
+
+
+def _joined(spans: Iterable[Span]) -> list[Span]:
+    """Blocks that lie side by side in a whole site, and will again, go as one."""
+    joined: list[Span] = []
+    for span in spans:
+        if joined and (last := joined[-1]).columns < last.down:
+            starts = {"start": last.start + last.columns, "block_start": last.block_start + last.columns}
+            if span == replace(last, columns=span.columns, **starts):
+                joined[-1] = replace(last, columns=last.columns + span.columns)
+                continue
+        joined.append(span)
+    return joined
+
+
+def _portions(spans: Iterable[Span], most_entries: int) -> Iterator[list[Span]]:
+    portion: list[Span] = []
+    room = most_entries
+    for span in spans:
+        top = 0
+        while top < span.rows:
+            if portion and room < span.columns:
+                yield portion
+                portion, room = [], most_entries
+            rows = min(span.rows - top, max(1, room // span.columns))
+            start, first_row = span.start + top * span.down, span.first_row + top
+            portion.append(replace(span, start=start, rows=rows, first_row=first_row))
+            top, room = top + rows, room - rows * span.columns
+    if portion:
+        yield portion
 
 
 def excerpt_of_all(bundle: Bundle) -> Excerpt:
     """To move a bundle: `cut` gives its one array."""
-    raise NotImplementedError
+    return Excerpt(0, bundle.name, bundle.holder, bundle.size_bytes, (), ((0, 1), (0, 1)))
 
 
-def cut(entries: Array, excerpt: Excerpt, is_sent: bool = True) -> list[Array]:
-    """If they are sent, they are flat and contiguous. If not, they are always views."""
-    raise NotImplementedError
+def cut(entries: Array, excerpt: Excerpt) -> list[Array]:
+    """A view of a bundle's entries for each span. It is flat, unless it is of a whole site and has gaps."""
+    views = []
+    for span in excerpt.spans:
+        length = (span.rows - 1) * span.down + span.columns
+        run = entries[span.start : span.start + length]
+        if min(span.start, span.down) < 0 or len(run) != length:
+            raise ValueError(f"an excerpt lies outside of {excerpt.bundle}")
+        shape, strides = (span.rows, span.columns), (span.down * run.itemsize, run.itemsize)
+        views.append(run if span.down == span.columns else as_strided(run, shape, strides))
+    return views or [entries]
+
+
+def place(
+    target: Array, row_factors: bytes, given: Iterable[tuple[Excerpt, Sequence[Array]]], threads: int = 1
+) -> None:
+    """With each excerpt comes what `cut` has made of it."""
+    spans = []
+    for excerpt, blocks in given:
+        for span, block in zip(excerpt.spans, blocks, strict=True):
+            where = span.block_start, span.block_down, span.first_row, span.first_state
+            aligned = block if block.flags.aligned else block.copy()
+            spans.append((aligned.reshape(span.rows, span.columns), *where, *excerpt.slices))
+    if kernel.on_a_core(threads, kernel.place_blocks, target, spans, row_factors, threads):
+        raise_if_refused()
+        raise MemoryError("no room to put the blocks of a site together")
 
 
 class Gathering:
     """A spread site, as it is made whole."""
 
     def __init__(self, header: Header) -> None:
-        self.excerpts: tuple[Excerpt, ...] = ()
-        self.size_bytes = 0
+        tensor, self._header = header.site.tensor, header
+        left_sizes, _, places = tensor.pattern
+        self.excerpts = tuple(Catalogue(header).excerpts({own: range(left_sizes[own[0]]) for own in places}))
+        self.size_bytes = tensor.nbytes
+        self._entries = np.empty(tensor.entry_count, tensor.data.dtype)
+        self._missing = set(range(len(self.excerpts)))
 
     def place(self, number: int, blocks: Sequence[Array]) -> None:
         """Copy one excerpt into its place, with the GIL released. Several threads may do so at once."""
-        raise NotImplementedError
+        place(self._entries, self._header.spread.row_factors, [(self.excerpts[number], blocks)])
+        self._missing.discard(number)
 
     def site(self) -> Site:
-        """Once each excerpt has been placed."""
-        raise NotImplementedError
+        assert not self._missing, "a site is not whole before each of its excerpts has been placed"
+        site = self._header.site
+        return replace(site, tensor=replace(site.tensor, data=self._entries))

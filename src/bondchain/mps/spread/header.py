@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 
+STRIP_COLUMNS = 32  # As in the kernel. The states of a sector are dealt to its slices in runs of so many.
+
 
 class BundleName(Struct, frozen=True, order=True, array_like=True):
     """It names the same entries throughout one attempt, wherever they are held."""
@@ -67,3 +69,9 @@ def spread_out(site: Site, holder: str) -> tuple[Header, Array]:
     bundle = Bundle(BundleName(site.index, site.clock), holder, data.nbytes)
     blank = replace(site.tensor, data=np.empty(0, data.dtype))
     return Header(replace(site, tensor=blank), Spread((bundle,))), data
+
+
+def count_in_slice(state_count: int, slice_index: int, slice_count: int) -> int:
+    """How many of a sector's first states a slice has."""
+    rounds, rest = divmod(state_count, slice_count * STRIP_COLUMNS)
+    return rounds * STRIP_COLUMNS + min(max(0, rest - slice_index * STRIP_COLUMNS), STRIP_COLUMNS)

@@ -1,9 +1,40 @@
 """What a gate's owner and its parts tell each other. Only `Rows` holds an array."""
 
+from enum import IntEnum
+
 from msgspec import Struct
 
-from bondchain.mps.spread.bundles import Excerpt
+from bondchain.mps.spread.bundles import Excerpt, Operand
+from bondchain.mps.spread.header import BundleName
 from bondchain.mps.tensor import Array
+
+RowRanges = tuple[tuple[int, int], ...]  # Where each of some runs of rows starts and stops.
+
+
+class Action(IntEnum):
+    """As in kernel/part.c. What a slice has made in one, the others take in with its `taking`."""
+
+    MERGE = 0
+    TAKE_MERGED = 1
+    SQUARE = 2
+    TAKE_SQUARED = 3
+    WEIGH = 4
+    FIND = 5
+    WRITE = 6
+    TAKE_VECTORS = 7
+    CHECK = 8
+
+    @property
+    def taking(self) -> "Action":
+        return Action.TAKE_VECTORS if self == Action.FIND else Action(self + 1)
+
+
+class Tally(IntEnum):
+    """What each component reports of each of its rows as it writes. This is kernel/kernel.h's Tally."""
+
+    NONE = 0
+    LOST_WEIGHTS = 1  # See kernel/residual.c.
+    KEPT_WEIGHTS = 2  # See kernel/compensation.c.
 
 
 class PartName(Struct, frozen=True, order=True, array_like=True):
@@ -11,6 +42,30 @@ class PartName(Struct, frozen=True, order=True, array_like=True):
     clock: int  # and that site's clock before the gate.
     try_number: int  # It is new with each dealing of the gate.
     part: int
+
+
+class PartTerms(Struct, frozen=True, array_like=True):
+    """This is kernel/kernel.h's Terms, but for the threads."""
+
+    max_bond: int
+    cutoff: float
+    threshold: float
+    is_single: bool
+    route: int
+    compensates: bool
+    slice_index: int
+    slice_count: int
+    first_strips: tuple[int, ...]  # Of its components.
+    probed: tuple[int, ...]  # Its terms of the images, as `wanted` in kernel/reweighting.c.
+
+
+class Exchange(Struct, frozen=True, array_like=True):
+    """An action that the slices of a component share out by rows."""
+
+    action: Action
+    pieces: tuple[RowRanges, ...]  # What this slice makes. It sends each to all others,
+    piece_s: float  # at this cost each,
+    taken_count: int  # and it gets so many from them.
 
 
 class PartOrder(Struct, frozen=True, array_like=True):
@@ -22,6 +77,17 @@ class PartOrder(Struct, frozen=True, array_like=True):
     memory_bytes: int  # The most that it holds at any time, with all that it is sent and all that it writes.
     written_bytes: int  # An estimate of what stays of that, as bundles.
 
+    kernel_bytes: int  # What its first action allocates.
+    terms: PartTerms
+    matrix: bytes
+    operands: tuple[Operand, Operand]
+    schmidts: tuple[bytes, bytes]
+    new_bundles: tuple[BundleName, BundleName]
+    weighing_length: int  # The doubles of its components' Weighings.
+    shape: tuple[int, int]  # The rows of all its components, and their columns.
+    slice_nodes: tuple[str, ...]  # Of all its component's slices, whose parts are numbered in a row.
+    exchanges: tuple[Exchange, ...]
+
 
 class Rows(Struct, frozen=True, eq=False, array_like=True):
     """What one slice has made for another."""
@@ -29,6 +95,9 @@ class Rows(Struct, frozen=True, eq=False, array_like=True):
     to: PartName
     node: str
     numbers: Array  # Flat bytes.
+    action: Action
+    ranges: RowRanges  # Vectors have none.
+    slice_index: int  # Of its maker.
 
 
 class Choice(Struct, frozen=True, array_like=True):
@@ -36,20 +105,40 @@ class Choice(Struct, frozen=True, array_like=True):
 
     name: PartName
     node: str
+    kept: tuple[int, ...]  # How many states each of the part's components keeps,
+    kept_weight: float  # and what all that the gate keeps weighs.
+    tally: Tally
+    writing_s: float
+
+
+class Times(Struct, frozen=True, array_like=True):
+    """Of a part's steps since its last report. See Site.cpu_s and Site.path_s."""
+
+    cpu_s: float = 0.0
+    path_s: float = 0.0
 
 
 class Weighed(Struct, frozen=True, array_like=True, tag=True):
     name: PartName
+    times: Times
+    weighings: bytes  # Only the first of a component's slices sends them.
+    image_flags: (
+        bytes  # A bit for each entry of the images (kernel/reweighting.c). Most of a part's are zero,
+    )
+    images: bytes  # and only the others are sent.
 
 
 class Written(Struct, frozen=True, array_like=True, tag=True):
     name: PartName
+    times: Times
+    tallies: bytes
 
 
 class Failed(Struct, frozen=True, array_like=True, tag=True):
     """A check of the gate's own has failed, as it would have in the whole gate."""
 
     name: PartName
+    times: Times
 
 
 Report = Weighed | Written | Failed

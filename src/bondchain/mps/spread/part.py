@@ -1,11 +1,47 @@
-"""The steps of one part of a gate, at the node that it was dealt to."""
+"""The steps of one part of a gate, at the node that it was dealt to. kernel/part.c has their arithmetic.
 
-from collections.abc import Sequence
-from typing import NamedTuple
+A part works through an *agenda* of actions, and of inputs that it must wait for:
 
-from bondchain.mps.spread.header import BundleName
-from bondchain.mps.spread.orders import Choice, PartOrder, Report, Rows
+    blocks, [MERGE..., merged rows,] [SQUARE..., squared rows,] WEIGH, choice, [FIND,] WRITE, [vectors, CHECK]
+
+Only slices have what is in brackets. A step takes in whatever has come, and then takes at most one action.
+"""
+
+import struct
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from bondchain.mps.cost import TERMS_PER_S
+from bondchain.mps.native import kernel, raise_if_refused
+from bondchain.mps.spread.bundles import Operand, place
+from bondchain.mps.spread.header import BundleName, count_in_slice
+from bondchain.mps.spread.orders import (
+    Action,
+    Choice,
+    Failed,
+    PartOrder,
+    PartTerms,
+    Report,
+    RowRanges,
+    Rows,
+    Tally,
+    Times,
+    Weighed,
+    Written,
+)
 from bondchain.mps.tensor import Array
+
+NO_ROUTE_PASSED, OUT_OF_MEMORY = 3, 4  # Of kernel/kernel.h's Route.
+IMAGE_DOUBLES = 4  # An ExactSum of kernel/kernel.h. Each old site has one for each state of the gate's bond.
+COPYING_S_PER_BYTE = 2e-10
+FINDING_SHARE = 0.7  # Of what a slice does after the choice.
+_BLOCKS, _CHOICE = -1, -2  # Kinds of input. Rows go by the action that made them.
+_NOTHING = np.empty(0, np.uint8)
 
 
 class Made(NamedTuple):
@@ -16,29 +52,244 @@ class Made(NamedTuple):
     report: Report | None  # For the owner. After `Written` or `Failed`, the part is over.
 
 
-class Step:
+class Step(NamedTuple):
     cost_s: float  # As in mps/cost.py.
+    memory_bytes: int  # About what it newly allocates. That is within the order's, and is not claimed.
+    # With a count of threads, on a thread that computes. After a MemoryError, it may be tried again.
+    run: Callable[[int], Made]
 
-    def run(self, threads: int) -> Made:
-        """In a thread that computes. It claims no memory: that is within the order's `memory_bytes`."""
-        raise NotImplementedError
+
+class _Wait(NamedTuple):
+    kind: int
+    input_count: int
+
+
+class _Work(NamedTuple):
+    cost_s: float
+    do: Callable[[], Any]
+    memory_bytes: int = 0
+
+
+class _FailedCheck(Exception):
+    pass
+
+
+def plan_in_kernel(
+    terms: PartTerms,
+    matrix: bytes,
+    old_sites: Sequence[tuple[Operand, Array, bytes]],
+    threads: int,
+) -> tuple[object, int]:
+    """What the kernel needs to keep of a part, and the bytes that it will allocate. With no entries, only those."""
+    lists = terms.first_strips, terms.probed
+    numbers = *astuple(terms)[:8], threads, *map(len, lists), *lists[0], *lists[1]
+    arguments = [
+        each for own, data, schmidt in old_sites for each in ((own.table, data, own.is_single), schmidt)
+    ]
+    packed_terms = struct.pack(f"n2d{len(numbers) - 3}i", *numbers)
+    handle, size_bytes = kernel.plan_part(*arguments, matrix, packed_terms)
+    return (handle, packed_terms), size_bytes  # The kernel points into its terms.
 
 
 class Part:
     """Its methods are quick. It takes its inputs in any order, and also while a step runs."""
 
     def __init__(self, order: PartOrder) -> None:
-        self.order = order
+        self.order, self._state = order, _Computation(order)
+        self._inputs: dict[int, list[Any]] = defaultdict(list)
+        self._agenda = deque[_Wait | _Work]([_Wait(_BLOCKS, len(order.excerpts))])
+        weighing_s = order.weighing_s
+        for action, pieces, piece_s, taken_count in map(astuple, order.exchanges):
+            # A slice that has no rows to make still has to begin the matrix that it takes the others' into.
+            self._agenda += [
+                _Work(piece_s, partial(self._state.make_rows, action, own)) for own in pieces or [()]
+            ]
+            self._agenda.append(_Wait(action, taken_count))
+            weighing_s -= piece_s * len(pieces)
+        self._agenda += [_Work(weighing_s, self._state.weigh), _Wait(_CHOICE, 1)]
+        self._agenda[1] = _Work(*self._agenda[1][:2], order.kernel_bytes)
 
     def take_blocks(self, number: int, blocks: Sequence[Array]) -> None:
-        raise NotImplementedError
+        self._inputs[_BLOCKS].append((self.order.excerpts[number], blocks))
 
     def take_rows(self, rows: Rows) -> None:
-        raise NotImplementedError
+        self._inputs[rows.action].append(rows)
 
     def take_choice(self, choice: Choice) -> None:
-        raise NotImplementedError
+        self._inputs[_CHOICE].append(choice)
 
     def next_step(self) -> Step | None:
         """None if it must wait for an input, or is over. Do not ask while the last step still runs."""
-        raise NotImplementedError
+        works: deque[_Work] = deque()
+        while self._agenda and not self._state.is_over:
+            next_up = self._agenda.popleft()
+            if isinstance(next_up, _Work):
+                works.append(next_up)
+                break
+            inputs = self._inputs.pop(next_up.kind, [])
+            if inputs and next_up.kind == _CHOICE:
+                self._agenda += self._after(*inputs)
+            elif inputs:
+                works.append(self._taking(next_up.kind, inputs))
+            if len(inputs) < next_up.input_count:
+                self._agenda.appendleft(_Wait(next_up.kind, next_up.input_count - len(inputs)))
+                break
+        if not works:
+            return None
+        cost_s, memory_bytes = sum(work.cost_s for work in works), sum(work.memory_bytes for work in works)
+        return Step(cost_s, memory_bytes, partial(self._state.run, works))
+
+    def _taking(self, kind: int, inputs: list[Any]) -> _Work:
+        if kind == _BLOCKS:
+            size_bytes = sum(excerpt.size_bytes for excerpt, _ in inputs)
+            return _Work(
+                COPYING_S_PER_BYTE * size_bytes, partial(self._state.take_blocks, inputs), size_bytes
+            )
+        size_bytes = sum(rows.numbers.nbytes for rows in inputs)
+        return _Work(COPYING_S_PER_BYTE * size_bytes, partial(self._state.take_rows, inputs))
+
+    def _after(self, choice: Choice) -> list[_Wait | _Work]:
+        """The first slice checks all vectors. For a residual, each slice that has any needs them all."""
+        state, terms = self._state, self.order.terms
+        cost_s, size_bytes = choice.writing_s, self.order.written_bytes
+        writers = [
+            i for i in range(terms.slice_count) if count_in_slice(max(choice.kept), i, terms.slice_count)
+        ]
+        if terms.slice_index not in writers:
+            return [_Work(0.0, state.end)]
+        if terms.slice_count == 1:
+            return [_Work(cost_s, partial(state.write, choice, is_last=True), size_bytes)]
+        checkers = writers if choice.tally == Tally.LOST_WEIGHTS else writers[:1]
+        checks = terms.slice_index in checkers
+        agenda: list[_Wait | _Work] = [
+            _Work(FINDING_SHARE * cost_s, partial(state.find, choice, checkers), size_bytes // 2),
+            _Work((1 - FINDING_SHARE) * cost_s, partial(state.write, choice, is_last=not checks), size_bytes),
+        ]
+        checking_s = cost_s * (2 * (1 - FINDING_SHARE) if choice.tally == Tally.LOST_WEIGHTS else 0.01)
+        return agenda + [_Wait(Action.FIND, len(writers) - 1), _Work(checking_s, state.check)] * checks
+
+
+class _Computation:
+    """The half of a part that its steps work on, on whichever thread."""
+
+    def __init__(self, order: PartOrder) -> None:
+        self.is_over = False
+        self._order, self._threads = order, 0
+        self._entry_bytes = 8 if order.terms.is_single else 16
+        self._old_entries: list[Array] = []
+        self._in_kernel: Any = None
+        self._own_vectors: list[Rows] = []
+        self._bundles: dict[BundleName, Array] = {}
+        self._tallies, self._times = _NOTHING, Times()
+
+    def run(self, works: deque[_Work], threads: int) -> Made:
+        self._threads = self._threads or threads  # Its memory is planned for those of its first step.
+        kernel.expect_terms(int(TERMS_PER_S * sum(work.cost_s for work in works)))
+        began = kernel.times_s()
+        try:
+            while works:  # What one has taken in is freed before the next begins.
+                found = works[0].do()
+                works.popleft()
+        except _FailedCheck:
+            found, self._bundles = Failed(self._order.name, Times()), {}
+        if isinstance(found, Written | Failed):
+            self.is_over, self._in_kernel, self._old_entries, self._own_vectors = True, None, [], []
+        ends = zip(astuple(self._times), kernel.times_s(), began, strict=True)
+        self._times = Times(*(earlier + max(0.0, now - before) for earlier, now, before in ends))
+        if not isinstance(found, Report):
+            return Made(found or [], {}, None)
+        made = Made([], self._bundles, replace(found, times=self._times))
+        self._bundles, self._times = {}, Times()
+        return made
+
+    def take_blocks(self, given: list[Any]) -> None:
+        order = self._order
+        self._old_entries = self._old_entries or [operand.allocate() for operand in order.operands]
+        for site, (operand, entries) in enumerate(
+            zip(order.operands, self._old_entries, strict=True), order.name.bond
+        ):
+            own = [(excerpt, blocks) for excerpt, blocks in given if excerpt.bundle.site == site]
+            place(entries, operand.row_factors, own, self._threads)
+
+    def make_rows(self, action: Action, ranges: RowRanges) -> list[Rows]:
+        columns, is_upper = self._order.shape[1], action == Action.SQUARE
+        entry_count = sum(columns - is_upper * row for own in ranges for row in range(*own))
+        numbers = np.empty(entry_count * self._entry_bytes, np.uint8)
+        self._act(action, self._flags(action, ranges), numbers)
+        others = [i for i in range(self._order.terms.slice_count) if i != self._order.terms.slice_index]
+        return [self._rows_for(index, numbers, action, ranges) for index in others if ranges]
+
+    def take_rows(self, given: list[Rows]) -> None:
+        for rows in given:
+            is_of_vectors = rows.action == Action.FIND
+            which = (
+                struct.pack("n", rows.slice_index) if is_of_vectors else self._flags(rows.action, rows.ranges)
+            )
+            self._act(rows.action.taking, which, rows.numbers)
+
+    def weigh(self) -> Weighed:
+        order = self._order
+        numbers = np.empty(order.weighing_length + 2 * IMAGE_DOUBLES * (len(order.schmidts[1]) // 8))
+        self._act(Action.WEIGH, b"", numbers)
+        weighings = numbers[: order.weighing_length].tobytes() * (order.terms.slice_index == 0)
+        images = numbers[order.weighing_length :].reshape(-1, IMAGE_DOUBLES)
+        flags = images.any(axis=1)
+        return Weighed(order.name, Times(), weighings, np.packbits(flags).tobytes(), images[flags].tobytes())
+
+    def find(self, choice: Choice, checkers: list[int]) -> list[Rows]:
+        terms = self._order.terms
+        count = count_in_slice(choice.kept[0], terms.slice_index, terms.slice_count)
+        numbers = np.empty(count * self._order.shape[1] * self._entry_bytes, np.uint8)
+        self._act(Action.FIND, _packed(choice), numbers)
+        rows = {index: self._rows_for(index, numbers, Action.FIND, ()) for index in checkers}
+        self._own_vectors = [rows.pop(terms.slice_index)] if terms.slice_index in rows else []
+        return list(rows.values())
+
+    def write(self, choice: Choice, is_last: bool) -> Written | None:
+        self._tallies = np.empty(self._order.shape[0] if choice.tally else 0)
+        entries = self._act(Action.WRITE, _packed(choice), self._tallies)
+        self._bundles = dict(zip(self._order.new_bundles, entries, strict=True))
+        return self.end() if is_last else None
+
+    def check(self) -> Written:
+        self.take_rows(self._own_vectors)
+        self._act(Action.CHECK, b"", self._tallies)
+        return self.end()
+
+    def end(self) -> Written:
+        return Written(self._order.name, Times(), self._tallies.tobytes())
+
+    def _rows_for(self, index: int, numbers: Array, action: Action, ranges: RowRanges) -> Rows:
+        name, own_index = self._order.name, self._order.terms.slice_index
+        to = replace(name, part=name.part - own_index + index)
+        return Rows(to, self._order.slice_nodes[index], numbers, action, ranges, own_index)
+
+    def _flags(self, action: Action, ranges: RowRanges) -> bytes:
+        flags = np.zeros(self._order.shape[action == Action.SQUARE], bool)
+        for top, bottom in ranges:
+            flags[top:bottom] = True
+        return flags.tobytes()
+
+    def _act(self, action: Action, given: bytes, numbers: Array) -> list[Array]:
+        order, threads = self._order, self._threads
+        if not self._in_kernel:
+            old_sites = list(zip(order.operands, self._old_entries, order.schmidts, strict=True))
+            self._in_kernel, _ = plan_in_kernel(order.terms, order.matrix, old_sites, threads)
+        route, *tensors = kernel.on_a_core(
+            threads, kernel.run_part, self._in_kernel[0], action, given, numbers
+        )
+        if route == NO_ROUTE_PASSED:
+            raise _FailedCheck
+        if route == OUT_OF_MEMORY:
+            raise_if_refused()
+            raise MemoryError("no room for a part of a gate")
+        if route > OUT_OF_MEMORY:
+            raise ValueError(f"{action.name} does not fit {order.name}")
+        if action > Action.MERGE:
+            self._old_entries = []
+        return [tensor[2] for tensor in tensors if tensor]
+
+
+def _packed(choice: Choice) -> bytes:
+    """As kernel/part.c's Choice."""
+    return struct.pack(f"d{1 + len(choice.kept)}n", choice.kept_weight, choice.tally, *choice.kept)

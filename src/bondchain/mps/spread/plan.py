@@ -1,14 +1,44 @@
-"""A spread gate at its owner: from two headers and the parts' reports to two new headers."""
+"""A spread gate at its owner: from two headers and the parts' reports to two new headers.
 
+The kernel *replays* the whole gate on the headers, as far as the reports so far allow (kernel/script.c). So it
+chooses the precision, the route and what is kept just as a whole gate does.
+"""
+
+from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace as changed
 from enum import Enum, auto
-from typing import NamedTuple
+from itertools import accumulate
+from typing import Any, NamedTuple
 
-from bondchain.mps.gate import Truncation
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation, settings_for_kernel, site_for_kernel, site_from_kernel
+from bondchain.mps.native import for_kernel, kernel
+from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.program import Program
-from bondchain.mps.spread.dealing import Hand
-from bondchain.mps.spread.header import Header
-from bondchain.mps.spread.orders import Choice, PartOrder, Report
+from bondchain.mps.spread.bundles import Catalogue, Operand
+from bondchain.mps.spread.components import GatePart, GateTry, find_components
+from bondchain.mps.spread.dealing import Hand, deal_parts
+from bondchain.mps.spread.header import Bundle, BundleName, Header, Origin, Spread, count_in_slice
+from bondchain.mps.spread.orders import (
+    Action,
+    Choice,
+    Exchange,
+    Failed,
+    PartName,
+    PartOrder,
+    PartTerms,
+    Report,
+    Tally,
+    Weighed,
+    Written,
+)
+from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel
+from bondchain.mps.tensor import Array, sector_slices
+
+PAUSED = 6  # Of kernel/kernel.h's Route.
 
 
 class Deal(NamedTuple):
@@ -32,22 +62,228 @@ class Setback(Enum):
     RUN_WHOLE = auto()  # The pair is wiped out, or no route is left. The whole gate knows what to do.
 
 
+class _Replayed(NamedTuple):
+    """What `advance_headers` in kernel/module.c gives, and the two arrays that it fills."""
+
+    new_left: Any
+    new_right: Any
+    failure: int
+    failed_count: int
+    is_single: int
+    route: int
+    tally: int
+    kept_weight: float
+    labels: list[int]
+    kept: list[int]
+
+
+def plan_gate(program: Program, left: Header, right: Header, truncation: Truncation) -> "SpreadGate | None":
+    """The next gate of these sites, or None if it cannot be spread. Fans and recipes cannot."""
+    page = program.page(left.site.index, left.site.clock)
+    step = left.site.clock - page.first_clock
+    if step >= len(page.slots) or program.next_step(left.site) != program.next_step(right.site):
+        return None
+    if program.is_at_recipe(left.site) or page.slots[step] >= min(SLOT_LIMIT, len(page.matrices)):
+        return None
+    gate = SpreadGate(program, (left, right), page.matrices[page.slots[step]], truncation)
+    return gate if gate.begin_try(0) == Setback.DEAL_AGAIN else None
+
+
 class SpreadGate:
     """It reads no entry, and its methods take milliseconds."""
 
-    cost_s: float  # Of the whole try, as in mps/cost.py.
+    def __init__(
+        self, program: Program, headers: tuple[Header, Header], matrix: Array, truncation: Truncation
+    ) -> None:
+        self._headers, self._matrix, self._truncation = headers, matrix, truncation
+        self._sites = left, right = headers[0].site, headers[1].site
+        self._pages = [program.page(site.index, site.clock) for site in self._sites]
+        self._schmidts = for_kernel(left.schmidt, float).tobytes(), for_kernel(right.schmidt, float).tobytes()
+        self._catalogues = [Catalogue(header) for header in headers]
+        self._cpu_s = self._path_s = 0.0
+        self._parts: dict[PartName, GatePart] = {}
+        self._weighed: dict[PartName, Weighed] = {}
+        self._written: dict[PartName, Written] = {}
+
+    def begin_try(self, failed_count: int) -> Setback:
+        self._parts, self._paused = {}, (paused := self._replay(failed_count))
+        if paused.failure != PAUSED or max(paused.labels) < 0:
+            return Setback.RUN_WHOLE
+        compensates, max_bond = self._truncation.rule == "compensated", min(self._truncation.max_bond, 2**31)
+        patterns = self._sites[0].tensor.pattern, self._sites[1].tensor.pattern
+        self._try = GateTry(bool(paused.is_single), paused.route, compensates, max_bond, patterns)
+        self._components = find_components(self._try, self._matrix, paused.labels)
+        whole = GatePart(self._try, self._components)
+        self.cost_s = whole.weighing_s + whole.writing_s  # Of the whole try, as in mps/cost.py.
+        return Setback.DEAL_AGAIN
 
     def deal(self, hands: Sequence[Hand], try_number: int, share: float = 1.0) -> Deal | None:
         """None if the parts do not fit the hands' room. Otherwise reports of earlier deals no longer count.
 
         `share` is how much of the hands this gate can expect, beside the group's other gates of its layer.
         """
-        raise NotImplementedError
+        left, by_node = self._sites[0], {hand.node: hand for hand in hands}
+        for fits in (
+            None,
+            self._fits,
+        ):  # Asking about memory takes longer than all the rest, and is seldom needed.
+            parts = deal_parts(self._try, self._components, self._catalogues, hands, share, fits) or []
+            names = [PartName(left.index, left.clock, try_number, number) for number in range(len(parts))]
+            orders = [self._order(name, parts, by_node[parts[name.part].node]) for name in names]
+            needs = [sum(own.memory_bytes for own in orders if own.node == hand.node) for hand in hands]
+            if parts and all(
+                not own or own <= hand.room_bytes for own, hand in zip(needs, hands, strict=True)
+            ):
+                self._parts, self._weighed, self._written = dict(zip(names, parts, strict=True)), {}, {}
+                return Deal(orders, _duration_s(orders, by_node))
+        return None
 
     def take(self, report: Report) -> Chosen | Finished | Setback | None:
-        raise NotImplementedError
+        if report.name not in self._parts:
+            return None
+        self._cpu_s += report.times.cpu_s
+        if isinstance(report, Failed):
+            self._path_s += report.times.path_s
+            return self.begin_try(self._paused.failed_count + 1)
+        reports: dict[PartName, Any] = self._weighed if isinstance(report, Weighed) else self._written
+        reports[report.name] = report
+        if len(reports) < len(self._parts):
+            return None
+        self._path_s += max(own.times.path_s for own in reports.values())
+        return self._choose() if isinstance(report, Weighed) else self._finish()
+
+    def _replay(self, failed_count: int, *arrays: Array) -> _Replayed:
+        """The arrays are the script's: its weights, and then its tallies, images and room for factors."""
+        left, right = (site.tensor.pattern for site in self._sites)
+        labels = np.full(2 * (len(left.left_sizes) + len(right.right_sizes)), -1, np.int32)
+        kept, settings = np.zeros(len(labels), np.intp), settings_for_kernel(self._truncation, 1)
+        pair, script = map(site_for_kernel, self._sites, self._pages), [*arrays, *[None] * (4 - len(arrays))]
+        found = kernel.advance_headers(*pair, settings, failed_count, *script, labels, kept)
+        return _Replayed._make((*found, labels.tolist(), kept.tolist()))
+
+    def _fits(self, parts: Sequence[GatePart], hand: Hand) -> bool:
+        alone = ([changed(part, slice_index=i) for i in range(part.slice_count)] for part in parts)
+        orders = (
+            self._order(PartName(0, 0, 0, part.slice_index), slices, hand)
+            for part, slices in zip(parts, alone, strict=True)
+        )
+        return sum(order.memory_bytes for order in orders) <= hand.room_bytes
+
+    def _order(self, name: PartName, parts: Sequence[GatePart], hand: Hand) -> PartOrder:
+        part, attempt, truncation = parts[name.part], self._try, self._truncation
+        slices = parts[name.part - part.slice_index :][: part.slice_count]
+        terms = PartTerms(
+            attempt.max_bond, float(truncation.cutoff), truncation.threshold or 0.0, attempt.is_single,
+            attempt.route, attempt.compensates, part.slice_index, part.slice_count,
+            tuple(own.first_strip for own in part.components), tuple(part.probed),
+        )  # fmt: skip
+        excerpts, operands = list[Any](), []
+        for side, (catalogue, header) in enumerate(zip(self._catalogues, self._headers, strict=True)):
+            wanted = part.wanted(side)
+            excerpts += catalogue.excerpts(wanted, len(excerpts))
+            table = catalogue.pattern._replace(places=tuple(sorted(wanted))).table()
+            operands.append(Operand(table, attempt.is_single, header.spread.row_factors))
+        exchanges = []
+        for action in filter(part.shared_bytes, (Action.MERGE, Action.SQUARE)):
+            pieces, all_count = part.pieces(action), sum(len(other.pieces(action)) for other in slices)
+            piece_s = part.cost_s(action) / max(1, len(pieces))
+            exchanges.append(Exchange(action, tuple(pieces), piece_s, all_count - len(pieces)))
+
+        old_sites = [(own, own.allocate(False), s) for own, s in zip(operands, self._schmidts, strict=True)]
+        _, kernel_bytes = plan_in_kernel(terms, self._matrix.tobytes(), old_sites, hand.threads)
+        fetched_bytes = sum(own.size_bytes for own in excerpts if own.holder != hand.node)
+        old_bytes = sum(own.size_bytes for own in operands)
+        merged_bytes, squared_bytes, vectors_bytes = map(
+            part.shared_bytes, (Action.MERGE, Action.SQUARE, Action.FIND)
+        )
+        report_bytes = 16 * (sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._sites[1].schmidt))
+        beside_bytes = (
+            max(old_bytes + merged_bytes, merged_bytes + squared_bytes, vectors_bytes) + report_bytes
+        )
+        memory_bytes = max(kernel_bytes, fetched_bytes) + beside_bytes
+        shape = sum(own.rows for own in part.components), sum(own.columns for own in part.components)
+        return PartOrder(
+            name, hand.node, tuple(excerpts), part.weighing_s, part.writing_s, memory_bytes, part.written_bytes,
+            kernel_bytes, terms, self._matrix.tobytes(), (operands[0], operands[1]), self._schmidts, self._new_bundles(name),
+            sum(part.weighing_lengths), shape, tuple(own.node for own in slices), tuple(exchanges),
+        )  # fmt: skip
+
+    def _new_bundles(self, name: PartName) -> tuple[BundleName, BundleName]:
+        left, right = (
+            BundleName(own.index, own.clock + 1, name.try_number, name.part) for own in self._sites
+        )
+        return left, right
+
+    def _choose(self) -> Chosen | Setback:
+        of_components = {}
+        for name, part in self._parts.items():
+            if numbers := self._weighed[name].weighings:
+                places = zip(part.components, sector_slices(part.weighing_lengths), strict=True)
+                of_components |= {own: np.frombuffer(numbers)[where] for own, where in places}
+        self._weights = np.concatenate([of_components[own] for own in self._components])
+        self._chosen = chosen = self._replay(self._paused.failed_count, self._weights)
+        if chosen.failure != PAUSED or chosen.failed_count > self._paused.failed_count:
+            return self.begin_try(self._paused.failed_count + 1)
+        choices = []
+        for name, part in self._parts.items():
+            kept = tuple(chosen.kept[own.number] for own in part.components)
+            known = [
+                changed(own, likely_kept=count) for own, count in zip(part.components, kept, strict=True)
+            ]
+            writing_s = changed(part, components=known).writing_s
+            choices.append(Choice(name, part.node, kept, chosen.kept_weight, Tally(chosen.tally), writing_s))
+        return Chosen(choices)
+
+    def _finish(self) -> Finished | Setback:
+        """The kernel has rounded the images and the tallies so that they add up alike in any order."""
+        images = np.zeros((2 * len(self._sites[1].schmidt), IMAGE_DOUBLES))
+        tallies = {own: np.zeros(own.rows) for own in self._components}
+        for name, part in self._parts.items():
+            weighed = self._weighed[name]
+            flags = np.unpackbits(np.frombuffer(weighed.image_flags, np.uint8), count=len(images))
+            images[flags > 0] += np.frombuffer(weighed.images).reshape(-1, IMAGE_DOUBLES)
+            if numbers := self._written[name].tallies:
+                for own, rows in zip(
+                    part.components, sector_slices([c.rows for c in part.components]), strict=True
+                ):
+                    tallies[own] += np.frombuffer(numbers)[rows]
+        factors = np.empty(len(self._sites[0].schmidt))
+        script = self._weights, np.concatenate(list(tallies.values())), images, factors
+        replayed = self._replay(self._paused.failed_count, *script)
+        if replayed.failure:
+            return self.begin_try(self._paused.failed_count + 1)
+        left, right = (
+            site_from_kernel(old, *new) for old, new in zip(self._sites, replayed[:2], strict=True)
+        )
+        left = replace(left, path_s=left.path_s + self._path_s)
+        right = replace(right, path_s=right.path_s + self._path_s, cpu_s=right.cpu_s + self._cpu_s)
+        bundles, self._parts = self._bundles(), {}
+        row_factors = factors.tobytes() * (self._chosen.tally == Tally.KEPT_WEIGHTS)
+        return Finished(Header(left, Spread(bundles[0], row_factors)), Header(right, Spread(bundles[1])))
+
+    def _bundles(self) -> list[tuple[Bundle, ...]]:
+        """Each component that keeps a state is a sector of the new bond."""
+        kept, found = self._chosen.kept, defaultdict(list)
+        sectors = list(accumulate(map(bool, kept), initial=0))
+        for name, part in self._parts.items():
+            slicing = part.slice_index, part.slice_count
+            counts = {own: n for own in part.components if (n := count_in_slice(kept[own.number], *slicing))}
+            for origin, bundle in zip((Origin.LEFT, Origin.RIGHT), self._new_bundles(name), strict=True):
+                size = sum(count * (own.rows, own.columns)[origin] for own, count in counts.items())
+                own_sectors = tuple(sectors[own.number] for own in counts)
+                if size:
+                    size_bytes = size * self._try.entry_bytes
+                    found[origin].append(Bundle(bundle, part.node, size_bytes, origin, own_sectors, *slicing))
+        return [tuple(found[Origin.LEFT]), tuple(found[Origin.RIGHT])]
 
 
-def plan_gate(program: Program, left: Header, right: Header, truncation: Truncation) -> SpreadGate | None:
-    """The next gate of these sites, or None if it cannot be spread. Fans and recipes cannot."""
-    raise NotImplementedError
+def _duration_s(orders: Sequence[PartOrder], hands: dict[str, Hand]) -> float:
+    """All parts are weighed before any is written."""
+    weighing_s, writing_s = defaultdict[str, float](float), defaultdict[str, float](float)
+    for order in orders:
+        hand = hands[order.node]
+        fetching_s = hand.fetching_s(sum(own.size_bytes for own in order.excerpts if own.holder != hand.node))
+        waiting_s = 0.0 if hand.node in weighing_s else max(fetching_s, hand.load_s / hand.speed)
+        weighing_s[hand.node] += waiting_s + order.weighing_s / hand.speed
+        writing_s[hand.node] += order.writing_s / hand.speed
+    return max(weighing_s.values()) + max(writing_s.values())

@@ -1,27 +1,24 @@
 """A gate needs no whole site: however it is dealt, its parts' reports add up to the bits of the whole gate.
 
-Each part is sent only its own blocks. The owner plans, cuts and finishes from sites whose entries are NaN.
+Each part is sent only its own blocks, and the owner plans, cuts and finishes from headers.
 """
 
-from collections import Counter
 from functools import cache
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from bondchain.mps.gate import RULES, Truncation, advance, apply_gate, site_for_kernel
-from bondchain.mps.loans import Round, owner, plan_gate
-from bondchain.mps.loans.parcels import unpack
-from bondchain.mps.loans.parts import GatePart
-from bondchain.mps.loans.slicing import FIRST_STAGES
-from bondchain.mps.loans.steps import StepOrder, Tally
+from bondchain.mps.gate import RULES, Truncation, advance, apply_gate
 from bondchain.mps.site import zero_site
-from tests.mps.loans.lent import as_program, lend
-from tests.mps.oracles import brickwork
+from bondchain.mps.spread import bundles
+from bondchain.mps.spread.orders import Tally
+from tests.mps.oracles import brickwork, program_of
 from tests.mps.pairs import bits
+from tests.mps.spread.dealt import Group, as_program
 from tests.mps.symmetries import KINDS, start_bits, symmetric_brickwork
 
+ALL_KINDS = "none", "two U(1)", "broken U(1)", *KINDS
 SETTINGS = {
     "a cap": lambda bond: {"max_bond": bond},
     "a cap, in double precision": lambda bond: {"max_bond": bond, "precision": "double"},
@@ -69,73 +66,77 @@ def gates_met(kind, qubit_count, depth, cap):
 
 
 @pytest.fixture
-def deal_at_random(monkeypatch):
-    """Gives a function that computes a gate in parts that are drawn. It counts what its steps were like."""
-    rng, seen = np.random.default_rng(0), Counter()
-
-    def cut_into_parts(attempt, components, *_):
-        parts, bundles = [], {}
-        for own in components:
-            if own.can_be_sliced(attempt.route) and rng.random() < 0.8:
-                count, stage = int(rng.integers(2, 6)), FIRST_STAGES[rng.integers(3)]
-                parts += [GatePart(attempt, [own], index, count, stage) for index in range(count)]
-            else:
-                bundles.setdefault(rng.integers(len(components)), []).append(own)
-        parts += [GatePart(attempt, bundle) for bundle in bundles.values()]
-        return [parts[index] for index in rng.permutation(len(parts))]
-
-    def header_for_kernel(site, page):
-        blank = replace(site.tensor, data=np.full_like(site.tensor.data, np.nan))
-        return site_for_kernel(replace(site, tensor=blank), page)
-
-    def in_parts(program, left, right, truncation):
-        round_, held = plan_gate(program, left, right, truncation, 1), {}
-        while isinstance(round_, Round):
-            for step in round_.steps:
-                order, _ = unpack(round_.request(step.part, False), StepOrder)
-                seen[order.tally, order.terms.is_single, order.terms.slice_count > 1] += 1
-                own = held.get(step.part) if rng.random() < 0.8 else None
-                answer, held[step.part] = lend(round_, step, own, int(rng.integers(1, 3)))
-                round_.accept(step.part, answer)
-            round_ = round_.proceed(1)
-        return round_
-
-    monkeypatch.setattr(owner, "cut_into_parts", cut_into_parts)
-    monkeypatch.setattr(owner, "site_for_kernel", header_for_kernel)
-    in_parts.seen = seen
-    return in_parts
+def group(monkeypatch):
+    monkeypatch.setattr(bundles, "MOST_EXCERPT_BYTES", 20_000)
+    return Group(4, np.random.default_rng(0))
 
 
-def compare(gates, in_parts):
+def compare(gates, group):
     """Returns how many of the gates found a reweighting."""
     reweighted_count = 0
     for left, right, matrix in gates:
         rounded = replace(left, tensor=replace(left.tensor, data=left.tensor.data.astype(np.complex64)))
         for gate in (left, right, NEARLY_IDLE), (rounded, right, matrix), (left, right, matrix):
-            whole = compare_with_all_settings(gate, in_parts)
+            whole = compare_with_all_settings(gate, group)
         reweighted_count += whole[1].reweighted > 1e-6
     return reweighted_count
 
 
-def compare_with_all_settings(gate, in_parts):
+def compare_with_all_settings(gate, group):
     program, left, right = as_program(gate)
     right = replace(right, reweighted=0.0, blurred=0.0, single_precision_misses=0.0)
     for settings in SETTINGS.values():
         for rule in RULES:
             arguments = program, left, right, Truncation(**settings(len(right.schmidt)), rule=rule)
             whole = advance(*arguments)
-            assert bits(in_parts(*arguments)) == bits(whole)
+            assert bits(group.advance_whole(*arguments)) == bits(whole)
     return whole
 
 
-@pytest.mark.parametrize("kind", ["none", "two U(1)", "broken U(1)", *KINDS])
-def test_any_dealing_of_components_gives_the_bits_of_the_whole_gate(kind, deal_at_random):
-    assert compare(gates_met(kind, 16, 14, 64)[3::17], deal_at_random)
-    assert {tally for tally, *_ in deal_at_random.seen} == set(Tally)
+@pytest.mark.parametrize("kind", ALL_KINDS)
+def test_any_dealing_of_components_gives_the_bits_of_the_whole_gate(kind, group):
+    assert compare(gates_met(kind, 16, 14, 64)[3::17], group)
+    assert {tally for tally, *_ in group.seen} == set(Tally)
 
 
 @pytest.mark.parametrize(("kind", "cap"), [("none", 270), ("Z2", 300)])
-def test_so_does_any_dealing_of_slices(kind, cap, deal_at_random):
-    assert compare([gates_met(kind, 20, 16, cap)[-5]], deal_at_random)
+def test_any_dealing_of_slices_gives_the_bits_of_the_whole_gate(kind, cap, group):
+    assert compare([gates_met(kind, 20, 16, cap)[-5]], group)
     wanted = {(tally, is_single, True) for tally in Tally for is_single in (False, True)}
-    assert wanted <= set(deal_at_random.seen)
+    assert wanted <= set(group.seen)
+
+
+def compare_chain(gates, sites, truncation, group):
+    """Each gate reads what the last ones have left in bundles. Gives the whole run's sites."""
+    program = program_of(len(sites), [(layer, *gate[1:]) for layer, gate in enumerate(gates)])
+    sites, headers = list(sites), list(map(group.spread, sites))
+    for _, bond, _ in gates:
+        pair = slice(bond, bond + 2)
+        sites[pair] = advance(program, *sites[pair], truncation)
+        headers[pair] = group.advance(program, *headers[pair], truncation)
+        assert bits(map(group.gathered, headers[pair])) == bits(sites[pair])
+        assert [header.site.tensor.nbytes for header in headers[pair]] == [
+            s.tensor.nbytes for s in sites[pair]
+        ]
+    return sites
+
+
+@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize("limits", [(48, 0), (2**20, 1e-5)], ids=["a cap", "a threshold"])
+@pytest.mark.parametrize("kind", ALL_KINDS)
+def test_a_whole_circuit_runs_on_bundles_with_the_bits_of_whole_gates(kind, limits, rule, group):
+    start, gates = circuit(kind, 14, 12)
+    truncation = Truncation(limits[0], rule=rule, threshold=limits[1])
+    sites = compare_chain(gates, [zero_site(index, start) for index in range(14)], truncation, group)
+    assert sum(site.bond_gates for site in sites) == len(gates)
+
+
+@pytest.mark.parametrize("precision", ["auto", "double"])
+@pytest.mark.parametrize(("kind", "cap"), [("none", 270), ("Z2", 300)])
+def test_slices_read_what_slices_have_written(kind, cap, precision, group):
+    met = gates_met(kind, 20, 16, cap)
+    (*first, matrix), (*second, other) = met[-6:-4]
+    sites = [replace(s, index=i, clock=0, layer=0, history=0) for i, s in enumerate([*first, *second])]
+    gates = [(0, bond, each) for each in (matrix, other) for bond in (0, 2, 1, 1)]
+    compare_chain(gates, sites, Truncation(cap - 20, precision=precision, rule="compensated"), group)
+    assert group.seen[Tally.KEPT_WEIGHTS, precision == "auto", True] > 10

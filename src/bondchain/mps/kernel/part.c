@@ -1,0 +1,306 @@
+/* A *part* of a spread gate: some of its components, taken through the stages of turns.c in separate calls.
+ * spread/part.py makes those calls.
+ *
+ * A part is a gate whose plan has only those components, and whose scratch memory is its own from one call to
+ * the next. Its old sites need only the blocks that reach them, and it writes *bundles* in place of new sites.
+ *
+ * One large component can go to several machines, each with a *slice* of its products. They exchange rows of its
+ * matrix and of its Gram matrix. Each then reduces the whole, and finds its own strips of the vectors.
+ *
+ *     action          given                                  numbers
+ *     MERGE           a flag for each row of the matrix      receives those rows
+ *     TAKE_MERGED     the same                               has them, from another slice
+ *     SQUARE          a flag for each of the Gram matrix     receives those rows, from the diagonal on
+ *     TAKE_SQUARED    the same                               has them
+ *     WEIGH                                                  receives a `Weighing` for each component, and the images
+ *     FIND            a `Choice`                             receives the slice's vectors, unless it is empty
+ *     WRITE           the same                               receives the tallies, if it asks for any
+ *     TAKE_VECTORS    the index of a slice                   has that one's vectors
+ *     CHECK                                                  receives the tallies
+ *
+ * Actions come in this order. Only slices take any but WEIGH and WRITE. The first four can be repeated on further
+ * rows, or left out, and the later ones then do all of their work. The last two need all slices' vectors. */
+
+typedef struct {
+    double count, is_by_gram, weight, rest;
+    double weights[]; /* As many as the component may keep. Then, for compensation.c, one for each row. */
+} Weighing;
+
+typedef struct {
+    double kept_weight;
+    Size tally, kept[]; /* The last is for each component. */
+} Choice;
+
+typedef struct {
+    GatePart handle;
+    Gate gate;
+    Slice slice;
+    Split whole; /* A slice's component with all its kept vectors, once its own split has only some. */
+    Work gap;
+    bool is_sound, is_set_out;
+    Errand errand;
+    Route result;
+} PartUnderWay;
+
+INLINE Size weighing_bytes(const Gate *g, const Component *c) {
+    return sizeof(Weighing) + (c->count + g->settings.compensates * c->rows) * sizeof(double);
+}
+
+/* ---- Rows that slices exchange ---- */
+
+typedef struct {
+    Matrix m;
+    bool is_upper, is_taken;
+    Size *offsets; /* Of each row among the numbers, and of their end. */
+    Real *numbers;
+} Exchange;
+
+static void exchange_some_rows(Work work, void *input, Size start, Size stop) {
+    const Exchange *x = input;
+    for (Size i = start; i < stop; i++) {
+        Size length = (x->offsets[i + 1] - x->offsets[i]) / 2;
+        Row own = at(x->m, i, x->is_upper * i), sent = {x->numbers + x->offsets[i]};
+        sent.im = sent.re + length;
+        x->is_taken ? scale_into(length, own, 1, sent) : scale_into(length, sent, 1, own);
+    }
+}
+
+static Route exchange_rows(Work work, Errand e, Matrix m) {
+    Exchange x = {m, e.action >= SQUARE, e.action == TAKE_MERGED || e.action == TAKE_SQUARED,
+                  (Size *)take_doubles(&work, m.rows + 1), e.numbers};
+    x.offsets[0] = 0;
+    for (Size i = 0; i < m.rows; i++)
+        x.offsets[i + 1] = x.offsets[i] + (((char *)e.given)[i] ? 2 * (m.columns - x.is_upper * i) : 0);
+    if (x.offsets[m.rows] * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
+    return share_range(work, m.rows, 1, m.columns, exchange_some_rows, &x), SUCCESS;
+}
+
+static void square_rows(Work work, const Gate *g, const char *is_wanted) {
+    Split *s = &g->parts->split;
+    if (!s->gram.rows) weigh_matrix(work, g, g->parts), begin_gram(&g->parts->lasting, s);
+    for (Size top = 0, rows; top < s->gram.rows; top += rows + 1) {
+        for (rows = 0; top + rows < s->gram.rows && is_wanted[top + rows];) rows++;
+        if (rows) fill_gram(work, s, top, rows, PACKED);
+    }
+}
+
+/* ---- The two stages ---- */
+
+static Route weigh_part(Work gap, Gate *g, Errand e) {
+    Size bytes = 8 * image_doubles(g);
+    for (Size k = 0; k < g->plan.count; k++) bytes += weighing_bytes(g, g->plan.components + k);
+    if (bytes != e.number_bytes) return MISFIT;
+    weigh_components(gap, g);
+    if (has_any_failed(g, 0, g->plan.count)) return NO_ROUTE_PASSED;
+    char *next = memset(e.numbers, 0, bytes);
+    for (const Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
+        const Part *part = part_of(g, c);
+        Weighing *w = (Weighing *)next;
+        *w = (Weighing){part->split.count, part->split.is_by_gram, part->split.weight, part->split.rest};
+        memcpy(w->weights, part->split.weights, part->split.count * sizeof(double));
+        if (g->settings.compensates) memcpy(w->weights + c->count, part->uncut_weights, 8 * c->rows);
+        next += weighing_bytes(g, c);
+    }
+    memcpy(next, g->images, 8 * image_doubles(g));
+    return SUCCESS;
+}
+
+static bool take_choice(Gate *g, Errand e) {
+    const Choice *choice = e.given;
+    if (e.given_bytes != (Size)(sizeof(Choice) + g->plan.count * sizeof(Size))) return false;
+    if (choice->tally < NO_TALLY || choice->tally > (g->settings.compensates ? KEPT_WEIGHTS : LOST_WEIGHTS)) return false;
+    g->kept_weight = choice->kept_weight, g->tally = choice->tally;
+    for (Size k = 0; k < g->plan.count; k++) {
+        if (choice->kept[k] < 0 || choice->kept[k] > g->parts[k].split.count) return false;
+        g->plan.components[k].kept = choice->kept[k];
+    }
+    return true;
+}
+
+static bool has_room_for_tallies(const Gate *g, Errand e) {
+    Size row_count = 0;
+    for (Size k = 0; k < g->plan.count; k++) row_count += g->plan.components[k].rows;
+    return e.number_bytes == (g->tally ? 8 * row_count : 0);
+}
+
+static void give_tallies(const Gate *g, double *next) {
+    for (Size k = 0; g->tally && k < g->plan.count; next += g->plan.components[k++].rows)
+        memcpy(next, g->parts[k].tallies, 8 * g->plan.components[k].rows);
+}
+
+static Route write_part(Work gap, Gate *g, Errand e) {
+    if (!take_choice(g, e) || !has_room_for_tallies(g, e)) return MISFIT;
+    Route found = write_components(gap, g);
+    return give_tallies(g, e.numbers), found;
+}
+
+/* ---- The second stage of a slice ---- */
+
+INLINE Size own_count(Slice s) {
+    Size rounds = s.kept / (s.count * STRIP_COLUMNS), rest = s.kept - whole_column(s, rounds * STRIP_COLUMNS);
+    return rounds * STRIP_COLUMNS + MAX(0, MIN(rest, STRIP_COLUMNS));
+}
+
+/* From here on, the component keeps only the slice's states. Its weights and vectors begin the gap. */
+static Route find_slice(PartUnderWay *p, Errand e) {
+    Gate *g = &p->gate;
+    Component *c = g->plan.components;
+    Split *s = &g->parts->split;
+    if (!take_choice(g, e)) return MISFIT;
+    p->slice.kept = c->kept, p->whole = *s, s->slice = p->slice, c->kept = own_count(p->slice);
+    if (!c->kept || (e.number_bytes && e.number_bytes != c->columns * c->kept * (Size)sizeof(Complex))) return MISFIT;
+    Work work = p->gap;
+    s->weights = take_doubles(&work, c->kept);
+    for (Size j = 0; j < c->kept; j++) s->weights[j] = p->whole.weights[whole_column(p->slice, j)];
+    g->parts->passing = work;
+    if (!find_vectors(&work, s, g->out.route, c->kept)) return NO_ROUTE_PASSED;
+    if (e.number_bytes) copy(work, view(e.numbers, 0, c->columns, c->kept, c->kept), 1, s->vectors);
+    return SUCCESS;
+}
+
+static Route write_slice(Gate *g, Errand e) {
+    Component *c = g->plan.components;
+    Part *part = g->parts;
+    if (!has_room_for_tallies(g, e)) return MISFIT;
+    memset(part->tallies, 0, 8 * c->rows);
+    if (!find_left(g, c, part)) return NO_ROUTE_PASSED;
+    Size sector_count = measure_sites(&g->plan, &g->out.left, &g->out.right);
+    if (!make_site(g, false, sector_count) || !make_site(g, true, sector_count)) return OUT_OF_MEMORY;
+    write_left(part->passing, g, c, &part->split), write_right(part->passing, g, c, &part->split);
+    return give_tallies(g, e.numbers), SUCCESS;
+}
+
+/* All the vectors take the place of the slice's own. Returns the rest of the gap. */
+static Work take_all_vectors(PartUnderWay *p) {
+    Work work = p->gap;
+    p->whole.vectors = take_matrix(&work, p->whole.matrix.columns, p->slice.kept);
+    return work;
+}
+
+static Route take_vectors(PartUnderWay *p, Errand e) {
+    if (e.given_bytes != sizeof(Size)) return MISFIT;
+    Slice other = {*(const Size *)e.given, p->slice.count, p->slice.kept};
+    if (other.index < 0 || other.index >= other.count) return MISFIT;
+    Size n = p->whole.matrix.columns, count = own_count(other);
+    if (e.number_bytes != n * count * (Size)sizeof(Complex)) return MISFIT;
+    Work work = take_all_vectors(p);
+    for (Size j = 0; j < count; j += STRIP_COLUMNS) {
+        Size width = MIN(STRIP_COLUMNS, count - j);
+        copy(work, block(p->whole.vectors, 0, whole_column(other, j), n, width), 1, view(e.numbers, j, n, width, count));
+    }
+    return SUCCESS;
+}
+
+/* The first slice runs the whole gate's probe. No row's residual can be found from only some of the vectors, so
+ * if that is wanted, each slice that keeps any tallies its share of the rows. */
+static Route check_slices(PartUnderWay *p, Errand e) {
+    Gate *g = &p->gate;
+    const Component *c = g->plan.components;
+    Slice slice = p->slice;
+    if (!has_room_for_tallies(g, e)) return MISFIT;
+    Work work = take_all_vectors(p);
+    if (slice.index == 0 && !passes_probe(work, &p->whole)) return NO_ROUTE_PASSED;
+    Size slice_count = MIN(slice.count, DIVIDE_UP(slice.kept, STRIP_COLUMNS));
+    Size tile_count = DIVIDE_UP(c->rows, RESIDUAL_ROWS);
+    Size top = tile_count * slice.index / slice_count * RESIDUAL_ROWS;
+    Size bottom = MIN(c->rows, tile_count * (slice.index + 1) / slice_count * RESIDUAL_ROWS);
+    if (has_residual(g, c, slice.kept) && top < bottom) {
+        Matrix rows = block(p->whole.matrix, top, 0, bottom - top, c->columns);
+        Matrix left = take_matrix(&work, rows.rows, slice.kept);
+        multiply(work, left, SET, rows, conjugated(p->whole.vectors));
+        tally_residual(work, (Residual){rows, left, p->whole.vectors, g->parts->tallies + top});
+    }
+    return give_tallies(g, e.numbers), SUCCESS;
+}
+
+/* ---- Calls ---- */
+
+/* `last` is the action before this one, if the part is set out. */
+static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
+    const Component *c = p->gate.plan.components;
+    if (!p->is_sound || (!p->slice.count && e.action != WEIGH && e.action != WRITE)) return false;
+    if (e.action < WEIGH && e.given_bytes != (e.action < SQUARE ? c->rows : c->columns)) return false;
+    if (!p->is_set_out) return e.action == MERGE || e.action == SQUARE || e.action == WEIGH;
+    if (e.action == last) return e.action < WEIGH || e.action == TAKE_VECTORS;
+    if (e.action == SQUARE || e.action == WEIGH) return last < e.action;
+    return e.action == last + 1 || (!p->slice.count && e.action == WRITE);
+}
+
+static Route take_action(PartUnderWay *p, Errand e) {
+    Gate *g = &p->gate;
+    g->wanted_rows = e.action == MERGE ? e.given : NULL;
+    if (!p->is_set_out)
+        p->gap = set_out(p->gap, g), p->is_set_out = true;
+    else if (e.action == MERGE)
+        fill_matrices(p->gap, g, 0, 1);
+    if (e.action == SQUARE) square_rows(p->gap, g, e.given);
+    switch (e.action) {
+    case WEIGH: return weigh_part(p->gap, g, e);
+    case FIND: return find_slice(p, e);
+    case WRITE: return p->slice.count ? write_slice(g, e) : write_part(p->gap, g, e);
+    case TAKE_VECTORS: return take_vectors(p, e);
+    case CHECK: return check_slices(p, e);
+    default: return exchange_rows(p->gap, e, e.action < SQUARE ? g->parts->split.matrix : g->parts->split.gram);
+    }
+}
+
+static void errand_task(Work work, void *input, Size unused) {
+    PartUnderWay *p = input;
+    if (!p->is_set_out) p->gap = work;
+    p->result = take_action(p, p->errand);
+}
+
+/* Once an errand has failed on its way, so do all later ones. */
+static Outcome run_errand(GatePart *handle, Errand e) {
+    PartUnderWay *p = (PartUnderWay *)handle;
+    Gate *g = &p->gate;
+    if (p->result != SUCCESS) return (Outcome){p->result};
+    if (!is_in_order(p, p->errand.action, e)) return (Outcome){MISFIT};
+    p->errand = e, g->out.left.data = g->out.right.data = NULL;
+    Work work;
+    Scratch of_thread = swap_scratch(handle->scratch);
+    if (!begin_gate_work(&work, g)) return handle->scratch = swap_scratch(of_thread), (Outcome){OUT_OF_MEMORY};
+    Route route = fits(work, errand_task, p, 0) ? p->result : OUT_OF_MEMORY;
+    handle->scratch = swap_scratch((Scratch){0});
+    end_work(), swap_scratch(of_thread);
+    if ((p->result = route < NO_ROUTE_PASSED ? SUCCESS : route) == SUCCESS) return g->out;
+    return free_data(g->out.left.data), free_data(g->out.right.data), (Outcome){route};
+}
+
+/* Leave in the plan only the components that the terms name. Returns false if it lacks one of them. */
+static bool narrow_plan(Plan *plan, const Terms *t) {
+    for (const int32_t *first = t->lists; first < t->lists + t->component_count; first++)
+        if (*first >= 0 && *first < plan->strip_count && plan->strips[*first].component)
+            plan->strips[*first].component->kept = 1;
+    for (Strip *strip = plan->strips; strip < plan->strips + plan->strip_count; strip++)
+        if (!kept_in(strip)) strip->is_joined = false, strip->component = NULL;
+    plan->count = 0, number_components(plan);
+    return plan->count == t->component_count;
+}
+
+/* A smaller component's products are rounded in another way if they are narrow (product.c). */
+INLINE bool can_be_sliced(const Plan *plan, Route route) {
+    const Component *c = plan->components;
+    return plan->count == 1 && route == BY_GRAM && c->columns > DIRECT_UNTIL && !is_wide(c->rows, c->columns);
+}
+
+/* This only plans. Returns NULL if memory ran out. If the terms do not fit the sites, every errand fails. */
+GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const Terms *t) {
+    PartUnderWay *p = calloc(1, sizeof *p);
+    if (!p) return NULL;
+    Gate *g = &p->gate;
+    *g = (Gate){left, right, matrix, {t->max_bond, t->cutoff, t->threshold, t->threads}, .out = {t->route, left, right}};
+    g->settings.compensates = t->compensates, g->settings.finds_reweighting = true;
+    g->probed = t->lists + t->component_count;
+    if (!make_plan(&g->plan, left.table, right.table, matrix)) return free(p), NULL;
+    g->plan.makes_bundles = true;
+    if (t->slice_count > 1) p->slice = (Slice){t->slice, t->slice_count};
+    p->is_sound = narrow_plan(&g->plan, t) && (!p->slice.count || can_be_sliced(&g->plan, t->route));
+    p->is_sound &= t->probed_count == g->plan.row_strip_count + g->plan.strip_count;
+    p->is_sound &= left.is_single == IS_SINGLE && right.is_single == IS_SINGLE;
+    count_and_order(g);
+    Demand demand = demand_of(g, t->route);
+    g->needs = p->is_sound && p->slice.count ? needs_of_slice(&demand, p->slice.count) : needs_of_part(&demand);
+    p->handle = (GatePart){run_errand, g->needs.bytes, .plan_memory = g->plan.strips};
+    return &p->handle;
+}

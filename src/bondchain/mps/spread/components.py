@@ -1,0 +1,245 @@
+"""A gate's components and parts, and what they cost. Only tables are read here, and no entries."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import pairwise, product
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, TERMS_PER_S
+from bondchain.mps.spread.orders import Action, RowRanges
+from bondchain.mps.tensor import Array, Pattern, Place
+
+# These four are the kernel's. The bits of a slice would not be the whole gate's with others.
+BY_GRAM, MERGE_ROWS, DIRECT_UNTIL, WIDE_UNTIL = 0, 256, 256, 3 / 4
+VECTOR_TERMS = 2.2  # To find one eigenvector, for each entry of its Gram matrix.
+PIECE_COUNT = 1  # A slice makes its rows in so many pieces, and sends each while it makes the next.
+# With each of these, slices share that action and all later ones. Each repeats the earlier ones by itself.
+FIRST_SHARED = Action.FIND, Action.SQUARE, Action.MERGE
+
+Strip = tuple[int, int]  # A sector of an outer bond, and a value of the qubit beside it.
+
+
+class GateTry(NamedTuple):
+    """One try at a gate. The kernel chooses its precision and its route."""
+
+    is_single: bool
+    route: int
+    compensates: bool
+    max_bond: int
+    patterns: tuple[Pattern, Pattern]
+
+    @property
+    def entry_bytes(self) -> int:
+        return 8 if self.is_single else 16
+
+    @property
+    def s_per_term(self) -> float:
+        return (SINGLE_PRECISION_COST if self.is_single else 1) / TERMS_PER_S
+
+
+@dataclass(eq=False)
+class PairComponent:
+    """A component of the pair (kernel/blocks.c)."""
+
+    number: int
+    row_strips: dict[Strip, slice] = field(default_factory=dict)  # Where each lies in its matrix.
+    column_strips: dict[Strip, slice] = field(default_factory=dict)
+    rows: int = 0
+    columns: int = 0
+    places: tuple[set[Place], set[Place]] = field(default_factory=lambda: (set(), set()))  # That reach it.
+    # The blocks of each old site that it probes (kernel/reweighting.c), by their strip of the outer bond.
+    probed: tuple[dict[Strip, list[Place]], ...] = field(default_factory=lambda: ({}, {}))
+    merge_terms: int = 0
+    most_kept: int = 0
+    likely_kept: float = 0.0
+
+    @property
+    def first_strip(self) -> int:
+        sector, qubit = next(iter(self.row_strips))
+        return 2 * sector + qubit
+
+    @property
+    def is_wide(self) -> bool:
+        return self.rows <= WIDE_UNTIL * self.columns
+
+    def can_be_sliced(self, route: int) -> bool:
+        return route == BY_GRAM and self.columns > DIRECT_UNTIL and not self.is_wide
+
+    @cached_property
+    def terms(self) -> dict[Action, float]:
+        """Complex multiplications. Those of the eigenproblem count more, as they are slower."""
+        side, entries = self.rows if self.is_wide else self.columns, self.rows * self.columns
+        beside_products = entries * COST_TERMS_S[1] * TERMS_PER_S / 8
+        return {
+            Action.MERGE: self.merge_terms,
+            Action.SQUARE: entries * side / 2,
+            Action.WEIGH: 0.9 * side**3 + beside_products,
+            Action.FIND: self.likely_kept * (VECTOR_TERMS * side**2 + self.is_wide * entries),
+            Action.WRITE: self.likely_kept * entries + beside_products,
+        }
+
+
+def find_components(attempt: GateTry, matrix: Array, labels: Sequence[int]) -> list[PairComponent]:
+    """From the kernel's plan: the component of each strip of rows, and then of columns, or -1."""
+    left, right = attempt.patterns
+    found = [PairComponent(number) for number in range(max(labels) + 1)]
+    for (sector, qubit), label in zip(product(range(len(left.left_sizes)), (0, 1)), labels, strict=False):
+        if label >= 0:
+            own, size = found[label], left.left_sizes[sector]
+            own.row_strips[sector, qubit] = slice(own.rows, own.rows + size)
+            own.rows += size
+    of_columns = labels[2 * len(left.left_sizes) :]
+    for (qubit, sector), label in zip(
+        product((0, 1), range(len(right.right_sizes))), of_columns, strict=True
+    ):
+        if label >= 0:
+            own, size = found[label], right.right_sizes[sector]
+            own.column_strips[sector, qubit] = slice(own.columns, own.columns + size)
+            own.columns += size
+
+    right_places = defaultdict(list)
+    for place in right.places:
+        right_places[place[0]].append(place)
+    left_qubits = [{row // 2 for row in np.flatnonzero(column).tolist()} for column in matrix.T]
+    for a, s, m in left.places:
+        for _, t, b in right_places[m]:
+            for label in {labels[2 * a + p] for p in left_qubits[2 * s + t]}:
+                own = found[label]
+                own.places[0].add((a, s, m))
+                own.places[1].add((m, t, b))
+                own.merge_terms += left.left_sizes[a] * right.left_sizes[m] * right.right_sizes[b]
+
+    _share_out_probes(found, attempt.patterns)
+    state_count = sum(min(own.rows, own.columns) for own in found)
+    for own in found:
+        own.most_kept = min(own.rows, own.columns, attempt.max_bond)
+        own.likely_kept = min(own.rows, own.columns) * min(1, attempt.max_bond / state_count)
+    return found
+
+
+def _share_out_probes(components: Sequence[PairComponent], patterns: tuple[Pattern, Pattern]) -> None:
+    """The blocks of a strip are probed together, if possible by a component that needs one of them anyway."""
+    for side, pattern in enumerate(patterns):
+        needed_by = {place: own for own in components for place in own.places[side]}
+        strips = defaultdict(list)
+        for place in pattern.places:
+            strips[place[2 * side], place[1]].append(place)
+        for strip, places in strips.items():
+            own = next((needed_by[place] for place in places if place in needed_by), components[0])
+            own.probed[side][strip] = places
+
+
+@dataclass(eq=False)
+class GatePart:
+    """Some components, in the kernel's order, or one of `slice_count` slices of one."""
+
+    attempt: GateTry
+    components: list[PairComponent]
+    node: str = ""
+    slice_index: int = 0
+    slice_count: int = 1
+    first_shared: Action = Action.FIND
+
+    def cost_s(self, action: Action) -> float:
+        is_shared = action >= self.first_shared and action != Action.WEIGH
+        terms = sum(own.terms[action] for own in self.components)
+        return self.attempt.s_per_term * terms / (self.slice_count if is_shared else 1)
+
+    @property
+    def weighing_s(self) -> float:
+        return sum(map(self.cost_s, (Action.MERGE, Action.SQUARE, Action.WEIGH)))
+
+    @property
+    def writing_s(self) -> float:
+        return sum(map(self.cost_s, (Action.FIND, Action.WRITE)))
+
+    def shared_bytes(self, action: Action) -> int:
+        """Of all the rows that its component's slices make in this action, and exchange."""
+        if action < self.first_shared or self.slice_count == 1:
+            return 0
+        (own,) = self.components
+        entry_counts = {
+            Action.MERGE: own.rows,
+            Action.SQUARE: own.columns // 2 + 1,
+            Action.FIND: own.most_kept,
+        }
+        return entry_counts[action] * own.columns * self.attempt.entry_bytes
+
+    @property
+    def written_bytes(self) -> int:
+        entry_count = sum(own.likely_kept * (own.rows + own.columns) for own in self.components)
+        return int(entry_count * self.attempt.entry_bytes / self.slice_count)
+
+    def wanted(self, side: int) -> dict[Place, range]:
+        """The rows that it reads of each block that it needs of the left or the right old site."""
+        groups = (some for own in self.components for some in (own.places[side], *own.probed[side].values()))
+        sizes = self.attempt.patterns[side].left_sizes
+        if side == 0 and self.first_shared == Action.MERGE:
+            return {place: self._own_states(place[0]) for some in groups for place in some}
+        return {place: range(sizes[place[0]]) for some in groups for place in some}
+
+    @property
+    def probed(self) -> list[int]:
+        """As `wanted` in kernel/reweighting.c. A slice probes the rows that it would merge."""
+        left, right = self.attempt.patterns
+        ranges = np.zeros((len(left.left_sizes), 2, 2), int)
+        flags = np.zeros((2, len(right.right_sizes)), int)
+        for own in self.components:
+            for sector, qubit in own.probed[0]:
+                states = self._own_states(sector)
+                ranges[sector, qubit] = states.start, states.stop
+            for sector, qubit in list(own.probed[1])[self.slice_index :: self.slice_count]:
+                flags[qubit, sector] = 1
+        return [*ranges.ravel().tolist(), *flags.ravel().tolist()]
+
+    @property
+    def weighing_lengths(self) -> list[int]:
+        """The doubles of each component's Weighing in kernel/part.c."""
+        return [4 + own.most_kept + self.attempt.compensates * own.rows for own in self.components]
+
+    def pieces(self, action: Action) -> list[RowRanges]:
+        """The rows of the matrix, or of the Gram matrix, that this slice makes for the others."""
+        if not self.shared_bytes(action):
+            return []
+        (own,) = self.components
+        if action == Action.SQUARE:  # Each piece has an equal share of the upper triangle.
+            shares = (self.slice_index + np.arange(PIECE_COUNT + 1) / PIECE_COUNT) / self.slice_count
+            edges = np.rint(own.columns * (1 - np.sqrt(1 - shares))).astype(int).tolist()
+            return [((top, bottom),) for top, bottom in pairwise(edges) if top < bottom]
+        merged = [(sector, self._own_states(sector)) for sector in self._left_sectors]
+        tiles = [(a, top, min(top + MERGE_ROWS, own.stop)) for a, own in merged for top in own[::MERGE_ROWS]]
+        edges = [len(tiles) * index // PIECE_COUNT for index in range(PIECE_COUNT + 1)]
+        return [
+            tuple(
+                (rows.start + top, rows.start + bottom)
+                for sector, top, bottom in tiles[first:end]
+                for (own_sector, _), rows in own.row_strips.items()
+                if own_sector == sector
+            )
+            for first, end in pairwise(edges)
+            if first < end
+        ]
+
+    @property
+    def _left_sectors(self) -> list[int]:
+        return sorted({sector for sector, _ in self.components[0].row_strips})
+
+    def _own_states(self, sector: int) -> range:
+        """The states of a left sector whose rows this slice merges. They are whole tiles of the merge."""
+        sizes = self.attempt.patterns[0].left_sizes
+        if self.slice_count == 1:
+            return range(sizes[sector])
+        earlier = sum(sizes[own] for own in self._left_sectors if own < sector)
+        total = sum(sizes[own] for own in self._left_sectors)
+
+        def edge(index: int) -> int:
+            if index in (0, self.slice_count):
+                return sizes[sector] if index else 0
+            even = index * total / self.slice_count - earlier
+            return min([*range(0, sizes[sector], MERGE_ROWS), sizes[sector]], key=lambda top: abs(top - even))
+
+        return range(edge(self.slice_index), edge(self.slice_index + 1))

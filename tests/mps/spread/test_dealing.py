@@ -1,0 +1,73 @@
+"""The dealer goes by speed, load, room, links and where the blocks are."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.spread.header import Header
+from bondchain.mps.spread.plan import plan_gate
+from tests.mps.pairs import random_gate
+from tests.mps.spread.dealt import Group, as_program, hands_of
+from tests.mps.symmetries import charged_gate
+
+MANY_COMPONENTS = charged_gate((20, 40, 60, 70, 80, 80, 80, 70, 60, 40, 20))
+DENSE, Z2 = random_gate(512, 512, 512), charged_gate((400, 400), modulus=2)
+
+
+def planned(gate, holder="n0"):
+    program, *sites = as_program(gate)
+    headers = map(Group(1).spread, sites)
+    moved = (Header(site, spread.moved(spread.bundles[0].name, holder)) for site, spread in headers)
+    return plan_gate(program, *moved, Truncation(len(sites[1].schmidt), precision="double"))
+
+
+def cost_shares(gate, hands):
+    shares = Counter()
+    for order in gate.deal(hands, 0).orders:
+        shares[order.node] += (order.weighing_s + order.writing_s) / gate.cost_s
+    return [shares[hand.node] for hand in hands]
+
+
+def test_equal_nodes_get_equal_shares_in_one_part_each():
+    gate, hands = planned(MANY_COMPONENTS), hands_of(3)
+    assert cost_shares(gate, hands) == pytest.approx([1 / 3] * 3, abs=0.05)
+    assert len(gate.deal(hands, 0).orders) == 3
+
+
+def test_a_fast_node_gets_more_and_a_busy_one_less():
+    gate, (first, second) = planned(MANY_COMPONENTS, "neither"), hands_of(2)
+    assert cost_shares(gate, [first, replace(second, speed=3.0)])[1] == pytest.approx(0.75, abs=0.07)
+    assert cost_shares(gate, [replace(first, load_s=2 * gate.cost_s), second])[0] == 0
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+def test_the_work_stays_with_the_blocks_if_links_are_very_slow(holder):
+    shares = cost_shares(planned(MANY_COMPONENTS, f"n{holder}"), hands_of(2, link_bytes_per_s=1e4))
+    assert shares[holder] == pytest.approx(1)
+
+
+def test_no_node_is_dealt_more_than_its_room_and_a_gate_that_fits_nowhere_is_not_dealt():
+    gate, (first, second) = planned(MANY_COMPONENTS), hands_of(2)
+    usual = max(order.memory_bytes for order in gate.deal([first, second], 0).orders)
+    small = replace(first, room_bytes=0.8 * usual)
+    needs = {order.node: order.memory_bytes for order in gate.deal([small, second], 0).orders}
+    assert 0 < needs["n0"] <= small.room_bytes < needs["n1"]
+    assert gate.deal([small, replace(small, node="n1")], 0) is None
+
+
+@pytest.mark.parametrize(
+    ("gate", "node_count", "share", "link_bytes_per_s", "slice_counts"),
+    [
+        (DENSE, 3, 1, 1e10, [3] * 3),
+        (DENSE, 6, 1 / 3, 1e10, [2] * 2),
+        (DENSE, 3, 1, 1e6, [1]),
+        (Z2, 2, 1, 1e10, [1] * 2),
+        (Z2, 4, 1, 1e10, [2] * 4),
+    ],
+)
+def test_only_nodes_that_would_idle_get_slices(gate, node_count, share, link_bytes_per_s, slice_counts):
+    orders = planned(gate).deal(hands_of(node_count, link_bytes_per_s), 0, share).orders
+    assert [order.terms.slice_count for order in orders] == slice_counts
+    assert len({order.node for order in orders}) == len(orders)
