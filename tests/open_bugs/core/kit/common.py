@@ -1,5 +1,7 @@
 """A cluster of fixed machines on one host. Each machine has a network namespace and a disk of its own."""
 
+# ruff: noqa: E501
+
 import fcntl
 import http.client
 import json
@@ -228,8 +230,7 @@ class Cluster:
     def allow_sick_disks(self):
         """From now on, a machine's syncs take as many milliseconds as its file NAME.sick says. They fail if it says -1, and hang at -2.
 
-        At -3 every change to its disk hangs, and reading goes on, as on a file system that is frozen or whose
-        journal is stuck.
+        At -3 every change to its disk hangs, and reading goes on, as on a file system that is frozen or whose journal is stuck.
         """
         code = r"""
 #include <errno.h>
@@ -240,11 +241,10 @@ class Cluster:
 #include <unistd.h>
 static int word(void) { char t[16] = {0}; int f = open(getenv("SICK"), O_RDONLY); if (f < 0) return 0; read(f, t, 15); close(f); return atoi(t); }
 int fsync(int file) { int ms; while ((ms = word()) <= -2) usleep(100000); if (ms == -1) return errno = EIO, -1; if (ms > 0) usleep(1000 * ms); return syscall(SYS_fsync, file); }
-static void change(const char *path) { while ((*path != '/' || strstr(path, "/disks/")) && word() == -3)
-usleep(100000); } int mkdir(const char *path, mode_t mode) { change(path); return syscall(SYS_mkdirat,
-AT_FDCWD, path, mode); } int unlinkat(int folder, const char *path, int flags) { change(path); return
-syscall(SYS_unlinkat, folder, path, flags); } int open64(const char *path, int flags, mode_t mode) { if (flags
-& O_CREAT) change(path); return syscall(SYS_openat, AT_FDCWD, path, flags, mode); }
+static void change(const char *path) { while ((*path != '/' || strstr(path, "/disks/")) && word() == -3) usleep(100000); }
+int mkdir(const char *path, mode_t mode) { change(path); return syscall(SYS_mkdirat, AT_FDCWD, path, mode); }
+int unlinkat(int folder, const char *path, int flags) { change(path); return syscall(SYS_unlinkat, folder, path, flags); }
+int open64(const char *path, int flags, mode_t mode) { if (flags & O_CREAT) change(path); return syscall(SYS_openat, AT_FDCWD, path, flags, mode); }
 """
         sh(f"cc -shared -fPIC -x c - -o {self.folder}/sick.so", text=code)
 
@@ -330,8 +330,7 @@ syscall(SYS_unlinkat, folder, path, flags); } int open64(const char *path, int f
             sh(
                 "nft -f -",
                 name,
-                f"table ip {table} {{\nchain input {{ type filter hook input priority 0; ip saddr {{ {sources}
-                }} {only} {verdict}; }}\n}}\n",
+                f"table ip {table} {{\nchain input {{ type filter hook input priority 0; ip saddr {{ {sources} }} {only} {verdict}; }}\n}}\n",
             )
         return lambda: [sh(f"nft delete table ip {table}", name) for name in receivers]
 
