@@ -5,9 +5,11 @@ gathered. In half of the seeds the parts are dealt at random. random_groups.py h
 """
 
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from random import Random
 from unittest.mock import patch
 
+import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.spread.plan import Finished
@@ -15,6 +17,7 @@ from bondchain.mps.watch import Stopped
 from bondchain.protocol.node import spread_gates
 from bondchain.protocol.tasks import PlaceBlocks, RunGate, RunStep, StepTaken, TaskDone
 from bondchain.schemas.link_speed import LinkSpeed
+from tests.mps.spread.dealt import deal_at_random
 from tests.simulation.harness import cluster as clusters
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.processes import NodeProcess
@@ -44,6 +47,9 @@ def small_groups(world, gate_s=None, tiny_share=0.05):
     if gate_s:
         changes["bondchain.protocol.node.gates.pair_cost_s"] = pair_cost_s
         constants["WIDEST_IN_TILES"] = random.choice([1, 1, 2])
+    if world.seed % 2:
+        dealer = partial(deal_at_random, np.random.default_rng(random.getrandbits(62)))
+        changes["bondchain.mps.spread.plan.deal_parts"] = dealer
     if random.random() < 0.3:
         changes["bondchain.protocol.node.fetching.UNASKED_PAYLOAD_BYTES"] = 0
     with ExitStack() as stack, constants_set_to(constants):

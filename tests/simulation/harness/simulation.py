@@ -4,12 +4,10 @@ A seed's story depends on the order of its draws from the world's chance, here a
 whatever is added draws from `World.separate_stream`, or follows from the seed's number.
 """
 
-from contextlib import nullcontext
+from contextlib import contextmanager
 from functools import partial
-from unittest.mock import patch
 
 from msgspec.structs import replace
-from tests.simulation.harness.loans import small_loans
 
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -19,11 +17,11 @@ from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_K
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
-from tests.simulation.harm.lenders import OF_LENDERS, FewOwners, LenderFaults
 from tests.simulation.harm.sick_disks import SICK_DISKS, play_with_sick_disks
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.bras import draw_workload_with_bra
 from tests.simulation.harness.cluster import Cluster, Shape
+from tests.simulation.harness.groups import small_groups
 from tests.simulation.harness.heirs import Ancestor
 from tests.simulation.harness.large_bonds import large_bonds
 from tests.simulation.harness.large_sites import large_sites
@@ -37,6 +35,7 @@ from tests.simulation.harness.limits import (
     draw_small_limits,
 )
 from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.random_groups import random_groups
 from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import (
     Workload,
@@ -112,8 +111,6 @@ def play(world, as_first_release=False):
         return _play_with_heirs(world)
     if world.seed in SICK_DISKS:
         return play_with_sick_disks(world, _draw_shape(world, None, is_gentle=True))
-    if world.seed >= LENDERS_FROM:
-        return _play_with_lenders(world)
     if world.seed >= LONG_GATES_FROM:
         return _play_with_long_gates(world)
     if world.seed >= BACKUPS_FROM:
@@ -267,39 +264,16 @@ def _play_with_long_gates(world):
     return world.tally
 
 
-def _play_with_lenders(world):
-    """Whatever happens to lenders, no run is rolled back."""
-    shape = _draw_shape(world, None, is_gentle=True)
-    shape.machine_count, shape.coordinator_count, shape.memory_bytes = world.pick(3, 4, 6), 1, 2**32
-    world.say("seed", f"{world.seed}: {shape}")
-    draw = draw_single_precision_workload if world.chance(0.03) else draw_symmetric_workload
-    limits = SMALL_READINGS if draw is draw_single_precision_workload else {}
-    few_owners = patch("bondchain.protocol.run.chain.Balancer", FewOwners)
-    with substitutes(world, limits), few_owners, small_loans(world, shape.gate_s * world.pick(1, 3)):
-        cluster = Cluster(world, shape)
-        cluster.observer.allows_rollback = False
-        faults, trouble_s = LenderFaults(cluster, world.chance(0.5)), world.between(15, 60)
-        tuning = Tuning(checkpoint_every_s=world.pick(None, 2.0), balance=world.chance(0.3))
-        researcher = Researcher(cluster, draw(world.random.randrange(WORKLOAD_COUNT)), "ada", tuning)
-        cancel_s, suspend_s = (world.between(2, trouble_s) if world.chance(0.1) else None for _ in range(2))
-        world.spawn(researcher.story(0.0, cancel_s, suspend_s))
-        network = cluster.network
-        network.loss, network.doubling, network.straggling = (
-            world.pick(0, world.between(0.002, most)) for most in (0.02, 0.3, 0.02)
-        )
-        kinds = world.random.sample(OF_LENDERS, world.pick(1, 2, 4, len(OF_LENDERS)))
-        world.after(2.0, world.spawn, faults.strike(kinds, trouble_s / world.between(5, 30)))
-        while world.now_s < trouble_s and not researcher.is_content:
-            world.run_for(1.0)
-        world.say("fault", "all is healed")
-        faults.heal()
-        finish(cluster, lambda: not faults.under_way and researcher.is_content)
-    world.tally.update({"seeds": 1, "seeds with lenders": 1, "virtual seconds": round(world.now_s)})
-    return world.tally
-
-
+@contextmanager
 def _loans_if_any(world, gate_s=None):
-    return small_loans(world, gate_s) if world.has_loans else nullcontext()
+    if not world.has_loans:
+        yield
+        return
+    with (
+        random_groups(world, world.separate_stream("steadiness").choice([1.0, 5.0, 1e6])),
+        small_groups(world, gate_s),
+    ):
+        yield
 
 
 def _workloads_and_limits(world):

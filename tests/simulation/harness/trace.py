@@ -1,5 +1,8 @@
 """One step of a state machine, in words."""
 
+from msgspec.structs import astuple
+
+from bondchain.protocol import groups
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, Quit, Send
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.coordinator import Ask
@@ -61,7 +64,26 @@ def _packet(packet):
         return f"#{packet.number} {len(payload.sites)} old values at layer {payload.layer} {acknowledged}"
     if sites := [f"site={each.site.index} clock={each.site.clock}" for each in sites_in(payload)]:
         return f"#{packet.number} {' '.join(sites)} {acknowledged}"
+    if isinstance(payload, groups.GroupPayload):
+        return f"#{packet.number} {_of_group(payload)} {acknowledged}"
     return f"#{packet.number} {type(payload.piece.body).__name__} site={payload.piece.site} {acknowledged}"
+
+
+def _of_group(payload):
+    match payload:
+        case groups.Compute(orders):
+            about = [tuple(astuple(order.name)) for order in orders]
+        case groups.Reported(report):
+            about = f"{type(report).__name__} {astuple(report.name)}"
+        case groups.Fetch() | groups.Blocks():
+            about = f"token={payload.token}"
+        case groups.Release(names):
+            about = list(map(astuple, names))
+        case groups.Gather(site):
+            about = f"site={site.index} clock={site.clock}"
+        case _:
+            about = getattr(payload, "name", "")
+    return f"{type(payload).__name__} {about}"
 
 
 def short(name):

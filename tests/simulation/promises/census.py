@@ -40,7 +40,7 @@ class Census:
     def see_step(self, process, effects):
         before, now = self._held[process], _sites_held_by(process)
         messages = [effect.message for effect in effects if type(effect) is Send]
-        envelopes = [message for message in messages if type(message) is Envelope]
+        envelopes = [message for message in messages if type(message) is Envelope and message.lane == "sites"]
         if now == before and not envelopes:
             return
         self._held[process] = now
@@ -123,7 +123,8 @@ class _AttemptCensus:
     def _see_new_value(self, site):
         index = site.index
         require(site.clock >= self._clocks[index], "exactly once", f"site {index} went back in time")
-        require(self._workload.has_bits_of(site), "exactly once", f"site {index} has the wrong bits")
+        is_right = not site.tensor.data.size or self._workload.has_bits_of(site)
+        require(is_right, "exactly once", f"site {index} has the wrong bits")
         self._clocks[index] = site.clock
 
     def _see_departure(self, index, direction, number):

@@ -8,15 +8,12 @@ Each check here yields (promise, detail) for whatever is not so yet.
 
 from itertools import chain
 
-from tests.simulation.harness.loans import loans_kept_by
-
 from bondchain.protocol.cluster import review
 from bondchain.protocol.files import DRAINED, MARKS, folder_of, run_of, size_of
 from bondchain.protocol.ledger import files_of
 from bondchain.protocol.names import job_of
 from tests.simulation.harm.kept_runs import is_kept_run
 from tests.simulation.harness.people import prune, write_off_lost_disks
-from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.world import Breach
 from tests.simulation.promises.given_up import left_lying
 from tests.simulation.promises.trash import left_in_the_trash
@@ -41,7 +38,6 @@ def _first_flaw(cluster, all_are_content):
     due_folders = _dead_folders(cluster, _needs_no_word)
     flaws = (
         _flaws_of_runs(cluster),
-        _loans_left(cluster),
         _untaken_chances(cluster),
         left_in_the_trash(cluster),
         due_folders,
@@ -73,12 +69,6 @@ def _flaws_of_runs(cluster):
                 yield "copies are made again", f"{file} on {machines}"
             if _could_be_farther_apart(cluster, machines):
                 yield "two racks", f"{file} on {machines}"
-
-
-def _loans_left(cluster):
-    for node in cluster.living(NodeProcess):
-        if loans_kept_by(node) and not cluster.crippled:
-            yield "loans end", f"{node.name} still keeps one"
 
 
 def _untaken_chances(cluster):
