@@ -20,8 +20,8 @@ def _words(thing):
         case Send(address, message):
             return f"to {address}: {_words(message)}"
         case Envelope():
-            return f"packet {thing.run} attempt={thing.attempt} from={thing.sender} {thing.lane}
-            {_packet(thing.packet)}"
+            link = f"{thing.run} attempt={thing.attempt} from={thing.sender} {thing.lane}"
+            return f"packet {link} {_packet(thing.packet)}"
         case Orders():
             runs = [
                 f"{each.run} horizon={each.horizon}" + (f" plan={each.plan.version}" if each.plan else "")
