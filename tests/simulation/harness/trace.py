@@ -1,9 +1,11 @@
 """One step of a state machine, in words."""
 
+from msgspec.structs import astuple
+
+from bondchain.protocol import groups
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, Quit, Send
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.coordinator import Ask
-from bondchain.protocol.loans import LoanAnswer, LoanList, LoanOffer, LoanRequest
 from bondchain.protocol.messages import Envelope, OldValues, Orders, Ping, Report, sites_in
 from bondchain.protocol.tasks import Task, TaskDone
 
@@ -18,7 +20,8 @@ def _words(thing):
         case Send(address, message):
             return f"to {address}: {_words(message)}"
         case Envelope():
-            return f"packet {thing.run} attempt={thing.attempt} from={thing.sender} {_packet(thing.packet)}"
+            link = f"{thing.run} attempt={thing.attempt} from={thing.sender} {thing.lane}"
+            return f"packet {link} {_packet(thing.packet)}"
         case Orders():
             runs = [
                 f"{each.run} horizon={each.horizon}" + (f" plan={each.plan.version}" if each.plan else "")
@@ -27,15 +30,6 @@ def _words(thing):
             ordered = thing.file_orders.transfers if thing.file_orders else ()
             transfers = [f"fetch {short(transfer.name)}" for transfer in ordered]
             return f"orders {thing.sequence_number} {'; '.join(runs + transfers)}"
-        case LoanList():
-            return f"list of {thing.sender} serial={thing.serial} {[loan.number for loan in thing.loans]}"
-        case LoanOffer():
-            return f"offer of {thing.sender} echo={thing.echo} has={list(thing.progress)}"
-        case LoanRequest():
-            return f"request of {thing.sender} loan={thing.loan.number} round={thing.loan.round}"
-        case LoanAnswer():
-            kind = "answer" if thing.cargo.size_bytes else "refusal"
-            return f"{kind} of {thing.sender} loan={thing.number} round={thing.round}"
         case Ping():
             return f"ping from {thing.sender}"
         case Report():
@@ -70,7 +64,26 @@ def _packet(packet):
         return f"#{packet.number} {len(payload.sites)} old values at layer {payload.layer} {acknowledged}"
     if sites := [f"site={each.site.index} clock={each.site.clock}" for each in sites_in(payload)]:
         return f"#{packet.number} {' '.join(sites)} {acknowledged}"
+    if isinstance(payload, groups.GroupPayload):
+        return f"#{packet.number} {_of_group(payload)} {acknowledged}"
     return f"#{packet.number} {type(payload.piece.body).__name__} site={payload.piece.site} {acknowledged}"
+
+
+def _of_group(payload):
+    match payload:
+        case groups.Compute(orders):
+            about = [tuple(astuple(order.name)) for order in orders]
+        case groups.Reported(report):
+            about = f"{type(report).__name__} {astuple(report.name)}"
+        case groups.Fetch() | groups.Blocks():
+            about = f"token={payload.token}"
+        case groups.Release(names):
+            about = list(map(astuple, names))
+        case groups.Gather(site):
+            about = f"site={site.index} clock={site.clock}"
+        case _:
+            about = getattr(payload, "name", "")
+    return f"{type(payload).__name__} {about}"
 
 
 def short(name):
