@@ -24,10 +24,10 @@ def test_cores_help_brickwork_but_not_one_chain_of_small_gates():
     assert times(one, layer_count=1000).seconds / times(eight, layer_count=1000).seconds < 1.1
 
 
-def test_idle_nodes_shorten_a_few_large_gates_unless_lending_is_off():
+def test_groups_shorten_a_few_large_gates_unless_they_are_forbidden():
     cluster = Hardware(96, 8, np.inf, USUAL_LINK)
     lent, alone = (times(cluster._replace(lends=lends), 32768, 0.05, 21) for lends in (True, False))
-    assert 1.3 < alone.seconds / lent.seconds < 5
+    assert 3 < alone.seconds / lent.seconds < 96 / 10
 
 
 def test_more_cores_than_a_machine_has_are_taken_for_several():

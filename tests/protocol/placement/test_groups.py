@@ -89,7 +89,7 @@ def test_guests_and_nodes_that_are_small_or_badly_linked_take_no_part() -> None:
 def test_fast_members_make_up_for_slow_owners() -> None:
     driver = planned(state := peak(40, 8192, 14, 0.06), crew(17))
     groups = [each.group for each in driver.layout.ranges if each.members]
-    slow = {name for group in groups[:3] for name in group}
+    slow = set(max(groups, key=len))
     driver.run(state, for_s=400, speeds=[0.4 if each.name in slow else 1 for each in driver.workers])
     assert not any(slow.issuperset(each.group) for each in driver.layout.ranges if each.members)
 
