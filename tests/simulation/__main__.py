@@ -13,10 +13,10 @@ python -m tests.simulation 7000000000000000000 2000    runs that fill the nodes'
 python -m tests.simulation 9000000000000000000 2000    backups are put back, and stores are swapped
 python -m tests.simulation 9100000000000000000 2000    stores are swapped, and drained disks are wiped
 python -m tests.simulation 9200000000000000000 200     gates of minutes, and sites of gigabytes
-python -m tests.simulation 9300000000000000000 2000    gates are lent, and lenders come to harm
+python -m tests.simulation 9300000000000000000 2000    gates are spread, and members come to harm
 python -m tests.simulation 9550000000000000000 2000    disks hang or fill at one call, and memory is tight
 python -m tests.simulation 9700000000000000000 2000    jobs start from the states that others have kept
-python -m tests.simulation 10000000000001000000 2000   10**19 more than any of these: the same, with loans
+python -m tests.simulation 10000000000001000000 2000   10**19 more than any of these: the same, with groups
 python -m tests.simulation 100000000000000000000 2000  10**20 more: the same, with bras
 python -m tests.simulation 10000000000000000000000 2000  10**22 more: the same, with two pending checkpoints
 python -m tests.simulation 4711

@@ -22,7 +22,7 @@ FAMILIES = (
     simulation.WRONG_VERDICTS_FROM,
     simulation.LEAVERS_FROM,
     simulation.BACKUPS_FROM,
-    simulation.WITH_LOANS,
+    simulation.WITH_GROUPS,
 )
 
 

@@ -17,6 +17,7 @@ from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_K
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
+from tests.simulation.harm.members import GENTLE_TO_MEMBERS, HARSH_TO_MEMBERS, OWNERS, MemberFaults
 from tests.simulation.harm.sick_disks import SICK_DISKS, play_with_sick_disks
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.bras import draw_workload_with_bra
@@ -75,8 +76,8 @@ FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see ha
 BACKUPS_FROM = 9 * 10**18  # Of any kind, and copies of the store are swapped: see harm/backups.py.
 WIPED_BACKUPS_FROM = BACKUPS_FROM + 10**17  # As those, and meanwhile machines are drained and wiped.
 LONG_GATES_FROM = BACKUPS_FROM + 2 * 10**17  # Gates take minutes, and sites are GiBs: see large_bonds.py.
-LENDERS_FROM = BACKUPS_FROM + 3 * 10**17  # Gates are lent, and only lenders are harmed: see harm/lenders.py.
-WITH_LOANS = 10**19  # Added to any of those, it gives another seed of that kind, in which gates are lent.
+MEMBERS_FROM = BACKUPS_FROM + 3 * 10**17  # Gates are spread, and members are harmed: see harm/members.py.
+WITH_GROUPS = 10**19  # Added to any of those, it gives another seed of that kind, in which gates are spread.
 HEIRS = range(97 * 10**17, 98 * 10**17)  # In these, jobs start from the kept states of others: see heirs.py.
 WITH_BRAS = 10**20  # Added to a seed below FULL_NODES_FROM, it gives one whose runs have a bra: see bras.py.
 WITH_LARGE_SITES = 10**22  # Added to any seed, it gives one that is saved as in large_sites.py.
@@ -105,12 +106,14 @@ def play(world, as_first_release=False):
         with large_sites(world):
             return play(world, as_first_release)
     world.has_bras, world.seed = divmod(world.seed, WITH_BRAS)
-    if world.seed >= WITH_LOANS:
-        world.seed, world.has_loans = world.seed - WITH_LOANS, True
+    if world.seed >= WITH_GROUPS:
+        world.seed, world.has_groups = world.seed - WITH_GROUPS, True
     if world.seed in HEIRS:
         return _play_with_heirs(world)
     if world.seed in SICK_DISKS:
         return play_with_sick_disks(world, _draw_shape(world, None, is_gentle=True))
+    if world.seed >= MEMBERS_FROM:
+        return _play_with_members(world)
     if world.seed >= LONG_GATES_FROM:
         return _play_with_long_gates(world)
     if world.seed >= BACKUPS_FROM:
@@ -134,7 +137,7 @@ def play(world, as_first_release=False):
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
     world.say("seed", f"{seed}: {shape} {limits}, forced moves a second: {moves_per_s}")
 
-    with substitutes(world, limits, moves_per_s, fills_nodes), _loans_if_any(world, shape.gate_s):
+    with substitutes(world, limits, moves_per_s, fills_nodes), _groups_if_any(world, shape.gate_s):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         has_slow_cores = as_first_release or _draws_slow_cores(world)
@@ -198,7 +201,7 @@ def _play_with_backups(world):
     wipes = world.seed >= WIPED_BACKUPS_FROM
     if wipes:
         shape.machine_count = shape.coordinator_count + world.pick(2, 3, 4)
-    with substitutes(world, limits, world.pick(None, None, 0.3)), _loans_if_any(world, shape.gate_s):
+    with substitutes(world, limits, world.pick(None, None, 0.3)), _groups_if_any(world, shape.gate_s):
         cluster = Cluster(world, shape)
         faults, trouble_s = BackupFaults(cluster), world.between(15, 60)
         for number in range(world.pick(1, 2, 3, 5)):
@@ -238,7 +241,7 @@ def _play_with_long_gates(world):
     with (
         substitutes(world, {}, world.pick(None, 0.2 / (gate_s + 60))),
         large_bonds(gate_s),
-        _loans_if_any(world),
+        _groups_if_any(world),
     ):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
@@ -264,9 +267,46 @@ def _play_with_long_gates(world):
     return world.tally
 
 
+def _play_with_members(world):
+    """In every other pair of seeds, nothing happens that would be a reason to roll a run back."""
+    is_gentle = world.seed % 4 < 2
+    shape = _draw_shape(world, None, is_gentle)
+    shape.machine_count, shape.coordinator_count, shape.memory_bytes = world.pick(3, 4, 6), 1, 2**32
+    world.say("seed", f"{world.seed}: {shape}")
+    draw = world.pick(draw_symmetric_workload, draw_symmetric_workload, draw_workload)
+    draw = draw_single_precision_workload if world.chance(0.03) else draw
+    with (
+        substitutes(world, SMALL_READINGS if draw is draw_single_precision_workload else {}),
+        random_groups(world, world.pick(3.0, 1e6), OWNERS),
+        small_groups(world, shape.gate_s * world.pick(1, 3)),
+    ):
+        cluster = Cluster(world, shape)
+        cluster.observer.allows_rollback = not is_gentle
+        faults, trouble_s = MemberFaults(cluster, world.chance(0.5)), world.between(15, 60)
+        tuning = Tuning(checkpoint_every_s=world.pick(None, 0.5, 2.0), balance=world.chance(0.3))
+        researcher = Researcher(cluster, draw(world.random.randrange(WORKLOAD_COUNT)), "ada", tuning)
+        cancel_s, suspend_s = (world.between(2, trouble_s) if world.chance(0.1) else None for _ in range(2))
+        world.spawn(researcher.story(0.0, cancel_s, suspend_s))
+        network = cluster.network
+        network.loss, network.doubling, network.straggling = (
+            world.pick(0, world.between(0.002, most)) for most in (0.02, 0.3, 0.02)
+        )
+        kinds = GENTLE_TO_MEMBERS + HARSH_TO_MEMBERS * (not is_gentle)
+        kinds = world.random.sample(kinds, world.pick(1, 2, 4, len(kinds)))
+        world.after(1.0, world.spawn, faults.strike(kinds, trouble_s / world.between(10, 40)))
+        while world.now_s < trouble_s and not researcher.is_content:
+            world.run_for(1.0)
+        world.say("fault", "all is healed")
+        faults.heal()
+        people = [researcher, *faults.visitors]
+        finish(cluster, lambda: not faults.under_way and all(each.is_content for each in people))
+    world.tally.update({"seeds": 1, "seeds with members": 1, "virtual seconds": round(world.now_s)})
+    return world.tally
+
+
 @contextmanager
-def _loans_if_any(world, gate_s=None):
-    if not world.has_loans:
+def _groups_if_any(world, gate_s=None):
+    if not world.has_groups:
         yield
         return
     with (

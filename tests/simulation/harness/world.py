@@ -28,7 +28,7 @@ def require(holds, promise, detail=""):
 class World:
     def __init__(self, seed, trace=None):
         self.seed, self.random = seed, Random(seed)
-        self.has_loans = False  # Even tiny gates are lent: see loans.py.
+        self.has_groups = False  # Even tiny gates are spread: see groups.py.
         self.now_s = 0.0
         self.trace = trace  # Takes each line of the story, if anyone wants it.
         self.poisoned_sites = []  # Those at which some run harms its nodes: see harm/poison.py.

@@ -1,0 +1,94 @@
+"""Where the entries of every spread site are, in one attempt. census.py follows the headers.
+
+Each bundle that a header or a gather names is with the holder that it names, and together they have the
+reference's bits. Only one try of a gate gives headers, and no other try's bundles are read. Once the groups
+are at rest, no node holds a bundle that no header names.
+"""
+
+from bondchain.mps.spread.bundles import Gathering, cut
+from bondchain.mps.spread.header import BundleName, Header
+from bondchain.protocol.groups import Fetch
+from tests.simulation.harness.world import require
+
+
+class BundleCensus:
+    def __init__(self, workload):
+        self._workload = workload
+        self._shares = {}  # By node: its share of the attempt,
+        self._held = {}  # and the entries of its bundles, by name.
+        self._spreads = {}  # By site, while it is spread.
+        self._names = {}  # By site and clock: the bundles of that value.
+        self._fetches = set()  # Those that have been seen.
+
+    def see_holdings(self, name, share):
+        """Call it first in each step. Returns the names of the bundles that the node has freed."""
+        before = self._held.get(name, {})
+        self._shares[name] = share
+        self._held[name] = {each: held.entries for each, held in share.sites.group.bundles.held.items()}
+        return before.keys() - self._held[name].keys()
+
+    def see_value(self, site, spread):
+        """Of a site that is new or has changed. Returns it whole."""
+        if not spread:
+            self._spreads.pop(site.index, None)
+            return site
+        self._spreads[site.index], names = spread, {each.name for each in spread.bundles}
+        is_first = self._names.setdefault((site.index, site.clock), names) == names
+        require(is_first, "exactly once", f"two tries have given site {site.index} a header")
+        for each in spread.bundles:
+            self._require_held(each.name, each.holder, "a header")
+        gathering = Gathering(Header(site, spread))
+        for each in gathering.excerpts:
+            gathering.place(each.number, cut(self._held[each.holder][each.bundle], each))
+        return gathering.site()
+
+    def see_freed(self, name, freed):
+        for each in freed:
+            require(not self._is_named(each, name), "blocks are held", f"{name} has freed {each}")
+
+    def see_leave(self, name):
+        self.see_freed(name, self._held.pop(name, ()))
+        self._shares.pop(name, None)
+
+    def see_envelope(self, envelope):
+        fetch = envelope.packet.payload
+        key = envelope.sender, envelope.sender_joined, envelope.receiver, getattr(fetch, "token", None)
+        if type(fetch) is not Fetch or key in self._fetches:
+            return
+        self._fetches.add(key)
+        for name in fetch.gathered:
+            self._require_held(name, envelope.receiver, "a gather")
+        for name in (each.bundle for each in fetch.excerpts):
+            is_final = name in self._names.get((name.site, name.clock), ())
+            is_of_whole_site = name == BundleName(name.site, name.clock)
+            require(
+                is_final or is_of_whole_site, "exactly once", f"{name} is read, but no header has named it"
+            )
+
+    def check_none_is_forgotten(self, participants):
+        """Returns whether there was anything to judge."""
+        if not any(self._held.values()):
+            return False
+        if not all(name in self._shares and _is_at_rest(self._shares[name]) for name in participants):
+            return False
+        for name in participants:
+            for each in self._held[name]:
+                require(self._is_named(each, name), "blocks are freed", f"{name} keeps {each}")
+        return True
+
+    def _is_named(self, name, holder):
+        spread = self._spreads.get(name.site)
+        return spread and any((each.name, each.holder) == (name, holder) for each in spread.bundles)
+
+    def _require_held(self, name, holder, what):
+        is_held = name in self._held.get(holder, ())
+        require(is_held, "blocks are held", f"{what} names {name}, which {holder} lacks")
+
+
+def _is_at_rest(share):
+    if not (share.sites and share.group_links.are_settled):
+        return False
+    group = share.sites.group
+    return not (
+        group.member.parts or group.spread_gates.dealt or group.gathers.under_way or group.gathers.waiting
+    )
