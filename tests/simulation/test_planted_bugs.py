@@ -16,12 +16,16 @@ from bondchain.protocol.leader import jobs, status
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.node import gates
 from bondchain.protocol.node.batches import BatchShare
+from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.gates import GateQueue
+from bondchain.protocol.node.group import Group
 from bondchain.protocol.node.link import Link, Links
+from bondchain.protocol.node.member import Member
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.node.saving import Saver
 from bondchain.protocol.node.sites import NodeSites
+from bondchain.protocol.node.spread_gates import SpreadGates
 from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.chain import RunController
 from bondchain.protocol.run.escalation import _judge_bug
@@ -34,6 +38,7 @@ from tests.simulation.harness.simulation import (
     DYNAMIC_FROM,
     LADDERS_FROM,
     LISTS_FROM,
+    MEMBERS_FROM,
     SHOTS_FROM,
     WRONG_VERDICTS_FROM,
     node_count_of,
@@ -269,6 +274,36 @@ BUGS = {
         "each.park()",
         "each.park(); each.save(points=())",
     ),
+    "a group's release ignores the gathers that are under way": (
+        "blocks are held",
+        Bundles.release,
+        "release.gather_count)",
+        "-self.held[name].awaited_gathers)",
+    ),
+    "a group's member leaves with the bundle of an idle site": (
+        "blocks are held",
+        Group.is_empty.fget,
+        "self.bundles.held or ",
+        "",
+    ),
+    "a group's old bundles are never released": (
+        "blocks are freed",
+        SpreadGates._finish,
+        "if tracked.spread:",
+        "if False:",
+    ),
+    "a group's old bundles are released as soon as their gate is dealt": (
+        "blocks are held",
+        SpreadGates._send,
+        "self.dealt[gate.name] = gate",
+        "self.dealt[gate.name] = gate; left.spread and self._bundles.send_release(left.spread.bundles, 0)",
+    ),
+    "a group's bundle is held with other entries than its part wrote": (
+        "exactly once",
+        Member.finish,
+        "self._bundles.hold(name, entries,",
+        "self._bundles.hold(name, entries[::-1].copy(),",
+    ),
     "the rungs of a ladder go on after it was cancelled": (
         "cancelled for good",
         JobDraft.end_runs,
@@ -283,7 +318,8 @@ def plant(monkeypatch, function, old, new):
     assert source.count(old) == 1, f"{function.__qualname__} has changed: plant this bug anew"
     made = {}
     exec(source.replace(old, new), vars(sys.modules[function.__module__]), made)
-    monkeypatch.setattr(function, "__code__", made[function.__name__].__code__)
+    planted = made[function.__name__]
+    monkeypatch.setattr(function, "__code__", getattr(planted, "fget", planted).__code__)
 
 
 def lose_both_copies_for_a_while():
@@ -310,6 +346,7 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     first = DYNAMIC_FROM if bug.startswith("a trajectory") else first
     first = SHOTS_FROM if bug.startswith("shots") else first
     first = WRONG_VERDICTS_FROM if bug.startswith("a wrong verdict") else first
+    first = MEMBERS_FROM if bug.startswith("a group") else first
     for seed in (seed for seed in range(first, first + MOST_SEEDS) if not node_count_of(seed)):
         try:
             simulate(seed)

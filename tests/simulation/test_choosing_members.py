@@ -1,0 +1,135 @@
+"""The leader's side of groups. The real balancer chooses, for tiny gates that it takes for large ones."""
+
+from contextlib import ExitStack, contextmanager
+from unittest.mock import patch
+
+import pytest
+
+from bondchain.readout.request import Request
+from bondchain.schemas.link_speed import LinkSpeed
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harm.members import members_at
+from tests.simulation.harm.poison import Poison
+from tests.simulation.harness.groups import small_groups
+from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import World
+from tests.simulation.promises.ending import finish
+
+GATE_S = 2.0
+
+
+@contextmanager
+def real_choices():
+    changes = {
+        "bondchain.protocol.placement.forecast.gate_cost_s": lambda left, *_: GATE_S + 0.0 * left,
+        "tests.simulation.harness.groups.LinkSpeed": lambda *_: LinkSpeed(1e-3, 1e9),
+    }
+    with small_groups(World(0, print), GATE_S, tiny_share=0), ExitStack() as stack:
+        for name, value in changes.items():
+            stack.enter_context(patch(name, value))
+        yield
+
+
+@contextmanager
+def narrow_run(lend=True, depth=60, machine_count=6, **shape):
+    """A chain that has at most two gates at a time."""
+    shape |= {"machine_count": machine_count, "tick_s": 0.2, "gate_s": GATE_S / 2}
+    with scene(beside=real_choices(), **shape) as cluster:
+        cluster.world.run_for(3)
+        workload = Workload(4, brickwork(4, depth), Request(start_bits="0101"), 4, symmetry="U(1)")
+        cluster.submit_workload(workload, Tuning(lend=lend))
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        yield cluster
+
+
+def member_at_work(cluster):
+    """One on another machine than the coordinator's."""
+    return cluster.until(lambda: [each for each in members_at(cluster, "weighing") if each.name != "n0"])[0]
+
+
+def finish_undisturbed(cluster):
+    while cluster.run.phase == "active":
+        assert cluster.status().state == "running" and cluster.world.now_s < 1000
+        cluster.world.run_for(0.1)
+    assert cluster.run.attempt == 1 and not cluster.run.failure_history.failures
+    cluster.finish()
+
+
+@pytest.mark.parametrize("lend", [True, False])
+def test_idle_nodes_become_members_and_are_counted_unless_the_run_forbids_it(lend):
+    with narrow_run(lend) as cluster:
+        cluster.world.run_for(10)
+        status = cluster.status()
+        assert bool(status.lenders) == lend and set(status.lenders).isdisjoint(status.nodes)
+        finish_undisturbed(cluster)
+        assert bool(cluster.run.lent_tasks) == bool(cluster.world.tally["groups: steps of members"]) == lend
+
+
+def test_a_spare_takes_the_place_of_a_member_that_is_lost_and_no_cut_moves():
+    with narrow_run(grace_s=3.0) as cluster:
+        member = member_at_work(cluster)
+        cluster.world.run_for(10)
+        old = cluster.run.plan.layout
+        cluster.power_off(member.machine)
+        cluster.crippled.add(member.machine)
+        cluster.add_machine()
+        new = cluster.until(lambda: cluster.run.attempt == 2 and cluster.run.plan).layout
+        assert new.by_node == old.by_node and len(new.members) == len(old.members)
+        assert member.name in old.members and member.name not in new.members
+        cluster.finish()
+
+
+def test_a_new_leader_keeps_the_members_and_counts_no_part_twice():
+    with narrow_run(coordinator_count=3) as cluster:
+        cluster.until(lambda: cluster.world.tally["groups: spread gates"] > 10)
+        members = cluster.run.plan.layout.members
+        cluster.crash(cluster.leader())
+        cluster.world.run_for(8)
+        assert members and set(cluster.status().lenders) == set(members)
+        finish_undisturbed(cluster)
+        assert 0 < 2 * cluster.run.lent_tasks <= cluster.world.tally["groups: steps of members"]
+
+
+def test_a_job_that_comes_gets_members_within_seconds():
+    with narrow_run(depth=120) as cluster:
+        member_at_work(cluster)
+        members = set(cluster.status().lenders)
+        bob = Researcher(cluster, Workload(24, brickwork(24, 8), Request()), "bob")
+        cluster.world.spawn(bob.story())
+        runs = cluster.observer.ledger.runs
+        taken = cluster.until(lambda: "r2" in runs and runs["r2"].plan, 3).participants.keys() & members
+        assert len(taken) >= 3
+        cluster.until(lambda: taken.isdisjoint(cluster.run.plan.participants), within_s=2 * GATE_S)
+        cluster.until(lambda: runs["r2"].phase == "done")
+        cluster.until(lambda: len(cluster.status().lenders) >= len(members), within_s=20)
+        finish_undisturbed(cluster)
+
+
+def test_guests_and_machines_that_round_otherwise_are_never_members():
+    with narrow_run(machine_count=3) as cluster:
+        cluster.add_machine(guest=True), cluster.add_machine("other"), cluster.add_machine()
+        named = set()
+        cluster.until(lambda: named.update(cluster.status().lenders) or cluster.world.now_s > 30)
+        assert named and named.isdisjoint({"n3", "n4"}) and "n5" in cluster.run.plan.participants
+
+
+@pytest.mark.parametrize("poisoned", ["r1", "r2"])
+def test_a_quarantined_run_has_no_members_and_its_nodes_are_members_of_no_other(poisoned):
+    with narrow_run(depth=150) as cluster:
+        member_at_work(cluster)
+        bob = Researcher(cluster, Workload(4, brickwork(4, 40), Request()), "bob")
+        cluster.world.spawn(bob.story())
+        runs = cluster.observer.ledger.runs
+        key = cluster.until(lambda: runs.get(poisoned)).spec.key
+        cluster.observer.poisons[key] = poison = Poison("raises", clock=30)
+        cluster.world.poisoned_sites.append(poison.site)
+        cluster.until(lambda: runs[poisoned].failure_history.is_quarantined and runs[poisoned].plan, 300)
+        del cluster.observer.poisons[key]
+        while runs[poisoned].failure_history.is_quarantined and (plan := runs[poisoned].plan):
+            others = {name for run in runs.values() if run.plan for name in run.plan.layout.members}
+            assert not plan.layout.members and others.isdisjoint(plan.participants)
+            cluster.world.run_for(0.1)
+        cluster.until(lambda: all(run.phase == "done" for run in runs.values()), within_s=600)
+        finish(cluster, lambda: bob.is_content)
