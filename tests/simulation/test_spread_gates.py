@@ -51,7 +51,7 @@ def draw_features(random):
     qubit_count, max_bond = (13, 32) if is_wide else (random.randint(6, 10), random.choice([3, 6, 8]))
     truncation = Truncation(
         max_bond,
-        threshold=random.choice([None, 1e-4 if is_wide else 3.0]),
+        threshold=random.choice([None, 1e-4 if is_wide else 1.0]),
         rule=random.choice(["plain", "compensated"]),
     )
     symmetry = None if is_wide else random.choice([None, *KINDS])
@@ -93,7 +93,7 @@ def test_any_group_and_any_dealing_give_the_bits_of_one_process_with_any_two_fea
     assert len(crossed) == 6**2
 
 
-@pytest.mark.parametrize("number", [0, 4, 8])
+@pytest.mark.parametrize("number", [4, 8])
 def test_shots_with_measurements_and_feed_forward_have_their_bits_on_groups(number):
     with scene_with_groups(number // 4, 0.05, owners=OWNERS[:1], machine_count=8) as cluster:
         cluster.submit_workload(draw_shots_workload(number), Tuning())

@@ -1,16 +1,16 @@
 """What the nodes of groups say to each other. node/group.py says what a group is.
 
-    member ── Standing ──> owner      How fast and how busy it is.
-           <─ Compute ───             Its parts of one gate.
-           ── Reported ─>             A part is weighed, or written, or has failed a check.
-           <─ Write ─────             What the gate keeps,
-           <─ Drop ──────             or that this try is over.
+    member ── Standing ────> owner      How fast and how busy it is.
+           <─ Compute ─────             Its parts of one gate.
+           ── PartReport ──>            A part is weighed, or written, or has failed a check.
+           <─ WriteParts ──             What the gate keeps,
+           <─ Drop ────────             or that this try is over.
 
-    reader ── Fetch ─────> holder     For a part, a gather or a move.
-           <─ Blocks ────
-      slice ─ SliceRows ─> slice
-        any ─ Release ───> holder     No header names these bundles any more.
-        any ─ Gather ────> any        Make this site whole, and save it or read it.
+    reader ── FetchBlocks ─> holder     For a part, a gather or a move.
+           <─ Blocks ──────
+     slice ── SliceRows ───> slice
+       any ── Release ─────> holder     No header names these bundles any more.
+       any ── Gather ──────> any        Make this site whole, and save it or read it.
 
 All are payloads of an attempt's links (node/link.py), so each comes exactly once. They come in any order.
 """
@@ -69,15 +69,15 @@ class Standing(_Payload, frozen=True):
 class Compute(_Payload, frozen=True):
     orders: tuple[PartOrder, ...]
     layer: int
-    gate_cost_s: float  # By mps/cost.py. The leader compares nodes by that,
-    scale: float  # which is so many times the cost of all the gate's steps.
+    gate_cost_s: float  # By mps/cost.py. Nodes count all their work in those units.
+    scale: float  # It is so many times the cost of all the gate's steps.
 
 
-class Reported(_Payload, frozen=True):
+class PartReport(_Payload, frozen=True):
     report: Report
 
 
-class Write(_Payload, frozen=True):
+class WriteParts(_Payload, frozen=True):
     choices: tuple[Choice, ...]
 
 
@@ -85,7 +85,7 @@ class Drop(_Payload, frozen=True):
     name: TryName
 
 
-class Fetch(_Payload, frozen=True):
+class FetchBlocks(_Payload, frozen=True):
     token: int  # The reader's.
     excerpts: tuple[Excerpt, ...]
     urgency: float  # Of all cargoes that wait for a node's link, the most urgent goes first.
@@ -123,4 +123,6 @@ class Knock(_Payload, frozen=True):
 
 
 Carrier = Blocks | SliceRows
-GroupPayload = Standing | Compute | Reported | Write | Drop | Fetch | Carrier | Release | Gather | Knock
+GroupPayload = (
+    Standing | Compute | PartReport | WriteParts | Drop | FetchBlocks | Carrier | Release | Gather | Knock
+)

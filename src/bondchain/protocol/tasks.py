@@ -161,8 +161,7 @@ class RunStep(ComputeTask):
     step: PartStep  # A handle, and not an immutable value.
     threads: int
     is_lent: bool = False  # The gate is another node's.
-    gate_cost_s: float = 0.0  # These two are for the node's timings: the whole gate's, and this step's share.
-    modelled_s: float = 0.0
+    gate_cost_s: float = 0.0  # Of the whole gate, by which the node's timings class the step.
 
     @property
     def is_watched(self) -> bool:

@@ -1,7 +1,7 @@
 import pytest
 
 from bondchain.protocol.node.pace import Pace, comparable_speed
-from bondchain.protocol.tasks import RunLentStep, RunOwnStep
+from bondchain.protocol.tasks import RunStep
 
 
 def work(pace, tasks, for_s):
@@ -12,8 +12,8 @@ def work(pace, tasks, for_s):
 
 
 def test_tasks_side_by_side_add_up_to_the_nodes_speed():
-    work(pace := Pace(4), [RunLentStep((), None, 4, cost_s=5.0) for _ in range(2)], 10.0)
-    assert pace.speed == pace.speed_for_others == pytest.approx(1.0, rel=0.1)
+    work(pace := Pace(4), [RunStep(None, None, 4, cost_s=5.0) for _ in range(2)], 10.0)
+    assert pace.speed == pytest.approx(1.0, rel=0.1)
 
 
 def test_only_a_clear_difference_between_two_nodes_cores_counts():
@@ -23,12 +23,7 @@ def test_only_a_clear_difference_between_two_nodes_cores_counts():
 
 
 def test_a_slow_spell_is_forgotten():
-    work(pace := Pace(1), [RunLentStep((), None, 1, cost_s=1.0)], 10.0)
+    work(pace := Pace(1), [RunStep(None, None, 1, cost_s=1.0)], 10.0)
     assert pace.speed < 0.15
     work(pace, [], 600.0)
     assert pace.speed > 0.95
-
-
-def test_a_node_that_has_had_gates_of_its_own_offers_less():
-    work(pace := Pace(1), [RunOwnStep(None, 0, None, 1, cost_s=10.0)], 10.0)
-    assert pace.speed_for_others < pace.speed / 2

@@ -35,7 +35,10 @@ def blocks(*pieces, lane="blocks"):
 @pytest.mark.parametrize("lane", ["blocks", "gathers"])
 def test_pieces_of_any_size_and_stride_arrive_with_their_shapes(lane):
     rng, arrived = np.random.default_rng(0), SimpleQueue()
-    matrix, wide = rng.normal(size=(700, 600)).view(complex), rng.normal(size=(3, 2**19)).view(np.complex64)
+    matrix, wide = (
+        rng.normal(size=(700, 600)).view(complex),
+        rng.random((3, 2**20), np.float32).view(np.complex64),
+    )
     pieces = [
         matrix[:, 5:290],
         wide[:, 1:-1],

@@ -89,7 +89,6 @@ class GroupNode(NodeProcess):
         if isinstance(effect, RunStep):
             self.world.tally["groups: steps of members" if effect.is_lent else "groups: steps of owners"] += 1
             require(not self.machine.guest, "no guest is in a group", f"{self.name} computes a part")
-            effect.cost_s = effect.modelled_s
         self.world.tally["groups: excerpts that were gathered"] += isinstance(effect, PlaceBlocks)
         self._computing += trouble != "hangs"
         self.tasks_under_way[effect] = None

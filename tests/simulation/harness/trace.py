@@ -73,9 +73,9 @@ def _of_group(payload):
     match payload:
         case groups.Compute(orders):
             about = [tuple(astuple(order.name)) for order in orders]
-        case groups.Reported(report):
+        case groups.PartReport(report):
             about = f"{type(report).__name__} {astuple(report.name)}"
-        case groups.Fetch() | groups.Blocks():
+        case groups.FetchBlocks() | groups.Blocks():
             about = f"token={payload.token}"
         case groups.Release(names):
             about = list(map(astuple, names))

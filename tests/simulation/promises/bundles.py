@@ -7,7 +7,7 @@ are at rest, no node holds a bundle that no header names.
 
 from bondchain.mps.spread.bundles import Gathering, cut
 from bondchain.mps.spread.header import BundleName, Header
-from bondchain.protocol.groups import Fetch
+from bondchain.protocol.groups import FetchBlocks
 from tests.simulation.harness.world import require
 
 
@@ -53,7 +53,7 @@ class BundleCensus:
     def see_envelope(self, envelope):
         fetch = envelope.packet.payload
         key = envelope.sender, envelope.sender_joined, envelope.receiver, getattr(fetch, "token", None)
-        if type(fetch) is not Fetch or key in self._fetches:
+        if type(fetch) is not FetchBlocks or key in self._fetches:
             return
         self._fetches.add(key)
         for name in fetch.gathered:

@@ -19,11 +19,11 @@ to a site, at a cut and elsewhere.
        ├─ Intake        intake.py       finds memory for what other nodes wish to send
        └─ NodeSites     sites.py        decides where each site stops, and where it goes next
           ├─ GateQueue  gates.py        makes the tasks that apply gates
-          ├─ Group      group.py        computes large gates together with other nodes
+          ├─ GroupWork  group.py        computes large gates together with other nodes
           │  ├─ SpreadGates  spread_gates.py  as an owner, deals their parts
-          │  ├─ Member       member.py        computes parts
+          │  ├─ Parts        member.py        computes parts
           │  ├─ Bundles      bundles.py       holds what those have written, and serves it
-          │  ├─ Fetching     fetching.py      gets blocks from their holders
+          │  ├─ Fetcher      fetching.py      gets blocks from their holders
           │  └─ Gathers      gathering.py     makes spread sites whole
           ├─ Readings   readings.py     makes the tasks that read the state
           ├─ Points     points.py       writes what was read

@@ -12,7 +12,7 @@ from msgspec import Struct
 from bondchain.mps.spread.bundles import Excerpt, cut
 from bondchain.mps.spread.header import Bundle, BundleName
 from bondchain.mps.tensor import Array
-from bondchain.protocol.groups import Blocks, Cargo, Fetch, Release, TryName
+from bondchain.protocol.groups import Blocks, Cargo, FetchBlocks, Release, TryName
 from bondchain.protocol.node.group_links import GroupLinks
 
 # Smaller excerpts share a cargo. A larger cargo would cost no less, and its first ones would wait for the
@@ -58,7 +58,7 @@ class Bundles:
         for name in [name for name, held in self.held.items() if held.written_in == dropped]:
             self._free(name)
 
-    def serve(self, reader: str, fetch: Fetch) -> None:
+    def serve(self, reader: str, fetch: FetchBlocks) -> None:
         """Bundles that are gone were wanted by a part that has been dropped."""
         if all(each.bundle in self.held or each.bundle in self.of_whole_sites for each in fetch.excerpts):
             for excerpts in _in_cargoes(fetch.excerpts):

@@ -13,7 +13,7 @@ from msgspec import Struct
 from bondchain.mps.spread.bundles import Excerpt
 from bondchain.mps.spread.header import Bundle
 from bondchain.mps.tensor import Array
-from bondchain.protocol.groups import Blocks, Fetch
+from bondchain.protocol.groups import Blocks, FetchBlocks
 from bondchain.protocol.node.bundles import names_by_holder
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.group_links import GroupLinks
@@ -24,18 +24,18 @@ from bondchain.protocol.tasks import FindRoomForBlocks
 TakeBlocks = Callable[[int, list[Array]], None]  # Of the excerpt with this number.
 
 
-class _Wanted(Struct):
-    fetches: dict[str, Fetch]  # By holder. Empty once they are sent.
+class _Awaited(Struct):
+    fetches: dict[str, FetchBlocks]  # By holder. Empty once they are sent.
     take: TakeBlocks
     lacking_count: int  # Of excerpts.
     lacking_bytes: int  # Of those that other nodes hold.
     refused_since_s: float | None = None
 
 
-class Fetching:
+class Fetcher:
     def __init__(self, node: NodeContext, run: str, links: GroupLinks) -> None:
         self._node, self._run, self._links = node, run, links
-        self._wanted: dict[int, _Wanted] = {}  # By token.
+        self._wanted: dict[int, _Awaited] = {}  # By token.
         self._tokens = count()
         self._refused: list[FindRoomForBlocks] = []  # They are tried again at the next tick.
 
@@ -47,11 +47,11 @@ class Fetching:
         for excerpt in excerpts:
             by_holder[excerpt.holder].append(excerpt)
         fetches = {
-            holder: Fetch(token, tuple(by_holder[holder]), urgency, names.get(holder, ()))
+            holder: FetchBlocks(token, tuple(by_holder[holder]), urgency, names.get(holder, ()))
             for holder in (*by_holder, *names)
         }
         size_bytes = sum(each.size_bytes for each in excerpts if each.holder != self._node.name)
-        wanted = _Wanted(fetches, take, len(excerpts), size_bytes)
+        wanted = _Awaited(fetches, take, len(excerpts), size_bytes)
         if excerpts:
             self._wanted[token] = wanted
         if size_bytes > UNASKED_PAYLOAD_BYTES:
@@ -101,7 +101,7 @@ class Fetching:
     def promised_bytes(self) -> int:
         return sum(max(0, wanted.lacking_bytes) for wanted in self._wanted.values() if not wanted.fetches)
 
-    def _send(self, wanted: _Wanted) -> None:
+    def _send(self, wanted: _Awaited) -> None:
         fetches, wanted.fetches = wanted.fetches, {}
         for holder, fetch in fetches.items():
             self._links.send(holder, fetch)

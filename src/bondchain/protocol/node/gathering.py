@@ -24,7 +24,7 @@ from bondchain.protocol.groups import Gather
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.fetching import Fetching
+from bondchain.protocol.node.fetching import Fetcher
 from bondchain.protocol.tasks import PlaceBlocks
 
 PLACING_S_PER_BYTE = 0.5e-9
@@ -32,7 +32,7 @@ PLACING_S_PER_BYTE = 0.5e-9
 TakeSite = Callable[[Site], None]
 
 
-class _Gather(Struct, eq=False):
+class _Underway(Struct, eq=False):
     gathering: Gathering
     place: ProgramPlace
     unplaced_count: int
@@ -40,10 +40,10 @@ class _Gather(Struct, eq=False):
 
 
 class Gathers:
-    def __init__(self, attempt: AttemptContext, bundles: Bundles, fetching: Fetching) -> None:
+    def __init__(self, attempt: AttemptContext, bundles: Bundles, fetching: Fetcher) -> None:
         self._attempt, self._bundles, self._fetching = attempt, bundles, fetching
-        self.under_way: dict[_Gather, tuple[int, int]] = {}  # With the index and the clock of its site.
-        self._tasks: dict[PlaceBlocks, _Gather] = {}
+        self.under_way: dict[_Underway, tuple[int, int]] = {}  # With the index and the clock of its site.
+        self._tasks: dict[PlaceBlocks, _Underway] = {}
         self._ready: deque[PlaceBlocks] = deque()
         self.waiting: dict[int, TrackedSite] = {}  # The sites that are made whole in place, or moved.
         self.done: list[TrackedSite] = []  # Those that wait no more. The caller takes them.
@@ -97,11 +97,11 @@ class Gathers:
         place = ProgramPlace(
             self._attempt.run, "gates", site.index, site.index, site.layer - 1, site.layer - 1
         )
-        gather = _Gather(gathering, place, len(gathering.excerpts), [take])
+        gather = _Underway(gathering, place, len(gathering.excerpts), [take])
         self.under_way[gather] = site.index, site.clock
         self._fetching.fetch(gathering.excerpts, urgency, partial(self._take_blocks, gather), gathered)
 
-    def _take_blocks(self, gather: _Gather, number: int, blocks: list[Array]) -> None:
+    def _take_blocks(self, gather: _Underway, number: int, blocks: list[Array]) -> None:
         task = PlaceBlocks(gather.gathering, number, blocks, run=self._attempt.run, place=gather.place)
         task.memory_bytes = sum(each.nbytes for each in blocks)
         task.cost_s = PLACING_S_PER_BYTE * task.memory_bytes

@@ -20,11 +20,11 @@ from bondchain.protocol.groups import Gather, GroupPayload, Standing
 from bondchain.protocol.messages import Assignment, TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.fetching import Fetching
+from bondchain.protocol.node.fetching import Fetcher
 from bondchain.protocol.node.gates import GateQueue
 from bondchain.protocol.node.gathering import Gathers
 from bondchain.protocol.node.group_links import GroupLinks
-from bondchain.protocol.node.member import Member
+from bondchain.protocol.node.member import Parts
 from bondchain.protocol.node.readings import Readings
 from bondchain.protocol.node.saving import Saver, Snapshot
 from bondchain.protocol.node.spread_gates import SpreadGates
@@ -36,7 +36,7 @@ PARTS_UP_TO_SHARE = 0.8
 UNMEASURED_BYTES_PER_S = 1.25e9  # Links are measured within seconds of a node's start, unless it is busy.
 
 
-class Group:
+class GroupWork:
     def __init__(
         self,
         attempt: AttemptContext,
@@ -48,8 +48,8 @@ class Group:
     ) -> None:
         self._attempt, self._node, self._links, self._program = attempt, attempt.node, links, program
         self._gates, self._saver, self._readings = gates, saver, readings
-        self.bundles, self.fetching = Bundles(links), Fetching(attempt.node, attempt.run, links)
-        self.member = Member(attempt, links, self.bundles, self.fetching)
+        self.bundles, self.fetching = Bundles(links), Fetcher(attempt.node, attempt.run, links)
+        self.member = Parts(attempt, links, self.bundles, self.fetching)
         self.gathers = Gathers(attempt, self.bundles, self.fetching)
         self.spread_gates = SpreadGates(attempt, program, gates, links, self.bundles)
         self._hurried: tuple[str, ...] = ()
@@ -119,7 +119,7 @@ class Group:
 
     def _hear(self, sender: str, payload: GroupPayload) -> None:
         match payload:
-            case groups.Fetch():
+            case groups.FetchBlocks():
                 self.bundles.serve(sender, payload)
             case groups.Blocks():
                 self.fetching.take(sender, payload)
@@ -127,13 +127,13 @@ class Group:
                 self.bundles.release(payload)
             case groups.Standing():
                 self.spread_gates.see_standing(sender, payload)
-            case groups.Reported(report):
+            case groups.PartReport(report):
                 self.spread_gates.take(report)
             case groups.Compute():
                 self.member.begin(sender, payload)
             case groups.SliceRows():
                 self.member.take_rows(payload)
-            case groups.Write():
+            case groups.WriteParts():
                 self.member.write(payload)
             case groups.Drop(name):
                 self.member.drop(name)

@@ -1,7 +1,7 @@
 """The parts of gates that a node computes, as a member or for itself. mps/spread/part.py has their steps.
 
-    Compute ──> fetching ──> steps ──> Weighed ... Write ──> steps ──> Written: its bundles stay here
-                   └───────────┴─────────┴──────────┴──────────┴──> Drop: it goes, with all that it wrote
+    Compute ──> fetching ──> steps ──> Weighed ... WriteParts ──> steps ──> Written: its bundles stay here
+                   └───────────┴─────────┴─────────────┴────────────┴──> Drop: it goes, with all that it wrote
 
 Each step is a task that names its run and its gate, so a failure is blamed as that of a whole gate would be.
 """
@@ -19,10 +19,10 @@ from bondchain.mps.spread.orders import PartName, PartOrder, Rows, Weighed
 from bondchain.mps.spread.part import Made, Part
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.groups import Cargo, Compute, Reported, SliceRows, TryName, Write
+from bondchain.protocol.groups import Cargo, Compute, PartReport, SliceRows, TryName, WriteParts
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.fetching import Fetching
+from bondchain.protocol.node.fetching import Fetcher
 from bondchain.protocol.node.group_links import GroupLinks
 from bondchain.protocol.tasks import RunStep
 
@@ -42,9 +42,9 @@ class _Begun(Struct, eq=False):
     is_chosen: bool = False
 
 
-class Member:
+class Parts:
     def __init__(
-        self, attempt: AttemptContext, links: GroupLinks, bundles: Bundles, fetching: Fetching
+        self, attempt: AttemptContext, links: GroupLinks, bundles: Bundles, fetching: Fetcher
     ) -> None:
         self._node, self._run = attempt.node, attempt.run
         self._links, self._bundles, self._fetching = links, bundles, fetching
@@ -77,7 +77,7 @@ class Member:
         elif not self._is_dropped(TryName.of(rows.to)):
             self._early_rows[rows.to].append(rows)
 
-    def write(self, write: Write) -> None:
+    def write(self, write: WriteParts) -> None:
         for choice in write.choices:
             if begun := self.parts.get(choice.name):
                 begun.part.take_choice(choice)
@@ -116,7 +116,7 @@ class Member:
             )
             self._links.send(rows.node, message, "blocks")
         if made.report:
-            self._links.send(begun.owner, Reported(made.report))
+            self._links.send(begun.owner, PartReport(made.report))
             begun.is_weighed = True
         if made.report is None or isinstance(made.report, Weighed):
             self._go_on(begun)
@@ -154,10 +154,12 @@ class Member:
         if begun.task or (step := begun.part.next_step()) is None:
             return
         name, compute, run = begun.order.name, begun.compute, self._run
-        task = begun.task = RunStep(name, step, self._node.threads, run=run, cost_s=step.cost_s)
+        task = begun.task = RunStep(
+            name, step, self._node.threads, run=run, cost_s=compute.scale * step.cost_s
+        )
         task.place = ProgramPlace(run, "gates", name.bond, name.bond + 1, compute.layer, compute.layer)
         task.memory_bytes, task.is_lent = step.memory_bytes, begun.owner != self._node.name
-        task.gate_cost_s, task.modelled_s = compute.gate_cost_s, compute.scale * step.cost_s
+        task.gate_cost_s = compute.gate_cost_s
         rank = compute.layer, not begun.is_chosen, -begun.order.weighing_s
         heapq.heappush(self._ready, (*rank, next(self._serials), task))
 

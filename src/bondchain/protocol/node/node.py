@@ -314,7 +314,7 @@ class Node:
             self._stopwatch.add(spent.modelled_s / spent.gate_count, spent.modelled_s, wall_s, cpu_s)
         elif isinstance(task, RunStep) and isinstance(result, StepTaken):
             cpu_s = min(result.cpu_s, done.took_s * self.identity.threads)
-            self._stopwatch.add(task.gate_cost_s, task.modelled_s, done.took_s, cpu_s)
+            self._stopwatch.add(task.gate_cost_s, task.cost_s, done.took_s, cpu_s)
             self._lent_s += task.is_lent * max(done.took_s, cpu_s)
 
     def _stop_tasks(self, share: RunShare) -> None:

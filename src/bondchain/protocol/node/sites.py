@@ -45,7 +45,7 @@ from bondchain.protocol.messages import (
 )
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import DYNAMIC_SITES_AT_ONCE, OPENING_S, SITES_AT_ONCE, GateQueue
-from bondchain.protocol.node.group import Group
+from bondchain.protocol.node.group import GroupWork
 from bondchain.protocol.node.group_links import GroupLinks
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.points import Points
@@ -73,7 +73,7 @@ class NodeSites:
             attempt, program, self.readings.layers, reader.resting_sites, self.readings.wanted_in_rows
         )
         self.saver = Saver(attempt, links, program)
-        self.group = Group(attempt, group_links, program, self.gates, self.saver, self.readings)
+        self.group = GroupWork(attempt, group_links, program, self.gates, self.saver, self.readings)
         self.points = Points(attempt, self.readings.layers)
         # All through the attempt, sites stop at both ends of the suspect layers (gates.py).
         self._fixed_stops = sorted([*attempt.plan.suspect_layers, NEVER])

@@ -13,6 +13,7 @@ no memory fails the attempt, as a whole gate would.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
+from statistics import median_high
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from bondchain.mps.spread.dealing import Hand
 from bondchain.mps.spread.header import Header, spread_out
 from bondchain.mps.spread.orders import PartName, PartOrder, Report, Weighed, Written
 from bondchain.mps.spread.plan import Chosen, Deal, Finished, Setback, SpreadGate, plan_gate
-from bondchain.protocol.groups import Compute, Drop, Standing, TryName, Write
+from bondchain.protocol.groups import Compute, Drop, Standing, TryName, WriteParts
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
@@ -40,14 +41,15 @@ WAITING_SHARE = 0.25  # A gate may wait for so much of its time for members that
 
 class _Dealt(Struct):
     order: PartOrder
+    scale: float  # As in `Compute`.
     done_s: float = 0.0
 
     @property
     def left_s(self) -> float:
-        return max(0.0, self.order.weighing_s + self.order.writing_s - self.done_s)
+        return max(0.0, self.scale * (self.order.weighing_s + self.order.writing_s) - self.done_s)
 
 
-class _Gate(Struct, eq=False):
+class _GroupGate(Struct, eq=False):
     pair: Pair
     plan: SpreadGate
     headers: list[Header]
@@ -61,6 +63,10 @@ class _Gate(Struct, eq=False):
     lent_count: int = 0  # and how many members have.
 
     @property
+    def scale(self) -> float:
+        return self.pair.cost_s / self.plan.cost_s
+
+    @property
     def done_share(self) -> float:
         return max(0.0, 1 - sum(part.left_s for part in self.parts.values()) / self.dealt_s)
 
@@ -71,8 +77,8 @@ class SpreadGates:
     ) -> None:
         self._attempt, self._node, self._program = attempt, attempt.node, program
         self._gates, self._links, self._bundles = gates, links, bundles
-        self.waiting: list[_Gate] = []
-        self.dealt: dict[TryName, _Gate] = {}
+        self.waiting: list[_GroupGate] = []
+        self.dealt: dict[TryName, _GroupGate] = {}
         self._standings: dict[tuple[str, int], Standing] = {}  # By name, and the version at which it joined.
         self._last_gates: dict[int, tuple[int, float]] = {}  # By bond: the layer and the cost.
         self._has_news = False  # By which a waiting gate might now be dealt.
@@ -93,7 +99,9 @@ class SpreadGates:
             return
         headers = [self._header_of(left), self._header_of(right)]
         if plan := plan_gate(self._program, headers[0], headers[1], self._attempt.inputs.truncation):
-            self.waiting.append(_Gate(pair, plan, headers, self._node.clock.now_s, self._attempt.plan.epoch))
+            self.waiting.append(
+                _GroupGate(pair, plan, headers, self._node.clock.now_s, self._attempt.plan.epoch)
+            )
             self._has_news = True
         else:
             self._run_whole(pair)
@@ -116,11 +124,11 @@ class SpreadGates:
         if isinstance(report, Written):
             del gate.parts[report.name]
         elif isinstance(report, Weighed) and (part := gate.parts.get(report.name)):
-            part.done_s = part.order.weighing_s
+            part.done_s = part.scale * part.order.weighing_s
         match gate.plan.take(report):
             case Chosen(choices):
                 for node in gate.nodes:
-                    self._links.send(node, Write(tuple(each for each in choices if each.node == node)))
+                    self._links.send(node, WriteParts(tuple(each for each in choices if each.node == node)))
             case Finished() as new:
                 self._finish(gate, new)
             case Setback.RUN_WHOLE:
@@ -171,13 +179,17 @@ class SpreadGates:
         while self.waiting and self._try_to_deal(self.waiting[0]):
             del self.waiting[0]
 
-    def _try_to_deal(self, gate: _Gate) -> bool:
+    def _try_to_deal(self, gate: _GroupGate) -> bool:
         (left, right, cost_s), node = gate.pair, self._node
         standings = self._standings_of_group()
         has_waited = node.clock.now_s - gate.since_s >= WAITING_SHARE * cost_s / node.pace.speed
         if len(standings) <= len(self._attempt.members) and not has_waited:
             return False
-        hands, try_number, share = self._hands(standings), left.try_count + 1, self._share_of(gate)
+        hands, try_number, share = (
+            self._hands(standings, gate.scale),
+            left.try_count + 1,
+            self._share_of(gate),
+        )
         if (deal := gate.plan.deal(hands, try_number, share)) is None:
             if self.dealt or any(each.is_emptying for each in standings.values()):
                 return False
@@ -196,7 +208,7 @@ class SpreadGates:
             self._send(gate, deal)
         return True
 
-    def _fits_whole(self, gate: _Gate, own: Hand) -> bool:
+    def _fits_whole(self, gate: _GroupGate, own: Hand) -> bool:
         return self._gates.whole_bytes(gate.pair) <= own.room_bytes
 
     def _standings_of_group(self) -> dict[str, Standing]:
@@ -205,7 +217,9 @@ class SpreadGates:
         found = ((name, self._standings.get((name, participants[name].joined))) for name in names)
         return {name: standing for name, standing in found if standing}
 
-    def _hands(self, standings: dict[str, Standing]) -> list[Hand]:
+    def _hands(self, standings: dict[str, Standing], scale: float) -> list[Hand]:
+        """In the units of one gate's steps. A link's readings scatter widely, so all get the middle one."""
+        bytes_per_s = median_high(each.link_bytes_per_s for each in standings.values())
         node, participants = self._node, self._attempt.plan.participants
         loads_s, booked_bytes = defaultdict[str, float](float), Counter[str]()
         for part in (part for gate in self.dealt.values() for part in gate.parts.values()):
@@ -217,16 +231,17 @@ class SpreadGates:
         return [
             Hand(
                 name,
-                comparable_speed(each.speed, participants[name].threads, node.pace.speed, node.threads),
+                comparable_speed(each.speed, participants[name].threads, node.pace.speed, node.threads)
+                / scale,
                 participants[name].threads,
-                loads_s[name] + each.other_work_s,
+                (loads_s[name] + each.other_work_s) / scale,
                 each.room_bytes - booked_bytes[name],
-                each.link_bytes_per_s,
+                bytes_per_s,
             )
             for name, each in standings.items()
         ]
 
-    def _share_of(self, gate: _Gate) -> float:
+    def _share_of(self, gate: _GroupGate) -> float:
         """Of the group's large gates in this layer. Those that have yet to come are like those two below."""
         layer = gate.pair.left.layer
         return gate.pair.cost_s / max(
@@ -234,24 +249,24 @@ class SpreadGates:
             sum(cost_s for last, cost_s in self._last_gates.values() if layer - last in (0, 2)),
         )
 
-    def _send(self, gate: _Gate, deal: Deal) -> None:
+    def _send(self, gate: _GroupGate, deal: Deal) -> None:
         (left, right, cost_s), orders = gate.pair, sorted(deal.orders, key=lambda order: -order.weighing_s)
         for tracked in (each for each in (left, right) if not each.spread):
             header, entries = spread_out(tracked.site, self._node.name)
             self._bundles.of_whole_sites[header.spread.bundles[0].name] = entries
         gate.name, gate.since_s = TryName.of(orders[0].name), self._node.clock.now_s
         gate.nodes = list(dict.fromkeys(order.node for order in orders))
-        gate.parts = {order.name: _Dealt(order) for order in orders}
+        gate.parts = {order.name: _Dealt(order, gate.scale) for order in orders}
         gate.dealt_s = sum(part.left_s for part in gate.parts.values())
         gate.lent_count = sum(order.node != self._node.name for order in orders)
         self.dealt[gate.name] = gate
         for node in gate.nodes:
             own = tuple(order for order in orders if order.node == node)
-            self._links.send(node, Compute(own, left.layer, cost_s, cost_s / gate.plan.cost_s))
+            self._links.send(node, Compute(own, left.layer, cost_s, gate.scale))
 
     # Ending.
 
-    def _finish(self, gate: _Gate, new: Finished) -> None:
+    def _finish(self, gate: _GroupGate, new: Finished) -> None:
         self._end_try(gate)
         self.lent_count += gate.lent_count
         for tracked, header in zip(self._gates.take_pair(gate.pair), new, strict=True):
@@ -260,12 +275,12 @@ class SpreadGates:
             tracked.site, tracked.spread, tracked.gather_count = header.site, header.spread, 0
             self.done.append(tracked)
 
-    def _drop(self, gate: _Gate) -> None:
+    def _drop(self, gate: _GroupGate) -> None:
         name = self._end_try(gate)
         for node in gate.nodes:
             self._links.send(node, Drop(name))
 
-    def _end_try(self, gate: _Gate) -> TryName:
+    def _end_try(self, gate: _GroupGate) -> TryName:
         assert gate.name is not None
         del self.dealt[gate.name]
         self._has_news = True
@@ -273,7 +288,7 @@ class SpreadGates:
             self._bundles.of_whole_sites.pop(header.spread.bundles[0].name, None)
         return gate.name
 
-    def _give_back(self, gate: _Gate) -> None:
+    def _give_back(self, gate: _GroupGate) -> None:
         self.done += self._gates.take_pair(gate.pair)
 
     def _run_whole(self, pair: Pair) -> None:
