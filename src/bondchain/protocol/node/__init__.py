@@ -23,7 +23,7 @@ to a site, at a cut and elsewhere.
           │  ├─ SpreadGates  spread_gates.py  as an owner, deals their parts
           │  ├─ Parts        member.py        computes parts
           │  ├─ Bundles      bundles.py       holds what those have written, and serves it
-          │  ├─ Fetcher      fetching.py      gets blocks from their holders
+          │  ├─ BlockFetcher fetching.py      gets blocks from their holders
           │  └─ Gathers      gathering.py     makes spread sites whole
           ├─ Readings   readings.py     makes the tasks that read the state
           ├─ Points     points.py       writes what was read

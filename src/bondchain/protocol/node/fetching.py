@@ -32,7 +32,7 @@ class _Awaited(Struct):
     refused_since_s: float | None = None
 
 
-class Fetcher:
+class BlockFetcher:
     def __init__(self, node: NodeContext, run: str, links: GroupLinks) -> None:
         self._node, self._run, self._links = node, run, links
         self._wanted: dict[int, _Awaited] = {}  # By token.

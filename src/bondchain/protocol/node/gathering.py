@@ -24,7 +24,7 @@ from bondchain.protocol.groups import Gather
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.fetching import Fetcher
+from bondchain.protocol.node.fetching import BlockFetcher
 from bondchain.protocol.tasks import PlaceBlocks
 
 PLACING_S_PER_BYTE = 0.5e-9
@@ -40,7 +40,7 @@ class _Underway(Struct, eq=False):
 
 
 class Gathers:
-    def __init__(self, attempt: AttemptContext, bundles: Bundles, fetching: Fetcher) -> None:
+    def __init__(self, attempt: AttemptContext, bundles: Bundles, fetching: BlockFetcher) -> None:
         self._attempt, self._bundles, self._fetching = attempt, bundles, fetching
         self.under_way: dict[_Underway, tuple[int, int]] = {}  # With the index and the clock of its site.
         self._tasks: dict[PlaceBlocks, _Underway] = {}

@@ -20,7 +20,7 @@ from bondchain.protocol.groups import Gather, GroupPayload, Standing
 from bondchain.protocol.messages import Assignment, TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.fetching import Fetcher
+from bondchain.protocol.node.fetching import BlockFetcher
 from bondchain.protocol.node.gates import GateQueue
 from bondchain.protocol.node.gathering import Gathers
 from bondchain.protocol.node.group_links import GroupLinks
@@ -48,7 +48,7 @@ class GroupWork:
     ) -> None:
         self._attempt, self._node, self._links, self._program = attempt, attempt.node, links, program
         self._gates, self._saver, self._readings = gates, saver, readings
-        self.bundles, self.fetching = Bundles(links), Fetcher(attempt.node, attempt.run, links)
+        self.bundles, self.fetching = Bundles(links), BlockFetcher(attempt.node, attempt.run, links)
         self.member = Parts(attempt, links, self.bundles, self.fetching)
         self.gathers = Gathers(attempt, self.bundles, self.fetching)
         self.spread_gates = SpreadGates(attempt, program, gates, links, self.bundles)

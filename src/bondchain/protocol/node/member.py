@@ -22,7 +22,7 @@ from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.groups import Cargo, Compute, PartReport, SliceRows, TryName, WriteParts
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.fetching import Fetcher
+from bondchain.protocol.node.fetching import BlockFetcher
 from bondchain.protocol.node.group_links import GroupLinks
 from bondchain.protocol.tasks import RunStep
 
@@ -44,7 +44,7 @@ class _Begun(Struct, eq=False):
 
 class Parts:
     def __init__(
-        self, attempt: AttemptContext, links: GroupLinks, bundles: Bundles, fetching: Fetcher
+        self, attempt: AttemptContext, links: GroupLinks, bundles: Bundles, fetching: BlockFetcher
     ) -> None:
         self._node, self._run = attempt.node, attempt.run
         self._links, self._bundles, self._fetching = links, bundles, fetching
