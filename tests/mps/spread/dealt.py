@@ -38,8 +38,11 @@ def deal_at_random(rng, attempt, components, _catalogues, hands, *_):
             count, first = int(rng.integers(2, 6)), FIRST_SHARED[rng.integers(3)]
             groups.append([GatePart(attempt, [own], any_node(), i, count, first) for i in range(count)])
         else:
-            together.setdefault(rng.integers(len(components)), []).append(own)
-    groups += [[GatePart(attempt, some, any_node())] for some in together.values()]
+            together.setdefault(rng.integers(1 + len(components) // 2), []).append(own)
+    for some in together.values():
+        numbers = rng.integers(4, size=len(some))
+        waves = [[own for own, n in zip(some, numbers, strict=True) if n == wave] for wave in range(3)]
+        groups.append([GatePart(attempt, some, any_node(), waves=list(filter(None, waves)))])
     return [part for index in rng.permutation(len(groups)) for part in groups[index]]
 
 

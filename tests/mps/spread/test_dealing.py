@@ -71,3 +71,11 @@ def test_only_nodes_that_would_idle_get_slices(gate, node_count, share, link_byt
     orders = planned(gate).deal(hands_of(node_count, link_bytes_per_s), 0, share).orders
     assert [order.terms.slice_count for order in orders] == slice_counts
     assert len({order.node for order in orders}) == len(orders)
+
+
+@pytest.mark.parametrize(("holder", "has_waves"), [("far", True), ("n0", False)])
+def test_a_part_that_must_fetch_much_begins_before_it_has_all(holder, has_waves):
+    (order,) = planned(MANY_COMPONENTS, holder).deal(hands_of(1, 1e8), 0).orders
+    first_count = order.waves[0].excerpt_count if order.waves else len(order.excerpts)
+    sizes = [excerpt.size_bytes for excerpt in order.excerpts]
+    assert (sum(sizes[:first_count]) < sum(sizes) / 2) == has_waves

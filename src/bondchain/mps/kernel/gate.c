@@ -59,6 +59,7 @@ typedef struct {
     double *uncut_weights; /* The squared norm of each row of its matrix. Only compensation.c needs them. */
     double *tallies;       /* A number for each row, if the gate has a tally. */
     bool is_to_merge, has_failed;
+    bool is_weighed, is_passed_over; /* Only for the waves of part.c. */
 } Part; /* The arithmetic of one component. */
 
 typedef struct {
@@ -210,7 +211,7 @@ static void merge_task(Work work, void *input, Size index) {
 /* Merge these components of the plan's order, or the wanted rows of one. */
 static void fill_matrices(Work work, Gate *g, Size first, Size end) {
     const Plan *plan = &g->plan;
-    for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = true;
+    for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = !part_of(g, plan->order[i])->is_passed_over;
     Size largest = 1;
     for (Size i = 0; i < plan->strip_count; i++)
         if (plan->strips[i].component) largest = MAX(largest, plan->strips[i].size);
@@ -230,6 +231,7 @@ static void merge(Work work, Gate *g, Size first, Size end) {
         const Component *c = g->plan.order[i];
         Part *part = part_of(g, c);
         Split *s = &part->split;
+        if (part->is_passed_over) continue;
         *s = (Split){take_matrix(&part->lasting, c->rows, c->columns), s->row_weights, .weights = s->weights};
     }
     fill_matrices(work, g, first, end);

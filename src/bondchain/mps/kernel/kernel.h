@@ -220,7 +220,7 @@ typedef struct {
     int32_t lists[]; /* The part's components, each named by its first strip. Then what it probes. */
 } Terms;             /* As spread/part.py packs them. */
 
-typedef enum { MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, FIND, WRITE, TAKE_VECTORS, CHECK } Action;
+typedef enum { MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, FIND, WRITE, TAKE_VECTORS, CHECK, WEIGH_WAVE } Action;
 typedef struct {
     Action action;
     const void *given; /* part.c says what these two hold for each action. */

@@ -12,14 +12,16 @@
  *     TAKE_MERGED     the same                               has them, from another slice
  *     SQUARE          a flag for each of the Gram matrix     receives those rows, from the diagonal on
  *     TAKE_SQUARED    the same                               has them
+ *     WEIGH_WAVE      a flag for each component
  *     WEIGH                                                  receives a `Weighing` for each component, and the images
  *     FIND            a `Choice`                             receives the slice's vectors, unless it is empty
  *     WRITE           the same                               receives the tallies, if it asks for any
  *     TAKE_VECTORS    the index of a slice                   has that one's vectors
  *     CHECK                                                  receives the tallies
  *
- * Actions come in this order. Only slices take any but WEIGH and WRITE. The first four can be repeated on further
- * rows, or left out, and the later ones then do all of their work. The last two need all slices' vectors. */
+ * Actions come in this order. Slices take all but WEIGH_WAVE, and other parts only that, WEIGH and WRITE. The first
+ * five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE reads only the blocks
+ * that reach its components, so the others need not have come. The last two need all slices' vectors. */
 
 typedef struct {
     double count, is_by_gram, weight, rest;
@@ -37,7 +39,7 @@ typedef struct {
     Slice slice;
     Split whole; /* A slice's component with all its kept vectors, once its own split has only some. */
     Work gap;
-    bool is_sound, is_set_out;
+    bool is_sound, is_set_out, is_open;
     Errand errand;
     Route result;
 } PartUnderWay;
@@ -85,6 +87,13 @@ static void square_rows(Work work, const Gate *g, const char *is_wanted) {
 }
 
 /* ---- The two stages ---- */
+
+/* Pass over the components that are not flagged, and those that have been weighed. NULL flags them all. */
+static void choose_wave(const Gate *g, const char *flags) {
+    for (Size k = 0; k < g->plan.count; k++)
+        g->parts[k].is_passed_over = g->parts[k].is_weighed || (flags && !flags[k]);
+    for (Size k = 0; k < g->plan.count; k++) g->parts[k].is_weighed |= !g->parts[k].is_passed_over;
+}
 
 static Route weigh_part(Work gap, Gate *g, Errand e) {
     Size bytes = 8 * image_doubles(g);
@@ -215,12 +224,13 @@ static Route check_slices(PartUnderWay *p, Errand e) {
 
 /* ---- Calls ---- */
 
-/* `last` is the action before this one, if the part is set out. */
+/* `last` is the action before this one, if the gate is open. */
 static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
     const Component *c = p->gate.plan.components;
+    if (e.action == WEIGH_WAVE) return p->is_sound && !p->slice.count && !p->is_open && e.given_bytes == p->gate.plan.count;
     if (!p->is_sound || (!p->slice.count && e.action != WEIGH && e.action != WRITE)) return false;
     if (e.action < WEIGH && e.given_bytes != (e.action < SQUARE ? c->rows : c->columns)) return false;
-    if (!p->is_set_out) return e.action == MERGE || e.action == SQUARE || e.action == WEIGH;
+    if (!p->is_open) return e.action == MERGE || e.action == SQUARE || e.action == WEIGH;
     if (e.action == last) return e.action < WEIGH || e.action == TAKE_VECTORS;
     if (e.action == SQUARE || e.action == WEIGH) return last < e.action;
     return e.action == last + 1 || (!p->slice.count && e.action == WRITE);
@@ -229,8 +239,12 @@ static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
 static Route take_action(PartUnderWay *p, Errand e) {
     Gate *g = &p->gate;
     g->wanted_rows = e.action == MERGE ? e.given : NULL;
-    if (!p->is_set_out)
-        p->gap = set_out(p->gap, g), p->is_set_out = true;
+    if (e.action == WEIGH_WAVE) {
+        choose_wave(g, e.given), merge(p->gap, g, 0, g->plan.count);
+        return weigh_components(p->gap, g), SUCCESS;
+    }
+    if (!p->is_open)
+        choose_wave(g, NULL), open_gate(p->gap, g), p->is_open = true;
     else if (e.action == MERGE)
         fill_matrices(p->gap, g, 0, 1);
     if (e.action == SQUARE) square_rows(p->gap, g, e.given);
@@ -246,7 +260,7 @@ static Route take_action(PartUnderWay *p, Errand e) {
 
 static void errand_task(Work work, void *input, Size unused) {
     PartUnderWay *p = input;
-    if (!p->is_set_out) p->gap = work;
+    if (!p->is_set_out) p->gap = share_out_memory(work, &p->gate, &p->gap), p->is_set_out = true;
     p->result = take_action(p, p->errand);
 }
 

@@ -15,7 +15,7 @@ INLINE const Component *begin_component(const Gate *g, Size index) {
 static void weighing_task(Work unused, void *input, Size index) {
     const Gate *g = input;
     const Component *c = begin_component(g, index);
-    part_of(g, c)->has_failed = !weigh_component(g, part_of(g, c));
+    if (!part_of(g, c)->is_passed_over) part_of(g, c)->has_failed = !weigh_component(g, part_of(g, c));
 }
 
 /* A tiny component's vectors were found in the lasting memory. They must leave it, as later turns write there. */
@@ -59,7 +59,7 @@ static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
     Size end = first;
     for (; end < g->plan.count && (end == first || g->may_share); end++) {
         const Component *c = g->plan.order[end];
-        Size passing = c->weighing_doubles;
+        Size passing = part_of(g, c)->is_passed_over ? 0 : c->weighing_doubles;
         if (stage == WRITING) passing = writing_doubles(c, g->out.route, c->kept);
         if (is_twice) passing = MAX(passing, c->weighing_doubles);
         if (end > first && gap.end - gap.next < passing + is_twice * c->lasting_doubles) break;
@@ -170,8 +170,8 @@ static void opening_task(Work work, void *input, Size index) {
 /* A bond of one state has no weight to move. */
 INLINE bool finds_reweighting(const Gate *g) { return g->settings.finds_reweighting && g->right.left > 1; }
 
-/* Share out the gate's memory, and merge the components that last. Returns the gap. */
-static Work set_out(Work work, Gate *g) {
+/* Returns the gap. */
+static Work share_out_memory(Work work, Gate *g, Work *for_merging) {
     const Plan *plan = &g->plan;
     Work front = take_work(&work, g->needs.front_doubles), gap = take_work(&work, g->needs.gap_doubles);
     touch_pages(gap, work.next, MIN(work.end, work.next + g->needs.lasting_doubles));
@@ -182,22 +182,27 @@ static Work set_out(Work work, Gate *g) {
         part->split.row_weights = take_doubles(&front, c->rows),
         part->split.weights = take_doubles(&front, c->rows);
         if (g->settings.compensates) part->uncut_weights = take_doubles(&front, c->rows);
-        part->tallies = take_doubles(&front, c->rows), part->is_to_merge = false;
+        part->tallies = take_doubles(&front, c->rows), part->is_to_merge = part->is_weighed = part->is_passed_over = false;
         if (g->needs.manner != TWICE) part->lasting = take_work(&work, c->lasting_doubles);
     }
     if (g->settings.compensates) g->row_factors = take_doubles(&front, g->left.left);
     g->images = memset(take_doubles(&front, image_doubles(g)), 0, 8 * image_doubles(g));
     weigh_rows(g);
     g->matrix_reals = as_reals(&front, g->matrix, false, 32);
-    Work for_merging = gap, *for_inputs = g->needs.manner == TWICE ? &front : &for_merging;
+    *for_merging = gap;
+    Work *for_inputs = g->needs.manner == TWICE ? &front : for_merging;
     g->left_reals = as_reals(for_inputs, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     g->right_reals = as_reals(for_inputs, g->right.data, g->right.is_single, 2 * g->right.entry_count);
+    return gap;
+}
+
+/* Probe the old sites, and merge the components that last. */
+static void open_gate(Work for_merging, Gate *g) {
     bool merges_now = g->needs.manner != TWICE;
     if (finds_reweighting(g))
         share(for_merging, 2 + merges_now, opening_task, g);
     else if (merges_now)
-        merge(for_merging, g, 0, plan->count);
-    return gap;
+        merge(for_merging, g, 0, g->plan.count);
 }
 
 static void weigh_components(Work gap, Gate *g) {
@@ -230,8 +235,8 @@ static bool finish_gate(Gate *g) {
 
 /* Returns the route in `g->out` if it has made the new sites. */
 static Route try_route(Work work, Gate *g) {
-    Work gap = set_out(work, g);
-    weigh_components(gap, g);
+    Work for_merging, gap = share_out_memory(work, g, &for_merging);
+    open_gate(for_merging, g), weigh_components(gap, g);
     if (!settle_weights(g)) return NO_ROUTE_PASSED;
     Route found = write_components(gap, g);
     return found >= NO_ROUTE_PASSED || finish_gate(g) ? found : NO_ROUTE_PASSED;

@@ -6,6 +6,7 @@
     plan.py        at the owner: from two headers and the parts' reports to two new headers
     components.py  a gate's components and parts, and what they cost
     dealing.py     which node gets which part
+    ordering.py    what each part is told, and the memory that it needs
     part.py        at a member, or at the owner: the steps of one part
 
 A *part* is some of a gate's components, or a *slice* of a large one. All parts are *weighed*, the owner

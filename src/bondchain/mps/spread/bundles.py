@@ -5,18 +5,18 @@ Cutting gives views. Putting together is the one copy that an entry needs on its
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import groupby
+from itertools import accumulate, groupby
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numpy.lib.stride_tricks import as_strided
 
 from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.site import Site
 from bondchain.mps.spread.header import Bundle, BundleName, Header, Origin, count_in_slice
-from bondchain.mps.tensor import Array, Pattern, Place, read_pattern, sector_slices
+from bondchain.mps.tensor import Array, Pattern, Place, read_pattern
 
 MOST_EXCERPT_BYTES = 32 * 2**20  # One is put in its place while the next is on its way.
 
@@ -75,10 +75,11 @@ def blocks_in_tensor(pattern: Pattern) -> dict[Place, Located]:
     found, start = {}, 0
     for left, group in groupby(pattern.places, lambda place: place[0]):
         places, rows = list(group), pattern.left_sizes[left]
-        columns = sector_slices([pattern.right_sizes[right] for _, _, right in places])
-        for place, own in zip(places, columns, strict=True):
-            found[place] = Located(start + own.start, columns[-1].stop, rows, own.stop - own.start)
-        start += rows * columns[-1].stop
+        down = sum(pattern.right_sizes[right] for _, _, right in places)
+        for place in places:
+            found[place] = Located(start, down, rows, pattern.right_sizes[place[2]])
+            start += pattern.right_sizes[place[2]]
+        start += (rows - 1) * down
     return found
 
 
@@ -100,25 +101,30 @@ class Catalogue:
 
     def __init__(self, header: Header) -> None:
         self.pattern, self.entry_bytes = header.site.tensor.pattern, header.site.tensor.data.itemsize
+        self._first_states = list(accumulate(self.pattern.left_sizes, initial=0))
         self._blocks = [(own, blocks_in_bundle(self.pattern, own)) for own in header.spread.bundles]
         self.bytes_by_holder: dict[Place, dict[str, int]] = defaultdict(lambda: defaultdict(int))
         for bundle, blocks in self._blocks:
             for place, block in blocks.items():
                 self.bytes_by_holder[place][bundle.holder] += block.rows * block.columns * self.entry_bytes
 
-    def excerpts(self, wanted: Mapping[Place, range], first_number: int = 0) -> list[Excerpt]:
-        """For these rows of these blocks, to be put into a tensor that has no other blocks."""
-        targets = blocks_in_tensor(self.pattern._replace(places=tuple(sorted(wanted))))
-        sectors, found = sector_slices(self.pattern.left_sizes), list[Excerpt]()
+    def excerpts(
+        self, wanted: Mapping[Place, range], targets: Mapping[Place, Located], first_number: int = 0
+    ) -> list[Excerpt]:
+        """For these rows of these blocks. `targets` says where the blocks go."""
+        found = list[Excerpt]()
         for bundle, blocks in self._blocks:
             own, whole = (bundle.slice_index, bundle.slice_count), (0, 1)
             slices, spans = (whole, own) if bundle.origin == Origin.LEFT else (own, whole), []
             for place in sorted(wanted.keys() & blocks.keys()):
                 (start, down, _, columns), rows = blocks[place], wanted[place]
                 top, bottom = (count_in_slice(edge, *slices[0]) for edge in (rows.start, rows.stop))
-                target = *targets[place][:2], sectors[place[0]].start
+                target = *targets[place][:2], self._first_states[place[0]]
                 spans.append(Span(start + top * down, down, bottom - top, columns, top, *target))
-            for some in _portions(_joined(spans), MOST_EXCERPT_BYTES // self.entry_bytes):
+            for some in _portions(
+                _joined(spans) if bundle.origin == Origin.WHOLE else spans,
+                MOST_EXCERPT_BYTES // self.entry_bytes,
+            ):
                 number, size = first_number + len(found), sum(span.rows * span.columns for span in some)
                 found.append(
                     Excerpt(number, bundle.name, bundle.holder, size * self.entry_bytes, tuple(some), slices)
@@ -150,7 +156,7 @@ def _portions(spans: Iterable[Span], most_entries: int) -> Iterator[list[Span]]:
                 portion, room = [], most_entries
             rows = min(span.rows - top, max(1, room // span.columns))
             start, first_row = span.start + top * span.down, span.first_row + top
-            portion.append(replace(span, start=start, rows=rows, first_row=first_row))
+            portion.append(Span(start, span.down, rows, span.columns, first_row, *astuple(span)[5:]))
             top, room = top + rows, room - rows * span.columns
     if portion:
         yield portion
@@ -195,7 +201,8 @@ class Gathering:
     def __init__(self, header: Header) -> None:
         tensor, self._header = header.site.tensor, header
         left_sizes, _, places = tensor.pattern
-        self.excerpts = tuple(Catalogue(header).excerpts({own: range(left_sizes[own[0]]) for own in places}))
+        wanted = {own: range(left_sizes[own[0]]) for own in places}
+        self.excerpts = tuple(Catalogue(header).excerpts(wanted, blocks_in_tensor(tensor.pattern)))
         self.size_bytes = tensor.nbytes
         self._entries = np.empty(tensor.entry_count, tensor.data.dtype)
         self._missing = set(range(len(self.excerpts)))

@@ -16,7 +16,7 @@ from bondchain.mps.tensor import Array, Pattern, Place
 # These four are the kernel's. The bits of a slice would not be the whole gate's with others.
 BY_GRAM, MERGE_ROWS, DIRECT_UNTIL, WIDE_UNTIL = 0, 256, 256, 3 / 4
 VECTOR_TERMS = 2.2  # To find one eigenvector, for each entry of its Gram matrix.
-PIECE_COUNT = 1  # A slice makes its rows in so many pieces, and sends each while it makes the next.
+PIECE_COUNT = 4  # A slice makes its rows in so many pieces, and sends each while it makes the next.
 # With each of these, slices share that action and all later ones. Each repeats the earlier ones by itself.
 FIRST_SHARED = Action.FIND, Action.SQUARE, Action.MERGE
 
@@ -82,6 +82,14 @@ class PairComponent:
             Action.WRITE: self.likely_kept * entries + beside_products,
         }
 
+    @cached_property
+    def all_terms(self) -> float:
+        return sum(self.terms.values())
+
+    @cached_property
+    def read_places(self) -> list[set[Place]]:
+        return [self.places[side].union(*self.probed[side].values()) for side in (0, 1)]
+
 
 def find_components(attempt: GateTry, matrix: Array, labels: Sequence[int]) -> list[PairComponent]:
     """From the kernel's plan: the component of each strip of rows, and then of columns, or -1."""
@@ -143,6 +151,8 @@ class GatePart:
     slice_index: int = 0
     slice_count: int = 1
     first_shared: Action = Action.FIND
+    # A *wave* is some components that are weighed as soon as their blocks have come. The last is not listed.
+    waves: Sequence[list[PairComponent]] = ()
 
     def cost_s(self, action: Action) -> float:
         is_shared = action >= self.first_shared and action != Action.WEIGH
@@ -176,11 +186,11 @@ class GatePart:
 
     def wanted(self, side: int) -> dict[Place, range]:
         """The rows that it reads of each block that it needs of the left or the right old site."""
-        groups = (some for own in self.components for some in (own.places[side], *own.probed[side].values()))
-        sizes = self.attempt.patterns[side].left_sizes
+        places = (place for own in self.components for place in own.read_places[side])
         if side == 0 and self.first_shared == Action.MERGE:
-            return {place: self._own_states(place[0]) for some in groups for place in some}
-        return {place: range(sizes[place[0]]) for some in groups for place in some}
+            return {place: self._own_states(place[0]) for place in places}
+        sizes = self.attempt.patterns[side].left_sizes
+        return {place: range(sizes[place[0]]) for place in places}
 
     @property
     def probed(self) -> list[int]:

@@ -1,7 +1,7 @@
 """Which node gets which part of a gate. No bit depends on this file.
 
 A component that is more than a node's fair share is cut into slices, if that shortens the gate although each
-slice repeats the reduction. The costliest piece then goes first, to the node that would be done with it soonest.
+slice repeats the reduction. The costliest then goes first, to the node that would be done with it soonest.
 Half of the time to fetch what a node lacks counts, as the rest passes while it computes.
 """
 
@@ -20,6 +20,8 @@ MOST_SLICES = 8  # With so many, two thirds of what is left of a component is it
 LEAST_GAIN = 1.04  # Of each further slice, whose cores and bytes others could use.
 UNHIDDEN_SHARE = 0.5  # Of the time that fetching takes.
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
+# Fetching that takes this share of a part's time goes in waves, of this share of the bytes and this size.
+WAVES_FROM, WAVE_SHARE, LEAST_WAVE_BYTES = 0.05, 0.15, 2**19
 
 
 class Hand(Struct, frozen=True):
@@ -37,6 +39,7 @@ class Hand(Struct, frozen=True):
 
 
 Fits = Callable[[Sequence[GatePart], Hand], bool]  # Has the node room for all these parts?
+_Blocks = dict[tuple[int, Place], float]  # Of the left or the right old site, with the share that is read.
 
 
 def deal_parts(
@@ -48,7 +51,7 @@ def deal_parts(
     fits: Fits | None,
 ) -> list[GatePart] | None:
     """Each slice is a part, and so are all other components of one node. Memory counts if `fits` is given."""
-    whole = [GatePart(attempt, [own]) for own in components]
+    whole = [GatePart(attempt, [own]) for own in sorted(components, key=lambda own: -own.all_terms)]
     typical = sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2]
     sliced = _cut_into_slices(whole, typical, min(len(hands), max(1, int(share * len(hands) + 0.25))))
     return _place(sliced, catalogues, hands, fits) or _place(whole, catalogues, hands, fits)
@@ -56,23 +59,21 @@ def deal_parts(
 
 def _time_s(part: GatePart, hand: Hand) -> float:
     """With the rows that it exchanges, but not the blocks that it fetches."""
-    exchanged = (part.shared_bytes(Action.MERGE) + part.shared_bytes(Action.SQUARE)) * (
-        1 - 1 / part.slice_count
-    )
-    return (part.weighing_s + part.writing_s) / hand.speed + hand.fetching_s(exchanged)
+    if part.slice_count == 1:
+        return part.components[0].all_terms * part.attempt.s_per_term / hand.speed
+    shared_bytes = part.shared_bytes(Action.MERGE) + part.shared_bytes(Action.SQUARE)
+    exchanging_s = UNHIDDEN_SHARE * hand.fetching_s(shared_bytes * (1 - 1 / part.slice_count))
+    return (part.weighing_s + part.writing_s) / hand.speed + exchanging_s
 
 
 def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list[GatePart]:
-    """The first slice of a component stands for all. The slowest is cut further and further, and the best is kept."""
+    """Cut the slowest component further and further, and keep the best. A first slice stands for all."""
 
     def time_s(part: GatePart) -> float:
-        (own,), left = part.components, part.attempt.patterns[0]
-        rows, columns = own.rows / (part.slice_count if part.first_shared == Action.MERGE else 1), own.columns
-        middle = sum(left.right_sizes[sector] for sector in {place[2] for place in own.places[0]})
-        read_bytes = (
-            min(middle, own.merge_terms / own.rows / columns) * (rows + columns) * part.attempt.entry_bytes
-        )
-        return _time_s(part, hand) + UNHIDDEN_SHARE * hand.fetching_s(read_bytes)
+        (own,) = part.components
+        rows = own.rows / (part.slice_count if part.first_shared == Action.MERGE else 1)
+        read_count = own.merge_terms / (own.rows * own.columns) * (rows + own.columns)
+        return _time_s(part, hand) + UNHIDDEN_SHARE * hand.fetching_s(read_count * part.attempt.entry_bytes)
 
     def duration_s() -> float:
         loads = [0.0] * node_count
@@ -85,10 +86,8 @@ def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list
     best, best_s = whole, duration_s()
     for _ in range(2 * node_count):
         slowest = max(times, key=times.__getitem__)
-        count = slowest.slice_count + 1
-        if count > min(MOST_SLICES, node_count) or not slowest.components[0].can_be_sliced(
-            slowest.attempt.route
-        ):
+        count, route = slowest.slice_count + 1, slowest.attempt.route
+        if count > min(MOST_SLICES, node_count) or not slowest.components[0].can_be_sliced(route):
             break
         finer = min(
             (replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=time_s
@@ -96,7 +95,7 @@ def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list
         del times[slowest]
         times[finer], best_s = time_s(finer), best_s / LEAST_GAIN
         if (found_s := duration_s()) < best_s:
-            best, best_s = list(times), found_s
+            best, best_s = sorted(times, key=lambda part: -times[part]), found_s
     return best
 
 
@@ -106,51 +105,77 @@ class _Workload:
     def __init__(self, hand: Hand, catalogues: Sequence[Catalogue]) -> None:
         self.hand, self._catalogues = hand, catalogues
         self._end_s = hand.load_s / hand.speed
-        self._fetched: set[tuple[int, Place]] = set()  # For its whole components, which share their blocks.
         self.slices: list[GatePart] = []
-        self.rest: list[GatePart] = []  # One part, or none.
+        self._whole: dict[PairComponent, _Blocks] = {}
+        self._fetched: _Blocks = {}  # For its whole components, which share their blocks.
 
-    def end_with_s(self, part: GatePart, blocks: dict[tuple[int, Place], float]) -> float:
-        """`blocks` has the share that the part reads of each."""
-        lacking_bytes = sum(
-            share * size_bytes
-            for (side, place), share in blocks.items()
-            if part.slice_count > 1 or (side, place) not in self._fetched
-            for holder, size_bytes in self._catalogues[side].bytes_by_holder[place].items()
-            if holder != self.hand.node
-        )
+    def end_with_s(self, part: GatePart, blocks: _Blocks) -> float:
+        lacking_bytes = self._lacking_bytes(blocks, self._fetched if part.slice_count == 1 else {})
         return self._end_s + _time_s(part, self.hand) + UNHIDDEN_SHARE * self.hand.fetching_s(lacking_bytes)
 
-    def with_part(self, part: GatePart) -> tuple[list[GatePart], list[GatePart]]:
+    def parts_with(self, part: GatePart, blocks: _Blocks) -> list[GatePart]:
         if part.slice_count > 1:
-            return [*self.slices, part], self.rest
-        components = [*part.components, *(own for earlier in self.rest for own in earlier.components)]
-        return self.slices, [replace(part, components=sorted(components, key=lambda own: own.number))]
+            return [*self.slices, part, *self.rest(part.attempt, {})]
+        return [*self.slices, *self.rest(part.attempt, {part.components[0]: blocks})]
 
-    def add(self, part: GatePart, blocks: dict[tuple[int, Place], float]) -> None:
+    def add(self, part: GatePart, blocks: _Blocks) -> None:
         self._end_s = self.end_with_s(part, blocks)
-        self.slices, self.rest = self.with_part(replace(part, node=self.hand.node))
-        self._fetched.update(blocks if part.slice_count == 1 else ())
+        if part.slice_count > 1:
+            self.slices.append(replace(part, node=self.hand.node))
+        else:
+            self._whole[part.components[0]] = blocks
+            self._fetched |= blocks
+
+    def rest(self, attempt: GateTry, more: dict[PairComponent, _Blocks]) -> list[GatePart]:
+        """Its whole components as one part, if it has any."""
+        whole = self._whole | more
+        part = GatePart(attempt, sorted(whole, key=lambda own: own.number), self.hand.node)
+        return [replace(part, waves=self._waves(attempt, whole))] if whole else []
+
+    def _waves(self, attempt: GateTry, whole: dict[PairComponent, _Blocks]) -> list[list[PairComponent]]:
+        """What needs the fewest bytes for its work goes first."""
+        total_bytes = self._lacking_bytes({key: 1 for blocks in whole.values() for key in blocks}, {})
+        computing_s = attempt.s_per_term * sum(own.all_terms for own in whole) / self.hand.speed
+        if total_bytes < 2 * LEAST_WAVE_BYTES or self.hand.fetching_s(total_bytes) < WAVES_FROM * computing_s:
+            return []
+        waves, wave_bytes, fetched = list[list[PairComponent]]([[]]), 0.0, _Blocks()
+        for own in sorted(whole, key=lambda own: self._lacking_bytes(whole[own], {}) / own.all_terms):
+            lacking_bytes = self._lacking_bytes(whole[own], fetched)
+            ends_local_wave = waves[-1] and not wave_bytes and lacking_bytes
+            if ends_local_wave or wave_bytes > max(LEAST_WAVE_BYTES, WAVE_SHARE * total_bytes):
+                waves, wave_bytes = [*waves, []], 0.0
+            waves[-1].append(own)
+            wave_bytes += lacking_bytes
+            fetched |= whole[own]
+        return waves[:-1]
+
+    def _lacking_bytes(self, blocks: _Blocks, fetched: _Blocks) -> float:
+        size_bytes = 0.0
+        for key, share in blocks.items():
+            if key not in fetched:
+                by_holder = self._catalogues[key[0]].bytes_by_holder[key[1]]
+                size_bytes += share * (sum(by_holder.values()) - by_holder.get(self.hand.node, 0))
+        return size_bytes
 
 
 def _place(
     firsts: list[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand], fits: Fits | None
 ) -> list[GatePart] | None:
     workloads, slices = [_Workload(hand, catalogues) for hand in hands], []
-    for first in sorted(firsts, key=lambda part: -part.weighing_s - part.writing_s):
+    for first in firsts:
         free = list(workloads)
         for index in range(first.slice_count):
-            part = replace(first, slice_index=index)
+            part = replace(first, slice_index=index) if index else first
             blocks = {
-                (side, place): len(rows) / part.attempt.patterns[side].left_sizes[place[0]]
-                for side in (0, 1)
+                (side, place): len(rows) / pattern.left_sizes[place[0]]
+                for side, pattern in enumerate(part.attempt.patterns)
                 for place, rows in part.wanted(side).items()
             }
             ranked = sorted(free, key=lambda own: own.end_with_s(part, blocks))
-            able = (own for own in ranked if not fits or fits(sum(own.with_part(part), []), own.hand))
+            able = (own for own in ranked if not fits or fits(own.parts_with(part, blocks), own.hand))
             if not (chosen := next(able, None)):
                 return None
             chosen.add(part, blocks)
             free.remove(chosen)
             slices += chosen.slices[-1:] * (part.slice_count > 1)
-    return [*slices, *(part for own in workloads for part in own.rest)]
+    return [*slices, *(part for own in workloads for part in own.rest(firsts[0].attempt, {}))]

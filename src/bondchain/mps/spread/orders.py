@@ -23,6 +23,7 @@ class Action(IntEnum):
     WRITE = 6
     TAKE_VECTORS = 7
     CHECK = 8
+    WEIGH_WAVE = 9
 
     @property
     def taking(self) -> "Action":
@@ -68,6 +69,14 @@ class Exchange(Struct, frozen=True, array_like=True):
     taken_count: int  # and it gets so many from them.
 
 
+class Wave(Struct, frozen=True, array_like=True):
+    """Some of a part's components, which can be weighed before the others' blocks have come."""
+
+    flags: bytes  # For each of the part's components: does it belong to this wave or an earlier one?
+    excerpt_count: int  # How many more of the order's excerpts it needs.
+    cost_s: float
+
+
 class PartOrder(Struct, frozen=True, array_like=True):
     name: PartName
     node: str
@@ -87,6 +96,7 @@ class PartOrder(Struct, frozen=True, array_like=True):
     shape: tuple[int, int]  # The rows of all its components, and their columns.
     slice_nodes: tuple[str, ...]  # Of all its component's slices, whose parts are numbered in a row.
     exchanges: tuple[Exchange, ...]
+    waves: tuple[Wave, ...]  # All but the last.
 
 
 class Rows(Struct, frozen=True, eq=False, array_like=True):

@@ -2,9 +2,10 @@
 
 A part works through an *agenda* of actions, and of inputs that it must wait for:
 
-    blocks, [MERGE..., merged rows,] [SQUARE..., squared rows,] WEIGH, choice, [FIND,] WRITE, [vectors, CHECK]
+    components   blocks, [WEIGH_WAVE, blocks, ...]  WEIGH, choice, WRITE
+    a slice      blocks, [MERGE ..., rows,] [SQUARE ..., rows,]  WEIGH, choice, FIND, WRITE, [vectors, CHECK]
 
-Only slices have what is in brackets. A step takes in whatever has come, and then takes at most one action.
+A step takes in whatever has come, and then takes at most one action.
 """
 
 import struct
@@ -40,7 +41,7 @@ NO_ROUTE_PASSED, OUT_OF_MEMORY = 3, 4  # Of kernel/kernel.h's Route.
 IMAGE_DOUBLES = 4  # An ExactSum of kernel/kernel.h. Each old site has one for each state of the gate's bond.
 COPYING_S_PER_BYTE = 2e-10
 FINDING_SHARE = 0.7  # Of what a slice does after the choice.
-_BLOCKS, _CHOICE = -1, -2  # Kinds of input. Rows go by the action that made them.
+_CHOICE, _BLOCKS = -1, -2  # Kinds of input. Blocks count down from wave to wave, and rows go by their action.
 _NOTHING = np.empty(0, np.uint8)
 
 
@@ -68,6 +69,7 @@ class _Work(NamedTuple):
     cost_s: float
     do: Callable[[], Any]
     memory_bytes: int = 0
+    is_wave: bool = False  # A later weighing would do this one's work too.
 
 
 class _FailedCheck(Exception):
@@ -80,7 +82,7 @@ def plan_in_kernel(
     old_sites: Sequence[tuple[Operand, Array, bytes]],
     threads: int,
 ) -> tuple[object, int]:
-    """What the kernel needs to keep of a part, and the bytes that it will allocate. With no entries, only those."""
+    """The kernel's handle of a part, unless there are no entries, and the bytes that it will allocate."""
     lists = terms.first_strips, terms.probed
     numbers = *astuple(terms)[:8], threads, *map(len, lists), *lists[0], *lists[1]
     arguments = [
@@ -97,8 +99,17 @@ class Part:
     def __init__(self, order: PartOrder) -> None:
         self.order, self._state = order, _Computation(order)
         self._inputs: dict[int, list[Any]] = defaultdict(list)
-        self._agenda = deque[_Wait | _Work]([_Wait(_BLOCKS, len(order.excerpts))])
+        self._agenda = deque[_Wait | _Work]()
+        self._waves_of_excerpts: list[int] = []
         weighing_s = order.weighing_s
+        for number, wave in enumerate(order.waves):
+            work = _Work(wave.cost_s, partial(self._state.weigh_wave, wave.flags), is_wave=True)
+            self._agenda += [_Wait(_BLOCKS - number, wave.excerpt_count), work]
+            self._waves_of_excerpts += [number] * wave.excerpt_count
+            weighing_s -= wave.cost_s
+        last_count = len(order.excerpts) - len(self._waves_of_excerpts)
+        self._waves_of_excerpts += [len(order.waves)] * last_count
+        self._agenda.append(_Wait(_BLOCKS - len(order.waves), last_count))
         for action, pieces, piece_s, taken_count in map(astuple, order.exchanges):
             # A slice that has no rows to make still has to begin the matrix that it takes the others' into.
             self._agenda += [
@@ -107,10 +118,10 @@ class Part:
             self._agenda.append(_Wait(action, taken_count))
             weighing_s -= piece_s * len(pieces)
         self._agenda += [_Work(weighing_s, self._state.weigh), _Wait(_CHOICE, 1)]
-        self._agenda[1] = _Work(*self._agenda[1][:2], order.kernel_bytes)
+        self._unallocated_bytes = order.kernel_bytes
 
     def take_blocks(self, number: int, blocks: Sequence[Array]) -> None:
-        self._inputs[_BLOCKS].append((self.order.excerpts[number], blocks))
+        self._inputs[_BLOCKS - self._waves_of_excerpts[number]].append((self.order.excerpts[number], blocks))
 
     def take_rows(self, rows: Rows) -> None:
         self._inputs[rows.action].append(rows)
@@ -123,8 +134,12 @@ class Part:
         works: deque[_Work] = deque()
         while self._agenda and not self._state.is_over:
             next_up = self._agenda.popleft()
+            if isinstance(next_up, _Work) and next_up.is_wave and self._has_come(self._agenda[0]):
+                works.append(_Work(next_up.cost_s, list))  # Threads share more components better.
+                continue
             if isinstance(next_up, _Work):
-                works.append(next_up)
+                works.append(next_up._replace(memory_bytes=next_up.memory_bytes + self._unallocated_bytes))
+                self._unallocated_bytes = 0
                 break
             inputs = self._inputs.pop(next_up.kind, [])
             if inputs and next_up.kind == _CHOICE:
@@ -139,8 +154,11 @@ class Part:
         cost_s, memory_bytes = sum(work.cost_s for work in works), sum(work.memory_bytes for work in works)
         return Step(cost_s, memory_bytes, partial(self._state.run, works))
 
+    def _has_come(self, awaited: _Wait | _Work) -> bool:
+        return isinstance(awaited, _Wait) and len(self._inputs[awaited.kind]) == awaited.input_count
+
     def _taking(self, kind: int, inputs: list[Any]) -> _Work:
-        if kind == _BLOCKS:
+        if kind <= _BLOCKS:
             size_bytes = sum(excerpt.size_bytes for excerpt, _ in inputs)
             return _Work(
                 COPYING_S_PER_BYTE * size_bytes, partial(self._state.take_blocks, inputs), size_bytes
@@ -180,7 +198,8 @@ class _Computation:
         self._in_kernel: Any = None
         self._own_vectors: list[Rows] = []
         self._bundles: dict[BundleName, Array] = {}
-        self._tallies, self._times = _NOTHING, Times()
+        self._tallies: Array = _NOTHING
+        self._times = Times()
 
     def run(self, works: deque[_Work], threads: int) -> Made:
         self._threads = self._threads or threads  # Its memory is planned for those of its first step.
@@ -226,6 +245,9 @@ class _Computation:
                 struct.pack("n", rows.slice_index) if is_of_vectors else self._flags(rows.action, rows.ranges)
             )
             self._act(rows.action.taking, which, rows.numbers)
+
+    def weigh_wave(self, flags: bytes) -> None:
+        self._act(Action.WEIGH_WAVE, flags, _NOTHING)
 
     def weigh(self) -> Weighed:
         order = self._order
@@ -285,7 +307,7 @@ class _Computation:
             raise MemoryError("no room for a part of a gate")
         if route > OUT_OF_MEMORY:
             raise ValueError(f"{action.name} does not fit {order.name}")
-        if action > Action.MERGE:
+        if action in (Action.SQUARE, Action.WEIGH, Action.TAKE_MERGED):
             self._old_entries = []
         return [tensor[2] for tensor in tensors if tensor]
 

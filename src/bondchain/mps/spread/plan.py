@@ -1,10 +1,10 @@
 """A spread gate at its owner: from two headers and the parts' reports to two new headers.
 
-The kernel *replays* the whole gate on the headers, as far as the reports so far allow (kernel/script.c). So it
+The kernel *replays* the whole gate on the headers, as far as the reports allow (kernel/script.c). So it
 chooses the precision, the route and what is kept just as a whole gate does.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import replace as changed
 from enum import Enum, auto
@@ -15,27 +15,24 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation, settings_for_kernel, site_for_kernel, site_from_kernel
-from bondchain.mps.native import for_kernel, kernel
+from bondchain.mps.native import kernel
 from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.program import Program
-from bondchain.mps.spread.bundles import Catalogue, Operand
-from bondchain.mps.spread.components import GatePart, GateTry, find_components
+from bondchain.mps.spread.components import GatePart, GateTry, PairComponent, find_components
 from bondchain.mps.spread.dealing import Hand, deal_parts
-from bondchain.mps.spread.header import Bundle, BundleName, Header, Origin, Spread, count_in_slice
+from bondchain.mps.spread.header import Bundle, Header, Origin, Spread, count_in_slice
+from bondchain.mps.spread.ordering import Ordering
 from bondchain.mps.spread.orders import (
-    Action,
     Choice,
-    Exchange,
     Failed,
     PartName,
     PartOrder,
-    PartTerms,
     Report,
     Tally,
     Weighed,
     Written,
 )
-from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel
+from bondchain.mps.spread.part import IMAGE_DOUBLES
 from bondchain.mps.tensor import Array, sector_slices
 
 PAUSED = 6  # Of kernel/kernel.h's Route.
@@ -95,11 +92,12 @@ class SpreadGate:
     def __init__(
         self, program: Program, headers: tuple[Header, Header], matrix: Array, truncation: Truncation
     ) -> None:
-        self._headers, self._matrix, self._truncation = headers, matrix, truncation
-        self._sites = left, right = headers[0].site, headers[1].site
+        self._matrix, self._truncation = matrix, truncation
+        self._sites, self._ordering = (
+            (headers[0].site, headers[1].site),
+            Ordering(headers, matrix, truncation),
+        )
         self._pages = [program.page(site.index, site.clock) for site in self._sites]
-        self._schmidts = for_kernel(left.schmidt, float).tobytes(), for_kernel(right.schmidt, float).tobytes()
-        self._catalogues = [Catalogue(header) for header in headers]
         self._cpu_s = self._path_s = 0.0
         self._parts: dict[PartName, GatePart] = {}
         self._weighed: dict[PartName, Weighed] = {}
@@ -122,19 +120,18 @@ class SpreadGate:
 
         `share` is how much of the hands this gate can expect, beside the group's other gates of its layer.
         """
-        left, by_node = self._sites[0], {hand.node: hand for hand in hands}
-        for fits in (
-            None,
-            self._fits,
-        ):  # Asking about memory takes longer than all the rest, and is seldom needed.
-            parts = deal_parts(self._try, self._components, self._catalogues, hands, share, fits) or []
-            names = [PartName(left.index, left.clock, try_number, number) for number in range(len(parts))]
-            orders = [self._order(name, parts, by_node[parts[name.part].node]) for name in names]
-            needs = [sum(own.memory_bytes for own in orders if own.node == hand.node) for hand in hands]
-            if parts and all(
-                not own or own <= hand.room_bytes for own, hand in zip(needs, hands, strict=True)
-            ):
-                self._parts, self._weighed, self._written = dict(zip(names, parts, strict=True)), {}, {}
+        left, ordering, by_node = self._sites[0], self._ordering, {hand.node: hand for hand in hands}
+        for fits in None, ordering.fits:  # Asking about memory takes longer than all the rest.
+            parts = deal_parts(self._try, self._components, ordering.catalogues, hands, share, fits) or []
+            orders, needs = [], Counter[str]()
+            for number, part in enumerate(parts):
+                name = PartName(left.index, left.clock, try_number, number)
+                slices = parts[number - part.slice_index :][: part.slice_count]
+                orders.append(ordering.order(name, part, slices, by_node[part.node]))
+                needs[part.node] += orders[-1].memory_bytes
+            if parts and all(size_bytes <= by_node[node].room_bytes for node, size_bytes in needs.items()):
+                self._parts = {order.name: part for order, part in zip(orders, parts, strict=True)}
+                self._weighed, self._written = {}, {}
                 return Deal(orders, _duration_s(orders, by_node))
         return None
 
@@ -161,61 +158,8 @@ class SpreadGate:
         found = kernel.advance_headers(*pair, settings, failed_count, *script, labels, kept)
         return _Replayed._make((*found, labels.tolist(), kept.tolist()))
 
-    def _fits(self, parts: Sequence[GatePart], hand: Hand) -> bool:
-        alone = ([changed(part, slice_index=i) for i in range(part.slice_count)] for part in parts)
-        orders = (
-            self._order(PartName(0, 0, 0, part.slice_index), slices, hand)
-            for part, slices in zip(parts, alone, strict=True)
-        )
-        return sum(order.memory_bytes for order in orders) <= hand.room_bytes
-
-    def _order(self, name: PartName, parts: Sequence[GatePart], hand: Hand) -> PartOrder:
-        part, attempt, truncation = parts[name.part], self._try, self._truncation
-        slices = parts[name.part - part.slice_index :][: part.slice_count]
-        terms = PartTerms(
-            attempt.max_bond, float(truncation.cutoff), truncation.threshold or 0.0, attempt.is_single,
-            attempt.route, attempt.compensates, part.slice_index, part.slice_count,
-            tuple(own.first_strip for own in part.components), tuple(part.probed),
-        )  # fmt: skip
-        excerpts, operands = list[Any](), []
-        for side, (catalogue, header) in enumerate(zip(self._catalogues, self._headers, strict=True)):
-            wanted = part.wanted(side)
-            excerpts += catalogue.excerpts(wanted, len(excerpts))
-            table = catalogue.pattern._replace(places=tuple(sorted(wanted))).table()
-            operands.append(Operand(table, attempt.is_single, header.spread.row_factors))
-        exchanges = []
-        for action in filter(part.shared_bytes, (Action.MERGE, Action.SQUARE)):
-            pieces, all_count = part.pieces(action), sum(len(other.pieces(action)) for other in slices)
-            piece_s = part.cost_s(action) / max(1, len(pieces))
-            exchanges.append(Exchange(action, tuple(pieces), piece_s, all_count - len(pieces)))
-
-        old_sites = [(own, own.allocate(False), s) for own, s in zip(operands, self._schmidts, strict=True)]
-        _, kernel_bytes = plan_in_kernel(terms, self._matrix.tobytes(), old_sites, hand.threads)
-        fetched_bytes = sum(own.size_bytes for own in excerpts if own.holder != hand.node)
-        old_bytes = sum(own.size_bytes for own in operands)
-        merged_bytes, squared_bytes, vectors_bytes = map(
-            part.shared_bytes, (Action.MERGE, Action.SQUARE, Action.FIND)
-        )
-        report_bytes = 16 * (sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._sites[1].schmidt))
-        beside_bytes = (
-            max(old_bytes + merged_bytes, merged_bytes + squared_bytes, vectors_bytes) + report_bytes
-        )
-        memory_bytes = max(kernel_bytes, fetched_bytes) + beside_bytes
-        shape = sum(own.rows for own in part.components), sum(own.columns for own in part.components)
-        return PartOrder(
-            name, hand.node, tuple(excerpts), part.weighing_s, part.writing_s, memory_bytes, part.written_bytes,
-            kernel_bytes, terms, self._matrix.tobytes(), (operands[0], operands[1]), self._schmidts, self._new_bundles(name),
-            sum(part.weighing_lengths), shape, tuple(own.node for own in slices), tuple(exchanges),
-        )  # fmt: skip
-
-    def _new_bundles(self, name: PartName) -> tuple[BundleName, BundleName]:
-        left, right = (
-            BundleName(own.index, own.clock + 1, name.try_number, name.part) for own in self._sites
-        )
-        return left, right
-
     def _choose(self) -> Chosen | Setback:
-        of_components = {}
+        of_components: dict[PairComponent, Array] = {}
         for name, part in self._parts.items():
             if numbers := self._weighed[name].weighings:
                 places = zip(part.components, sector_slices(part.weighing_lengths), strict=True)
@@ -268,7 +212,9 @@ class SpreadGate:
         for name, part in self._parts.items():
             slicing = part.slice_index, part.slice_count
             counts = {own: n for own in part.components if (n := count_in_slice(kept[own.number], *slicing))}
-            for origin, bundle in zip((Origin.LEFT, Origin.RIGHT), self._new_bundles(name), strict=True):
+            for origin, bundle in zip(
+                (Origin.LEFT, Origin.RIGHT), self._ordering.new_bundles(name), strict=True
+            ):
                 size = sum(count * (own.rows, own.columns)[origin] for own, count in counts.items())
                 own_sectors = tuple(sectors[own.number] for own in counts)
                 if size:
