@@ -40,13 +40,20 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
     return workers + _slow_owners(run, workers, roster)
 
 
+def may_have_members(run: Run, roster: Roster) -> bool:
+    """A run that may harm its nodes keeps each gate on the one that answers for it."""
+    history = run.failure_history
+    is_suspect = history.is_quarantined or history.has_done_harm or run.id in roster.parties
+    return run.spec.tuning.lend and not is_suspect
+
+
 def with_enough_memory(
     run: Run, workers: list[Worker], held_bytes: int, needed_bytes: Callable[[], float], roster: Roster
 ) -> list[Worker]:
     """Amend the usable workers. What the run needs of them all is worked out only if that is in doubt."""
     if not workers:
         return []
-    owners, names = roster.as_workers(run.plan.layout.by_node if run.plan else ()), _names(workers)
+    owners, names = roster.as_workers(run.plan.layout.range_of if run.plan else ()), _names(workers)
     dropped = [each for each in owners if each.name not in names and roster.responsive(each.name)]
     if dropped and (room_bytes := usable_bytes(workers)) < usable_bytes(owners):
         may_need_more_than_we_think = run.failure_history.has_run_out_of_memory
@@ -129,8 +136,8 @@ def _slow_owners(run: Run, workers: list[Worker], roster: Roster) -> list[Worker
 
 
 def _present_owners(run: Run, roster: Roster) -> list[Worker]:
-    """The workers that have the run's sites now, whatever was granted."""
-    owners = run.plan.layout.by_node if run.plan else {}
+    """The workers that have the run's sites now, or their blocks, whatever was granted."""
+    owners = run.plan.layout.range_of if run.plan else {}
     return [worker for worker in roster.workers(or_slow=True) if worker.name in owners]
 
 
