@@ -140,7 +140,7 @@ faults: dev etcd firewall  ## 500 faults on real processes. Try FAULTS=--help.
 ifndef FAULTS  # The whole campaign goes on with the cluster's own swings and tiles, and the seeds that once failed.
 	$(BIN)/python -m tests.faults.campaign --faults 100 --profile own-sizes
 	$(BIN)/python -m tests.faults.campaign --clusters 2 --faults 32 --profile false-losses
-	$(BIN)/python -m tests.faults.campaign --clusters 2 --faults 72 --profile lending
+	$(BIN)/python -m tests.faults.campaign --clusters 2 --faults 72 --profile groups
 	$(BIN)/python -m tests.faults.campaign --seed 72001 --clusters 1 --faults 28 --profile unitary
 	$(BIN)/python -m tests.faults.campaign --seed 72001 --clusters 1 --faults 28
 	$(BIN)/python -m tests.faults.campaign --seed 81002 --clusters 1 --faults 30

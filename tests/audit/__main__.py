@@ -27,7 +27,7 @@ from tests.audit.faults import (  # noqa: F401  They register.
     disks,
     heirs,
     leaving,
-    lenders,
+    members,
     network,
     operators,
     processes,
@@ -50,7 +50,7 @@ def campaign(folder: Path, seed: int, names: list[str], stubborn_share: float, m
         target=witness.watch, args=(folder / "disks", folder / "witness.jsonl"), daemon=True
     )
     watcher.start()
-    lenders.lay_traps(cluster)
+    members.lay_traps(cluster)
     cluster.start(*COORDINATORS, *cluster.workers)
     load = Load(cluster, jobs.catalogue(folder / "circuits", seed), seed)
     try:

@@ -6,7 +6,7 @@ from tests.audit.promises import (  # noqa: F401  They register.
     CHECKS,
     answers,
     custody,
-    loans,
+    groups,
     queue,
     remains,
     saving,

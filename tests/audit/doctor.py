@@ -542,11 +542,12 @@ def the_leader_changes_for_no_reason(lines: Lines) -> None:
     marathon(lines)[5]["server"] = "c9"
 
 
-@lie("lenders_cost_no_restart")
-def the_loss_of_a_lender_ends_an_attempt(lines: Lines) -> None:
-    add_fault(lines, "kill lenders")
+@lie("only_a_lost_member_costs_a_restart")
+def the_drain_of_a_member_ends_an_attempt(lines: Lines) -> None:
+    add_fault(lines, "drain members")
     status = marathon(lines)[5]
     retell(lines, event="restart", attempt=2, gate_index=0, reason="no answer from m9-0")
     for event in list(events(lines, "suspended")):
         event["event"] = "paused"
-    add(lines, "lender harmed", run=status["run"], victim="m9-0", phase="in a step", began=status["began"])
+    what = {"victim": "m9-0", "how": "drain", "phase": "in a step"}
+    add(lines, "member harmed", run=status["run"], began=status["began"], **what)

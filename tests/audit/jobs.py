@@ -178,7 +178,7 @@ def heisenberg(rng: Random, qubits: int, layers: int, step: float) -> Iterator[s
 
 
 def one_hot_bond(rng: Random, qubits: int, passes: int) -> Iterator[str]:
-    """The middle gets its full bonds. Then one large gate is ready at a time, so others can only lend."""
+    """The middle gets its full bonds. Then one large gate is ready at a time, so others are members."""
     yield from heisenberg(rng, qubits, qubits // 2 + 3, 0.8)
     middle = qubits // 2
     for _ in range(passes):
@@ -186,7 +186,7 @@ def one_hot_bond(rng: Random, qubits: int, passes: int) -> Iterator[str]:
 
 
 def one_dense_bond(rng: Random, qubits: int, passes: int) -> Iterator[str]:
-    """Likewise, but with no symmetry. Such a gate is one component, which can only be lent in slices."""
+    """Likewise, but with no symmetry. Such a gate is one component, which can only be spread in slices."""
     yield from brickwork(rng, qubits, qubits + 1)
     middle = qubits // 2
     for _ in range(passes):
@@ -365,13 +365,15 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     kept_echoes = tuple(replace(each, name=f"kept {each.name}") for each in echoes)
     add("bra", [brickwork(rng, 24, 9, True)], 32, request=physics, keeps_state=True, sequels=echoes)
     add("kept bra", [kicked(rng, 24, 9)], 32, request=physics, keeps_state=True, heirs=kept_echoes)
-    add("lent gates", [one_hot_bond(rng, 22, 40)], 2048, request=few | {"start_bits": "01" * 11}, cutoff=0.0)
+    add(
+        "spread gates", [one_hot_bond(rng, 22, 40)], 2048, request=few | {"start_bits": "01" * 11}, cutoff=0.0
+    )
     add("trusted estimate", [kicked(rng, 40, 32)], 512, request=few | curve, tolerance=0.01, trust="estimate")
     rare = save(noise_model(0.002))  # Most shots then have no error, and share one trajectory.
     add("shared shots", [monitored(rng, 12, 4)], 16, request=few | {"shots": 1200} | drawn, noise=rare)
     rivals = tuple(replace(each, name=f"{each.name}, contested") for each in (*heirs, kept_echoes[0]))
     add("contested", [kicked(rng, 24, 14)], 20, 40, request=few | curve, keeps_state=True, heirs=rivals)
-    add("dense lent gates", [one_dense_bond(rng, 22, 8)], 1024, request=few, precision="double")
+    add("dense spread gates", [one_dense_bond(rng, 22, 8)], 1024, request=few, precision="double")
     add("mixed precision", [ising_grid(rng, 1, 20, 30)], 256, request=few | curve, precision="mixed")
     often, traversed = {"every_layers": 2}, {"exact_readout": True}
     add("threshold", [kicked(rng, 40, 60)], 64, request=few | curve, threshold=1e-7, keeps_state=True)

@@ -28,7 +28,7 @@ TUNINGS = [
 ]
 # These have researchers or faults of their own.
 SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series", "long gates"
-SET_APART += "bequest", "bra", "kept bra", "lent gates", "dense lent gates", "contested"
+SET_APART += "bequest", "bra", "kept bra", "spread gates", "dense spread gates", "contested"
 NEVER_YIELD = "fay", "hal", "vic"  # Their runs go on in a lull.
 READINGS = ["threshold", "threshold by blocks", "threshold, traversed", "local series", "traversed series"]
 IN_BATCHES = [

@@ -252,33 +252,25 @@ def restart(time):
 
 
 @pytest.mark.parametrize(
-    ("events", "lent_tasks", "is_breach"),
+    ("how", "events", "lent_tasks", "is_breach"),
     [
-        pytest.param([], 7, False, id="no restart"),
-        pytest.param([], 0, True, id="nothing was lent"),
-        pytest.param(restart(4), 7, True, id="a restart"),
-        pytest.param([layout(3.5, "m1-0"), *restart(4)], 7, False, id="it had got sites"),
-        pytest.param([layout(3.5, "m1-1"), *restart(4)], 7, True, id="only its machine had sites"),
-        pytest.param([layout(3.5, "m1-0"), *restart(40)], 7, True, id="long after it had got sites"),
-        pytest.param([layout(2, "m1-0"), layout(2.5, "m0-0"), *restart(4)], 7, True, id="it once had sites"),
-        pytest.param([{"event": "suspended"}, *restart(6)], 7, False, id="the run had given way"),
-        pytest.param([{"event": "done"}, *restart(60)], 7, False, id="a lost reading is made again"),
-        pytest.param([*restart(4), {"event": "done"}], 7, True, id="a restart before the end"),
-        pytest.param([pause(4, "no answer from m1-0")], 7, True, id="a pause"),
-        pytest.param([layout(3.5, "m1-0"), pause(4, "no answer from m1-0")], 7, False, id="an owner's pause"),
+        pytest.param("drain", [], 7, False, id="no restart"),
+        pytest.param("drain", [], 0, True, id="nothing was spread"),
+        pytest.param("drain", restart(4), 7, True, id="a restart for a drain"),
+        pytest.param("kill", restart(4), 7, False, id="a restart for a kill"),
+        pytest.param("kill", restart(40), 7, True, id="long after the kill"),
+        pytest.param("kill", restart(2), 7, True, id="before the kill"),
+        pytest.param("drain", [{"event": "suspended"}, *restart(6)], 7, False, id="the run had given way"),
+        pytest.param("drain", [{"event": "done"}, *restart(60)], 7, False, id="a lost reading is made again"),
+        pytest.param("drain", [*restart(4), {"event": "done"}], 7, True, id="a restart before the end"),
+        pytest.param("drain", [pause(4, "no answer from m1-0")], 7, True, id="a pause for a drain"),
+        pytest.param("pause", [pause(4, "no answer from m1-0")], 7, False, id="a pause for a silence"),
     ],
 )
-def test_only_a_lender_with_sites_may_cost_a_restart(events, lent_tasks, is_breach):
-    harm = {
-        "kind": "lender harmed",
-        "run": "r1",
-        "victim": "m1-0",
-        "phase": "in a step",
-        "began": 3,
-        "time": 5,
-    }
+def test_only_a_member_that_is_lost_may_cost_a_restart(how, events, lent_tasks, is_breach):
+    harm = {"kind": "member harmed", "run": "r1", "how": how, "phase": "in a step", "began": 3, "time": 5}
     lines = record([layout(1, "m0-0"), *events], more=[harm], lent_tasks=lent_tasks)
-    assert bool(check.check(lines, ["lenders_cost_no_restart"])[0]) == is_breach
+    assert bool(check.check(lines, ["only_a_lost_member_costs_a_restart"])[0]) == is_breach
     assert not check.check(lines, ["results_are_the_references"])[0]
 
 

@@ -23,7 +23,7 @@ from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
 from tests.faults.harm import namespaces, old_age
 from tests.faults.harm.false_losses import FalseLosses
-from tests.faults.harm.lenders import OWNERS, LenderFaults
+from tests.faults.harm.members import OWNERS, MemberFaults
 from tests.faults.harm.nemesis import NODE_PORTS, Nemesis
 from tests.faults.lookout import RECOVER_WITHIN_S, Lookout
 from tests.faults.profiles import PROFILES
@@ -41,8 +41,8 @@ FAULTS_TO_SEE_EVERY_ROUTE = 20  # A shorter campaign may end before each kind of
 def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], profile_name: str) -> None:
     def launcher(machine: str) -> list[str]:
         """Real machines would not share cores, so the nodes give way to the coordinators."""
-        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,oom,readout,drawn_tiles,loans,large"]
-        for_coordinators = [*traps.launcher, "FAULT_TRAPS_ONLY=drawn_swings,loans,large"]
+        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,oom,readout,drawn_tiles,groups,large"]
+        for_coordinators = [*traps.launcher, "FAULT_TRAPS_ONLY=drawn_swings,groups,large"]
         return [*namespaces.inside(machine), *(for_nodes if machine.startswith("m") else for_coordinators)]
 
     def tool(name: str, *arguments: object) -> subprocess.Popen[bytes]:
@@ -64,9 +64,8 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
         cluster.record.add("racks", racks=RACKS)
     limits = {"resume_within_s": profile.resume_within_s, "running_idle_s": profile.running_idle_s}
     cluster.record.add("limits", **limits)
-    if profile.has_loans:
-        traps.put("loans", owners=OWNERS)
-        cluster.record.add("owners", machines=OWNERS)
+    if profile.has_groups:
+        traps.put("groups", owners=OWNERS)
     cluster.start(*MACHINES)
     if profile.kept_run_count:
         Lookout(cluster).wait_until_well({})
@@ -77,7 +76,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
     load = tool("load", *access, "--profile", profile_name)
     users = [load, tool("harm.hostile", *access)] if profile.has_attacker else [load]
     try:
-        kind = FalseLosses if profile.has_false_losses else LenderFaults if profile.has_loans else Nemesis
+        kind = FalseLosses if profile.has_false_losses else MemberFaults if profile.has_groups else Nemesis
         nemesis = kind(cluster, network, traps, seed)
         with nemesis.write_offs.on_duty():
             with old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext():

@@ -34,7 +34,7 @@ CHECKS = (
     runs.pauses_are_reported,
     runs.reasons_fit_the_faults,
     runs.a_hand_over_costs_no_rollback,
-    runs.lenders_cost_no_restart,
+    runs.members_are_counted,
     runs.a_submission_is_one_run,
     runs.confirmed_runs_end_once,
     runs.no_wrong_refusal,

@@ -21,7 +21,7 @@ class Profile(NamedTuple):
     kept_run_count: int = 0  # Finished runs that the cluster has before the first fault.
     has_attacker: bool = False
     has_false_losses: bool = False  # The faults are those of harm/false_losses.py, and no others.
-    has_loans: bool = False  # Small gates are lent, and the only faults are those of harm/lenders.py.
+    has_groups: bool = False  # Small gates are spread, and the only faults are those of harm/members.py.
     has_large_sites: bool = False  # Small sites are saved as large ones are, two checkpoints at a time.
     has_drawn_sizes: bool = True  # Traps draw the swings and the tiles, in place of the cluster's own choice.
     calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
@@ -56,14 +56,14 @@ PROFILES = {
         calm_s=0.0,
         must_see=("files held through a false loss", "extensions that came to nothing"),
     ),
-    "lending": Profile(
+    "groups": Profile(
         {
             "lena": Habits((Job("fsim", 24, 200, 48), Job("parity", 24, 120, 64, every_layers=30)), 0.1, 0.0),
             "leo": Habits((Job("lab", 16, 120, 48), Job("heisenberg", 24, 120, 48)), 0.2, 2.0),
         },
         absent=("ada", "bo", "cy", "eve", "fay", "gus", "hal", "ivy"),
         routes_not_taken=("in turned bases", "traversed", "up a ladder", "averaged over shots"),
-        has_loans=True,
+        has_groups=True,
         calm_s=0.0,
         must_see=("lent tasks",),
     ),

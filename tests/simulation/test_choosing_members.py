@@ -83,7 +83,7 @@ def test_a_spare_takes_the_place_of_a_member_that_is_lost_and_no_cut_moves():
 
 def test_a_new_leader_keeps_the_members_and_counts_no_part_twice():
     with narrow_run(coordinator_count=3) as cluster:
-        cluster.until(lambda: cluster.world.tally["groups: spread gates"] > 10)
+        cluster.until(lambda: cluster.world.tally["groups: steps of members"] > 30)
         members = cluster.run.plan.layout.members
         cluster.crash(cluster.leader())
         cluster.world.run_for(8)

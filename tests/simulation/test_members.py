@@ -21,7 +21,7 @@ from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import World
 
 GATE_S = 0.5
-SLICING = "waiting for other slices"
+SLICING, LEAVING = "waiting for other slices", "being emptied"
 
 
 def test_members_are_harmed_at_every_stage_and_all_answers_are_right():
@@ -53,21 +53,20 @@ def member_at(stage):
     @contextmanager
     def substitutes():
         world = World(1)  # An odd seed deals at random.
-        steady_s = 2.0 if stage == "being emptied" else 1e6
-        with (
-            random_groups(world, steady_s, None if steady_s < 10 else OWNERS),
-            small_groups(world, GATE_S, 0),
-        ):
+        with random_groups(world, owners=OWNERS), small_groups(world, GATE_S, tiny_share=0):
             yield
-
-    def caught():
-        return [each for each in members_at(cluster, stage) if each.machine.name != OWNERS[0]]
 
     with scene(beside=substitutes(), machine_count=5, grace_s=10.0, tick_s=0.1) as cluster:
         cluster.world.run_for(3)
         tuning = Tuning(balance=False, checkpoint_every_s=1.0, run_ahead_layers=2)
         cluster.submit_workload(workload_for(stage == SLICING), tuning)
-        yield cluster, cluster.until(caught)[0]
+        if stage == LEAVING:
+            drain(cluster, cluster.until(lambda: members_at(cluster, "weighed"))[0])
+        yield cluster, cluster.until(lambda: members_at(cluster, stage))[0]
+
+
+def drain(cluster, node):
+    cluster.world.spawn(insist(cluster, Declare(node.machine.name, "draining")))
 
 
 def pause(cluster, node, for_s):
@@ -98,16 +97,16 @@ def test_a_lost_member_costs_one_restart_and_one_that_returns_in_time_costs_none
         HARMS[harm](cluster, member)
         cluster.finish()
         assert cluster.run.attempt == (1 if harm in ("paused", "cut off") else 2)
-        assert not cluster.run.failure_history.is_quarantined
+        assert harm == "killed" or not cluster.run.failure_history.failures
 
 
 @pytest.mark.parametrize("how", ["drained", "given notice"])
-@pytest.mark.parametrize("stage", STAGES)
+@pytest.mark.parametrize("stage", [stage for stage in STAGES if stage != LEAVING])
 def test_a_member_whose_machine_is_to_go_is_free_within_seconds_with_no_restart(stage, how):
     with member_at(stage) as (cluster, member):
         cluster.observer.allows_rollback = False
         if how == "drained":
-            cluster.world.spawn(insist(cluster, Declare(member.machine.name, "draining")))
+            drain(cluster, member)
         else:
             were_let_go = give_notice(cluster, [member.machine.name])
         cluster.until(lambda: not (cluster.run.plan and member.name in cluster.run.plan.participants), 8)

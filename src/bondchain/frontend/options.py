@@ -158,7 +158,7 @@ START_AND_TIMES = [
     # fidelity is of no use to you. Journal: journal/compiler/where-to-read.md.
     JobOption("stop_below_fidelity", float, None, "End the run once the pessimistic fidelity is below this."),
 ]
-SPEED = [JobOption("lend", bool, True, "Let idle nodes compute parts of large gates.", "lend/--no-lend")]
+SPEED = [JobOption("lend", bool, True, "Let groups of nodes share large gates.", "lend/--no-lend")]
 JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES + SPEED
 
 

@@ -20,7 +20,7 @@ class MovingRate:
     """
 
     def __init__(self, window_s: float) -> None:
-        self._window_s = window_s
+        self.window_s = window_s
         self._steps: deque[_Sample] = deque()  # Each value of the total, and when it was first seen.
         self._now_s = 0.0
 
@@ -30,7 +30,7 @@ class MovingRate:
             steps.clear()
         if not steps or total > steps[-1].total:
             steps.append(_Sample(now_s, total))
-        while len(steps) > 2 and now_s - steps[1].at_s > self._window_s:
+        while len(steps) > 2 and now_s - steps[1].at_s > self.window_s:
             steps.popleft()
 
     @property

@@ -9,7 +9,7 @@ leaving.py      notice and drains, after which disks are wiped
 verdicts.py     `machine gone`, said rightly and wrongly
 stores.py       backups, older stores that are put back, and pruning
 heirs.py        what happens to a kept state while another job copies it
-lenders.py      lenders that come to harm in the middle of a loan
+members.py      members that come to harm in the middle of a spread gate
 requests.py     what a researcher may ask for
 """
 

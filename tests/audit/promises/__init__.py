@@ -4,7 +4,7 @@ saving.py     checkpoints, restarts, layouts, batches and histories
 answers.py    results, whole and partial, against the reference
 queue.py      submissions, cancellations, deletions, refusals and tokens
 status.py     pauses, what status says, and how soon work resumes
-loans.py      gates that are lent, and lenders that come to harm
+groups.py     gates that are spread, and members that come to harm
 custody.py    files on machines that leave, and files that are given up and turn up
 stores.py     backups, and what an older store does while it serves
 remains.py    what is on the disks in the end, and what became of the processes

@@ -156,13 +156,13 @@ def a_hand_over_costs_no_rollback(trial: Trial) -> Iterator[str]:
                 yield f"{run}: restarted for {event['reason']}, though only the leader was cut off"
 
 
-def lenders_cost_no_restart(trial: Trial) -> Iterator[str]:
-    """Where the record says that only some machines own sites, the faults have struck only the others."""
+def members_are_counted(trial: Trial) -> Iterator[str]:
     for run in trial.jobs:
         for call in trial.answers["result", run][:1]:
-            trial.counts["lent tasks"] += call["body"]["counts"]["lent_tasks"]
-    for run, event in trial.events("restart") if trial.lines["owners"] else ():
-        yield f"{run}: restarted for {event['reason']}, though only lenders were harmed"
+            trial.counts["lent tasks"] += (count := call["body"]["counts"]["lent_tasks"])
+            layouts = (event for its_run, event in trial.events("layout") if its_run == run)
+            if count and not any(each.get("members") for event in layouts for each in event["ranges"]):
+                yield f"{run}: it counts parts that members computed, but no layout had one"
 
 
 def a_submission_is_one_run(trial: Trial) -> Iterator[str]:

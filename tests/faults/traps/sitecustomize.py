@@ -7,7 +7,7 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     hold         {"layer": n}: the leader lets no gate at or above this layer run.
     shuffle      {}: the leader draws a random layout five times a second.
     sizes        {}: the leader draws the swings of each layout, and the nodes the sizes of their tiles.
-    loans        {"owners": machines}: only these own sites, and gates on small bonds are lent.
+    groups       {"owners": machines}: only these own sites, others are members, and small gates are spread.
     large sites  {}: sites of over 8 KiB are not retained, and every shard is copied before it is durable.
     late tasks   {}: a thread that has run gates in the native loop is held up before it takes their sites.
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
@@ -170,7 +170,9 @@ def gate_is_not_hidden(take, gates):
 @wrap("bondchain.runtime.tasks", "perform")
 def harm(perform, task, disk):
     """Any task that runs gates; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
-    if not (task.place and task.place.work == "gates") or hasattr(task, "round"):
+    if not (task.place and task.place.work == "gates") or not (
+        hasattr(task, "loop") or hasattr(task, "program")
+    ):
         return perform(task, disk)
     reach("task")
     advanced = perform(task, disk)
@@ -371,67 +373,72 @@ def large_sites_count_second_checkpoints(is_second_due, *args):
     return is_due
 
 
-def are_small_gates_lent():
-    return (FOLDER / "loans").exists()
+def are_small_gates_spread():
+    return (FOLDER / "groups").exists()
 
 
 @wrap("bondchain.protocol.run.controller", "usable_workers")
-def loans_share_all_nodes(usable_workers, run, granted, state_bytes, roster):
-    """A run that was granted only lenders could put its sites nowhere."""
-    return usable_workers(run, roster.workers() if are_small_gates_lent() else granted, state_bytes, roster)
+def groups_share_all_nodes(usable_workers, run, granted, state_bytes, roster):
+    """A run that was granted only members could put its sites nowhere."""
+    is_shared = are_small_gates_spread() and not roster.parties
+    return usable_workers(run, roster.workers() if is_shared else granted, state_bytes, roster)
 
 
 @wrap("bondchain.protocol.run.chain", "Balancer.propose")
-def loans_leave_few_owners(propose, balancer, now_s, chain, workers, current, *rest):
-    if loans := are_small_gates_lent() and setting("loans"):
-        type(balancer).lender_threads = 64
-        workers = [worker for worker in workers if worker.machine in loans["owners"]] or workers
-    return propose(balancer, now_s, chain, workers, current, *rest)
+def groups_have_few_owners(propose, balancer, now_s, chain, workers, current, checkpoint=None):
+    from msgspec.structs import replace
 
+    from bondchain.protocol.placement.balancer import Move
 
-@wrap("bondchain.protocol.placement.balancer", "Balancer.lenders")
-def loans_from_everybody(lenders, balancer, workers, layout):
-    if not are_small_gates_lent():
-        return lenders(balancer, workers, layout)
-    names = [worker.name for worker in workers if worker.link]
-    return {owner: [name for name in names if name != owner] for owner in names if owner in layout.by_node}
+    groups = are_small_gates_spread() and setting("groups")
+    if not (groups and (owners := [worker for worker in workers if worker.machine in groups["owners"]])):
+        return propose(balancer, now_s, chain, workers, current, checkpoint)
+    balancer.previous_layout = balancer.previous_layout and balancer.previous_layout.without_members()
+    move = propose(balancer, now_s, chain, owners, current and current.without_members(), checkpoint)
+    layout = move.layout if move else current
+    members = sorted(worker.name for worker in workers if worker not in owners and balancer.may_spread)
+    count = len(layout.ranges)
+    ranges = (replace(each, members=tuple(members[at::count])) for at, each in enumerate(layout.ranges))
+    layout = replace(layout, ranges=tuple(ranges))
+    return Move(layout, move.reason if move else "set by a trap") if move or layout != current else None
 
 
 @wrap("bondchain.protocol.node.gates", "GateQueue._needs_own_task")
-def loans_need_tasks(needs_own_task, gates, tracked):
-    return needs_own_task(gates, tracked) or (max(tracked.site.tensor.shape) > 32 and are_small_gates_lent())
+def groups_need_tasks(needs_own_task, gates, tracked):
+    is_wide = max(tracked.site.tensor.shape) > 32
+    return needs_own_task(gates, tracked) or (is_wide and are_small_gates_spread())
 
 
-@wrap("bondchain.protocol.node.borrower", "Borrower.takes")
-def loans_of_any_size(takes, *args):
-    if are_small_gates_lent():
-        sys.modules["bondchain.protocol.node.borrower"].SHORTEST_LENT_S = 0.0
-    return takes(*args)
+@wrap("bondchain.protocol.node.spread_gates", "SpreadGates.add")
+def groups_take_any_size(add, *args):
+    if are_small_gates_spread():
+        module = sys.modules["bondchain.protocol.node.spread_gates"]
+        module.SHORTEST_SPREAD_S = module.SHORTEST_KEPT_SPREAD_S = module.LEAST_SPREAD_GAIN = 0.0
+    return add(*args)
 
 
-@wrap("bondchain.protocol.node.borrower", "deal")
-def loans_are_dealt_at_random(deal, steps, hands, *rest):
-    dealt = deal(steps, hands, *rest)
-    places = [at for at, hand in enumerate(hands) if not at or hand.room_bytes > 0]
-    if are_small_gates_lent():
-        return dealt._replace(places=random.choices(places, k=len(steps)), duration_s=0.0)
-    return dealt
+@wrap("bondchain.mps.spread.plan", "deal_parts")
+def groups_are_dealt_at_random(deal_parts, *args):
+    from dataclasses import replace
+
+    parts, hands = deal_parts(*args), args[3]
+    if not (parts and are_small_gates_spread()):
+        return parts
+    return [replace(part, node=random.choice(hands).node) for part in parts]
 
 
-@wrap("bondchain.protocol.node.lender", "Lender.hear")
-def loans_are_heard(hear, lender, message):
-    in_round = f" round={message.loan.round}" if hasattr(message, "loan") else ""
-    reach("loan", f"hears {type(message).__name__}{in_round}")
-    return hear(lender, message)
+@wrap("bondchain.protocol.node.group", "GroupWork._hear")
+def groups_are_heard(hear, group, sender, payload):
+    reach("group", f"hears {type(payload).__name__}")
+    return hear(group, sender, payload)
 
 
-@wrap("bondchain.runtime.tasks", "run_step")
-def loans_are_served(run_step, *args):
-    """With the action "garble", the answer's last piece is lost."""
-    answer, held = run_step(*args)
-    is_garbling = (setting("loan") or {}).get("action") == "garble"
-    is_sprung = reach("loan", f"has done a {'first' if held else 'last'} step")
-    return answer[:-1] if is_sprung and is_garbling else answer, held
+@wrap("bondchain.runtime.tasks", "perform")
+def groups_take_steps(perform, task, disk):
+    result = perform(task, disk)
+    if hasattr(result, "made") and result.made.report:
+        reach("group", f"has made {type(result.made.report).__name__}")
+    return result
 
 
 if not ONLY:

@@ -78,6 +78,32 @@ def test_the_gates_from_before_a_restart_do_not_pass_for_speed(late_sites):
     assert time_left.stage().left_s == pytest.approx(56, rel=0.25)
 
 
+def slow_layers(seconds, earlier_pace=0.0, late_site=None):
+    """Each layer of large sites takes a minute, and two thirds of that is waiting. Gives the times left."""
+    progress, lefts_s = Progress(20, 400, (), 0.0), []
+    time_left = TimeLeft(steps := steps_of_brickwork(20), progress, 4096, earlier_pace)
+    progress.bonds[1:-1], progress.fills[:], progress.was_reported[:] = 4096, 0.05, True
+    for second in range(seconds):
+        if late_site:
+            progress.was_reported[late_site] = second > 40
+            progress.fills[late_site] = 0.05 if second > 40 else 1
+        done = 400 + second // 60 + (np.arange(20) < second % 60 - 20)
+        progress.clocks[:], progress.layers[:] = done * steps // 1000, done
+        progress.computed_s = float(second)
+        time_left.observe()
+        lefts_s.append(time_left.stage().left_s)
+    return lefts_s, time_left.pace
+
+
+def test_the_time_left_does_not_swing_while_slow_layers_work_and_wait_in_turns():
+    assert slow_layers(600)[0][300:] == pytest.approx([593 * 60] * 300, rel=0.25)
+
+
+def test_after_a_restart_the_time_left_is_not_cut_short_by_a_site_that_is_guessed_to_be_dense():
+    lefts_s, _ = slow_layers(300, earlier_pace=slow_layers(600)[1], late_site=10)
+    assert lefts_s[45:] == pytest.approx([598 * 60] * 255, rel=0.4) and not any(lefts_s[:40])
+
+
 def test_nothing_is_claimed_before_any_work_has_been_seen():
     assert paced(lambda _: 2, lambda _: 0, 3).left_s is None
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.leader.commands import Cancel
-from bondchain.protocol.tasks import Advanced
+from bondchain.protocol.tasks import Advanced, StepTaken
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import POLL_S, Researcher, insist
@@ -53,6 +53,8 @@ class Poison:
     def is_met_by(self, task, result):
         if self.clock is None:
             return task.place.work == "reading" and task.place.first_site <= self.site <= task.place.last_site
+        if isinstance(result, StepTaken):
+            return any(name.site == self.site and name.clock >= self.clock for name in result.made.bundles)
         advanced = result.sites if task.place.work == "gates" and isinstance(result, Advanced) else []
         return any(site.index == self.site and site.clock >= self.clock for site in advanced)
 

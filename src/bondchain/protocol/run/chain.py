@@ -298,7 +298,7 @@ class RunController(Controller):
 
         attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
         self._note_start(workers)
-        self._track(attempt, start.layer, shards, start.computed_s)
+        self._track(attempt, start.layer, shards, start.computed_s, self._time_left.pace)
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
         self._prepare_for_notice(workers, self.progress.chain().footprint)  # Now, as the horizon never falls.
 
@@ -330,7 +330,9 @@ class RunController(Controller):
         _record_layout(draft, move)
         self._supply_files(draft, plan, {})
 
-    def _track(self, attempt: int, layer: int, shards: Sequence[Shard], computed_s: float) -> None:
+    def _track(
+        self, attempt: int, layer: int, shards: Sequence[Shard], computed_s: float, pace: float = 0.0
+    ) -> None:
         """Begin to follow the progress of this attempt. The ledger has the one before until the commit."""
         self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
         self.progress = Progress(
@@ -338,9 +340,8 @@ class RunController(Controller):
         )
         self.progress.footprint = self._footprint
         self._is_in_first_reading = False  # One at the layer that the attempt began from.
-        self._time_left: TimeLeft = TimeLeft(
-            self._program.step_counts, self.progress, saturated_bond(self._truncation)
-        )
+        cap = saturated_bond(self._truncation)
+        self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress, cap, pace)
 
     # While an attempt is under way.
 

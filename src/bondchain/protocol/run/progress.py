@@ -13,6 +13,7 @@ layers of a circuit are nearly free, and a gate at a hot spot costs thousands of
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -43,7 +44,9 @@ LEAST_RUN_AHEAD_S = 1.0  # Whatever was asked: layers of small gates pass faster
 READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first two.
 LOCAL_READING_BYTES_PER_SITE = 2**10  # A local one holds only what it has found.
 
-WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
+# The pace is taken over this time, or over so many layers if that is longer: they work and wait in turns.
+WORK_RATE_WINDOW_S, WORK_RATE_LAYERS = 30.0, 4
+LAYERS_TO_SHOW_PACE = 2  # Until then, an attempt is expected to go as the one before did.
 WEIGH_EVERY_S = 0.5  # Or more often at the start, when bonds change fastest.
 # In these first seconds, only so much growth is believed.
 FIRST_GROWTH_S, FIRST_GROWTH = (2.0, 2)
@@ -253,14 +256,17 @@ class Stage(Struct, frozen=True):
 class TimeLeft:
     """Of one attempt. Work is in the cost model's seconds, whose scale cancels out."""
 
-    def __init__(self, step_counts: Array, progress: Progress, max_bond: int) -> None:
+    def __init__(
+        self, step_counts: Array, progress: Progress, max_bond: int, earlier_pace: float = 0.0
+    ) -> None:
         """`step_counts` says how many gates each site has in the whole program."""
+        self._earlier_pace = earlier_pace
+        self._layer_times_s = deque[tuple[int, float]](maxlen=WORK_RATE_LAYERS + 1)  # Of the slowest site.
         self._step_counts, self._progress = step_counts, progress
         self._work_rate, self._reading_rate = MovingRate(WORK_RATE_WINDOW_S), MovingRate(WORK_RATE_WINDOW_S)
         self._work_done_s = 0.0
         self._weighed_clocks, self._weighed_s = progress.clocks.astype(float), -np.inf
         self._step_costs_s = np.zeros(len(step_counts))  # By site, as last weighed.
-        self._was_known = np.full(len(step_counts), False)  # Whether its weighed clock came from a report.
         self._reading_done = 0.0
         self._gate_counts, self._max_bond = gates_by_bond(step_counts), max_bond
         self._growth = Growth()
@@ -269,6 +275,10 @@ class TimeLeft:
     def observe(self) -> None:
         """Call it only once the sites are loaded."""
         progress = self._progress
+        if (
+            not progress.is_measured
+        ):  # A site that is guessed to be dense makes its neighbours' gates seem dear.
+            return
         if self._are_gates_done:
             begun = sum(task.done for task in progress.long_tasks if task.work == "reading")
             done = progress.reading_done + begun * LEAST_STEP_SHARE / len(progress.clocks)
@@ -276,6 +286,12 @@ class TimeLeft:
             self._reading_rate.add(progress.computed_s, self._reading_done)
         elif progress.computed_s - self._weighed_s >= min(WEIGH_EVERY_S, self._work_rate.span_s / 8):
             self._weigh_work()
+
+    @property
+    def pace(self) -> float:
+        """The work done in a second. 0 if it is too early to say."""
+        is_early = len(self._layer_times_s) <= LAYERS_TO_SHOW_PACE
+        return (is_early and self._earlier_pace) or self._work_rate.per_s
 
     @property
     def has_seen_growth(self) -> bool:
@@ -302,7 +318,7 @@ class TimeLeft:
         if not self._work_rate.span_s:
             return Stage("gates", done)
         work_s = self.outlook.work_s + READING_GATES * float(self.outlook.double_costs_s[-1].sum())
-        return Stage("gates", done, self._work_rate.time_for_s(work_s))
+        return Stage("gates", done, work_s / self.pace if self.pace else None)
 
     def time_to_reach_s(self, layer: int) -> float:
         """About how long all sites need to get there, if each has a gate in every layer."""
@@ -322,12 +338,15 @@ class TimeLeft:
         step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4
         # Long gates count as far as they have got. One that begins again takes nothing back.
         clocks = np.maximum(self._weighed_clocks, progress.clocks + progress.shares_of_next_gates())
-        # A site that is first reported late brings its gates from before this attempt or this leader.
-        new_steps = np.where(self._was_known, clocks - self._weighed_clocks, 0)
-        self._work_done_s += float(new_steps @ (step_costs_s + self._step_costs_s)) / 2
+        if self._layer_times_s:  # The first clocks count the gates from before this attempt or this leader.
+            self._work_done_s += (
+                float((clocks - self._weighed_clocks) @ (step_costs_s + self._step_costs_s)) / 2
+            )
+        if not self._layer_times_s or progress.slowest > self._layer_times_s[-1][0]:
+            self._layer_times_s.append((progress.slowest, now_s))
+        self._work_rate.window_s = max(WORK_RATE_WINDOW_S, now_s - self._layer_times_s[0][1])
         self._work_rate.add(now_s, self._work_done_s)
         self._weighed_clocks, self._weighed_s, self._step_costs_s = clocks, now_s, step_costs_s
-        self._was_known = progress.was_reported.copy()
         self._growth.see(self._gates_done(clocks), chain.bonds)
         self._outlook = None
 
