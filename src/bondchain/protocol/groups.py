@@ -22,7 +22,7 @@ from msgspec import Struct
 from bondchain.mps.site import Site
 from bondchain.mps.spread.bundles import Excerpt
 from bondchain.mps.spread.header import BundleName, Spread
-from bondchain.mps.spread.orders import Choice, PartName, PartOrder, Report, Rows
+from bondchain.mps.spread.orders import PartChoice, PartName, PartOrder, Report, SharedRows
 from bondchain.mps.tensor import Array
 
 # Two nodes have a link and a stream for each lane, so that nothing waits behind what is larger or less
@@ -78,7 +78,7 @@ class PartReport(_Payload, frozen=True):
 
 
 class WriteParts(_Payload, frozen=True):
-    choices: tuple[Choice, ...]
+    choices: tuple[PartChoice, ...]
 
 
 class Drop(_Payload, frozen=True):
@@ -101,7 +101,7 @@ class Blocks(_Payload, frozen=True):
 
 
 class SliceRows(_Payload, frozen=True):
-    rows: Rows  # But for its numbers, which are the cargo.
+    rows: SharedRows  # But for its numbers, which are the cargo.
     cargo: Cargo
     urgency: float
 

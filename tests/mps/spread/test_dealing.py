@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.spread.header import Header
+from bondchain.mps.spread.header import SiteHeader
 from bondchain.mps.spread.plan import plan_gate
 from tests.mps.pairs import random_gate
 from tests.mps.spread.dealt import Group, as_program, hands_of
@@ -19,7 +19,7 @@ DENSE, Z2 = random_gate(512, 512, 512), charged_gate((400, 400), modulus=2)
 def planned(gate, holder="n0"):
     program, *sites = as_program(gate)
     headers = map(Group(1).spread, sites)
-    moved = (Header(site, spread.moved(spread.bundles[0].name, holder)) for site, spread in headers)
+    moved = (SiteHeader(site, spread.moved(spread.bundles[0].name, holder)) for site, spread in headers)
     return plan_gate(program, *moved, Truncation(len(sites[1].schmidt), precision="double"))
 
 

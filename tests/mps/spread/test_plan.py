@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.site import zero_site
-from bondchain.mps.spread.orders import Failed, Times
+from bondchain.mps.spread.orders import PartFailed, PartTimes
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import plan_gate
 from tests.mps.oracles import program_of
@@ -132,14 +132,14 @@ def test_a_pair_that_is_wiped_out_is_left_to_the_whole_gate():
 def test_reports_of_an_earlier_deal_do_not_count():
     group, gate = planned(U1(), Truncation(300), 3)
     dropped, orders = gate.deal(group.hands, 0).orders, gate.deal(group.hands[:2], 1).orders
-    assert gate.take(Failed(dropped[0].name, Times())) is None
+    assert gate.take(PartFailed(dropped[0].name, PartTimes())) is None
     assert bits(map(group.gathered, group.run_try(gate, orders))) == whole(U1(), Truncation(300))
 
 
 def test_the_new_site_counts_the_time_of_its_parts(monkeypatch):
     group, gate = planned(U1(), Truncation(300), 3)
     take = gate.take
-    monkeypatch.setattr(gate, "take", lambda report: take(replace(report, times=Times(10.0, 4.0))))
+    monkeypatch.setattr(gate, "take", lambda report: take(replace(report, times=PartTimes(10.0, 4.0))))
     site = group.run_try(gate, gate.deal(group.hands, 0).orders).right.site
     assert (round(site.cpu_s), round(site.path_s)) == (3 * 2 * 10, 2 * 4)
 

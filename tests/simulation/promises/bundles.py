@@ -6,7 +6,7 @@ are at rest, no node holds a bundle that no header names.
 """
 
 from bondchain.mps.spread.bundles import Gathering, cut
-from bondchain.mps.spread.header import BundleName, Header
+from bondchain.mps.spread.header import BundleName, SiteHeader
 from bondchain.protocol.groups import FetchBlocks
 from tests.simulation.harness.world import require
 
@@ -37,7 +37,7 @@ class BundleCensus:
         require(is_first, "exactly once", f"two tries have given site {site.index} a header")
         for each in spread.bundles:
             self._require_held(each.name, each.holder, "a header")
-        gathering = Gathering(Header(site, spread))
+        gathering = Gathering(SiteHeader(site, spread))
         for each in gathering.excerpts:
             gathering.place(each.number, cut(self._held[each.holder][each.bundle], each))
         return gathering.site()

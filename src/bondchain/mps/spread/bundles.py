@@ -15,7 +15,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.site import Site
-from bondchain.mps.spread.header import Bundle, BundleName, Header, Origin, count_in_slice
+from bondchain.mps.spread.header import Bundle, BundleKind, BundleName, SiteHeader, count_in_slice
 from bondchain.mps.tensor import Array, Pattern, Place, read_pattern
 
 MOST_EXCERPT_BYTES = 32 * 2**20  # One is put in its place while the next is on its way.
@@ -84,9 +84,9 @@ def blocks_in_tensor(pattern: Pattern) -> dict[Place, Located]:
 
 
 def blocks_in_bundle(pattern: Pattern, bundle: Bundle) -> dict[Place, Located]:
-    if bundle.origin == Origin.WHOLE:
+    if bundle.kind == BundleKind.WHOLE:
         return blocks_in_tensor(pattern)
-    found, start, sectors, is_left = {}, 0, set(bundle.sectors), bundle.origin == Origin.LEFT
+    found, start, sectors, is_left = {}, 0, set(bundle.sectors), bundle.kind == BundleKind.LEFT
     for place in pattern.places:
         if place[2 * is_left] in sectors:
             sides = [pattern.left_sizes[place[0]], pattern.right_sizes[place[2]]]
@@ -99,7 +99,7 @@ def blocks_in_bundle(pattern: Pattern, bundle: Bundle) -> dict[Place, Located]:
 class Catalogue:
     """Where each block of a spread site is held."""
 
-    def __init__(self, header: Header) -> None:
+    def __init__(self, header: SiteHeader) -> None:
         self.pattern, self.entry_bytes = header.site.tensor.pattern, header.site.tensor.data.itemsize
         self._first_states = list(accumulate(self.pattern.left_sizes, initial=0))
         self._blocks = [(own, blocks_in_bundle(self.pattern, own)) for own in header.spread.bundles]
@@ -115,14 +115,14 @@ class Catalogue:
         found = list[Excerpt]()
         for bundle, blocks in self._blocks:
             own, whole = (bundle.slice_index, bundle.slice_count), (0, 1)
-            slices, spans = (whole, own) if bundle.origin == Origin.LEFT else (own, whole), []
+            slices, spans = (whole, own) if bundle.kind == BundleKind.LEFT else (own, whole), []
             for place in sorted(wanted.keys() & blocks.keys()):
                 (start, down, _, columns), rows = blocks[place], wanted[place]
                 top, bottom = (count_in_slice(edge, *slices[0]) for edge in (rows.start, rows.stop))
                 target = *targets[place][:2], self._first_states[place[0]]
                 spans.append(Span(start + top * down, down, bottom - top, columns, top, *target))
             for some in _portions(
-                _joined(spans) if bundle.origin == Origin.WHOLE else spans,
+                _joined(spans) if bundle.kind == BundleKind.WHOLE else spans,
                 MOST_EXCERPT_BYTES // self.entry_bytes,
             ):
                 number, size = first_number + len(found), sum(span.rows * span.columns for span in some)
@@ -198,7 +198,7 @@ def place(
 class Gathering:
     """A spread site, as it is made whole."""
 
-    def __init__(self, header: Header) -> None:
+    def __init__(self, header: SiteHeader) -> None:
         tensor, self._header = header.site.tensor, header
         left_sizes, _, places = tensor.pattern
         wanted = {own: range(left_sizes[own[0]]) for own in places}

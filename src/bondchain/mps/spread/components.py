@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, TERMS_PER_S
-from bondchain.mps.spread.orders import Action, RowRanges
+from bondchain.mps.spread.orders import PartAction, RowRanges
 from bondchain.mps.tensor import Array, Pattern, Place
 
 # These four are the kernel's. The bits of a slice would not be the whole gate's with others.
@@ -18,7 +18,7 @@ BY_GRAM, MERGE_ROWS, DIRECT_UNTIL, WIDE_UNTIL = 0, 256, 256, 3 / 4
 VECTOR_TERMS = 2.2  # To find one eigenvector, for each entry of its Gram matrix.
 PIECE_COUNT = 4  # A slice makes its rows in so many pieces, and sends each while it makes the next.
 # With each of these, slices share that action and all later ones. Each repeats the earlier ones by itself.
-FIRST_SHARED = Action.FIND, Action.SQUARE, Action.MERGE
+FIRST_SHARED = PartAction.FIND, PartAction.SQUARE, PartAction.MERGE
 
 Strip = tuple[int, int]  # A sector of an outer bond, and a value of the qubit beside it.
 
@@ -70,16 +70,16 @@ class PairComponent:
         return route == BY_GRAM and self.columns > DIRECT_UNTIL and not self.is_wide
 
     @cached_property
-    def terms(self) -> dict[Action, float]:
+    def terms(self) -> dict[PartAction, float]:
         """Complex multiplications. Those of the eigenproblem count more, as they are slower."""
         side, entries = self.rows if self.is_wide else self.columns, self.rows * self.columns
         beside_products = entries * COST_TERMS_S[1] * TERMS_PER_S / 8
         return {
-            Action.MERGE: self.merge_terms,
-            Action.SQUARE: entries * side / 2,
-            Action.WEIGH: 0.9 * side**3 + beside_products,
-            Action.FIND: self.likely_kept * (VECTOR_TERMS * side**2 + self.is_wide * entries),
-            Action.WRITE: self.likely_kept * entries + beside_products,
+            PartAction.MERGE: self.merge_terms,
+            PartAction.SQUARE: entries * side / 2,
+            PartAction.WEIGH: 0.9 * side**3 + beside_products,
+            PartAction.FIND: self.likely_kept * (VECTOR_TERMS * side**2 + self.is_wide * entries),
+            PartAction.WRITE: self.likely_kept * entries + beside_products,
         }
 
     @cached_property
@@ -150,32 +150,32 @@ class GatePart:
     node: str = ""
     slice_index: int = 0
     slice_count: int = 1
-    first_shared: Action = Action.FIND
+    first_shared: PartAction = PartAction.FIND
     # A *wave* is some components that are weighed as soon as their blocks have come. The last is not listed.
     waves: Sequence[list[PairComponent]] = ()
 
-    def cost_s(self, action: Action) -> float:
-        is_shared = action >= self.first_shared and action != Action.WEIGH
+    def cost_s(self, action: PartAction) -> float:
+        is_shared = action >= self.first_shared and action != PartAction.WEIGH
         terms = sum(own.terms[action] for own in self.components)
         return self.attempt.s_per_term * terms / (self.slice_count if is_shared else 1)
 
     @property
     def weighing_s(self) -> float:
-        return sum(map(self.cost_s, (Action.MERGE, Action.SQUARE, Action.WEIGH)))
+        return sum(map(self.cost_s, (PartAction.MERGE, PartAction.SQUARE, PartAction.WEIGH)))
 
     @property
     def writing_s(self) -> float:
-        return sum(map(self.cost_s, (Action.FIND, Action.WRITE)))
+        return sum(map(self.cost_s, (PartAction.FIND, PartAction.WRITE)))
 
-    def shared_bytes(self, action: Action) -> int:
+    def shared_bytes(self, action: PartAction) -> int:
         """Of all the rows that its component's slices make in this action, and exchange."""
         if action < self.first_shared or self.slice_count == 1:
             return 0
         (own,) = self.components
         entry_counts = {
-            Action.MERGE: own.rows,
-            Action.SQUARE: own.columns // 2 + 1,
-            Action.FIND: own.most_kept,
+            PartAction.MERGE: own.rows,
+            PartAction.SQUARE: own.columns // 2 + 1,
+            PartAction.FIND: own.most_kept,
         }
         return entry_counts[action] * own.columns * self.attempt.entry_bytes
 
@@ -187,7 +187,7 @@ class GatePart:
     def wanted(self, side: int) -> dict[Place, range]:
         """The rows that it reads of each block that it needs of the left or the right old site."""
         places = (place for own in self.components for place in own.read_places[side])
-        if side == 0 and self.first_shared == Action.MERGE:
+        if side == 0 and self.first_shared == PartAction.MERGE:
             return {place: self._own_states(place[0]) for place in places}
         sizes = self.attempt.patterns[side].left_sizes
         return {place: range(sizes[place[0]]) for place in places}
@@ -211,12 +211,12 @@ class GatePart:
         """The doubles of each component's Weighing in kernel/part.c."""
         return [4 + own.most_kept + self.attempt.compensates * own.rows for own in self.components]
 
-    def pieces(self, action: Action) -> list[RowRanges]:
+    def pieces(self, action: PartAction) -> list[RowRanges]:
         """The rows of the matrix, or of the Gram matrix, that this slice makes for the others."""
         if not self.shared_bytes(action):
             return []
         (own,) = self.components
-        if action == Action.SQUARE:  # Each piece has an equal share of the upper triangle.
+        if action == PartAction.SQUARE:  # Each piece has an equal share of the upper triangle.
             shares = (self.slice_index + np.arange(PIECE_COUNT + 1) / PIECE_COUNT) / self.slice_count
             edges = np.rint(own.columns * (1 - np.sqrt(1 - shares))).astype(int).tolist()
             return [((top, bottom),) for top, bottom in pairwise(edges) if top < bottom]

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from bondchain.mps.spread.bundles import Catalogue
 from bondchain.mps.spread.components import FIRST_SHARED, GatePart, GateTry, PairComponent
-from bondchain.mps.spread.orders import Action
+from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.tensor import Place
 
 MOST_SLICES = 8  # With so many, two thirds of what is left of a component is its reduction.
@@ -61,7 +61,7 @@ def _time_s(part: GatePart, hand: Hand) -> float:
     """With the rows that it exchanges, but not the blocks that it fetches."""
     if part.slice_count == 1:
         return part.components[0].all_terms * part.attempt.s_per_term / hand.speed
-    shared_bytes = part.shared_bytes(Action.MERGE) + part.shared_bytes(Action.SQUARE)
+    shared_bytes = part.shared_bytes(PartAction.MERGE) + part.shared_bytes(PartAction.SQUARE)
     exchanging_s = UNHIDDEN_SHARE * hand.fetching_s(shared_bytes * (1 - 1 / part.slice_count))
     return (part.weighing_s + part.writing_s) / hand.speed + exchanging_s
 
@@ -71,7 +71,7 @@ def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list
 
     def time_s(part: GatePart) -> float:
         (own,) = part.components
-        rows = own.rows / (part.slice_count if part.first_shared == Action.MERGE else 1)
+        rows = own.rows / (part.slice_count if part.first_shared == PartAction.MERGE else 1)
         read_count = own.merge_terms / (own.rows * own.columns) * (rows + own.columns)
         return _time_s(part, hand) + UNHIDDEN_SHARE * hand.fetching_s(read_count * part.attempt.entry_bytes)
 

@@ -26,7 +26,7 @@ class BundleName(Struct, frozen=True, order=True, array_like=True):
     part: int = -1
 
 
-class Origin(IntEnum):
+class BundleKind(IntEnum):
     """Which site of its gate a bundle belongs to. The left one's new bond is its right bond."""
 
     LEFT = 0
@@ -38,7 +38,7 @@ class Bundle(Struct, frozen=True, array_like=True):
     name: BundleName
     holder: str
     size_bytes: int
-    origin: Origin = Origin.WHOLE
+    kind: BundleKind = BundleKind.WHOLE
     sectors: tuple[int, ...] = ()  # Of the new bond.
     slice_index: int = 0  # A slice has only every so-manyth run of its sector's states.
     slice_count: int = 1
@@ -58,17 +58,17 @@ class Spread(Struct, frozen=True, array_like=True):
         return replace(self, bundles=tuple(bundles))
 
 
-class Header(NamedTuple):
+class SiteHeader(NamedTuple):
     site: Site  # The data of its tensor are empty, but have their type.
     spread: Spread
 
 
-def spread_out(site: Site, holder: str) -> tuple[Header, Array]:
+def spread_out(site: Site, holder: str) -> tuple[SiteHeader, Array]:
     """A whole site as a header, and the entries of its one bundle. Nothing is copied."""
     data = site.tensor.data
     bundle = Bundle(BundleName(site.index, site.clock), holder, data.nbytes)
     blank = replace(site.tensor, data=np.empty(0, data.dtype))
-    return Header(replace(site, tensor=blank), Spread((bundle,))), data
+    return SiteHeader(replace(site, tensor=blank), Spread((bundle,))), data
 
 
 def count_in_slice(state_count: int, slice_index: int, slice_count: int) -> int:

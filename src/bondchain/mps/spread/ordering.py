@@ -8,16 +8,16 @@ from bondchain.mps.native import for_kernel
 from bondchain.mps.spread.bundles import Catalogue, Excerpt, Operand, blocks_in_tensor
 from bondchain.mps.spread.components import GatePart, PairComponent
 from bondchain.mps.spread.dealing import Hand
-from bondchain.mps.spread.header import BundleName, Header
-from bondchain.mps.spread.orders import Action, Exchange, PartName, PartOrder, PartTerms, Wave
+from bondchain.mps.spread.header import BundleName, SiteHeader
+from bondchain.mps.spread.orders import Exchange, PartAction, PartName, PartOrder, PartTerms, Wave
 from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel
 from bondchain.mps.tensor import Array
 
 
-class Ordering:
+class OrderWriter:
     """What the orders of all of a gate's tries have in common."""
 
-    def __init__(self, headers: tuple[Header, Header], matrix: Array, truncation: Truncation) -> None:
+    def __init__(self, headers: tuple[SiteHeader, SiteHeader], matrix: Array, truncation: Truncation) -> None:
         self._headers, self._matrix, self._truncation = headers, matrix.tobytes(), truncation
         left, right = (for_kernel(header.site.schmidt, float).tobytes() for header in headers)
         self._schmidts, self.catalogues = (left, right), [Catalogue(header) for header in headers]
@@ -90,7 +90,9 @@ class Ordering:
 
     def _passing_bytes(self, part: GatePart, operands: Sequence[Operand]) -> int:
         """The most of old blocks and of rows that it holds at once. Other slices may be an action ahead."""
-        merged, squared, vectors = map(part.shared_bytes, (Action.MERGE, Action.SQUARE, Action.FIND))
+        merged, squared, vectors = map(
+            part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE, PartAction.FIND)
+        )
         report_doubles = sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._headers[1].site.schmidt)
         old_bytes = sum(own.size_bytes for own in operands)
         return max(old_bytes + (merged or squared), merged + squared, vectors) + 16 * report_doubles
@@ -98,7 +100,7 @@ class Ordering:
 
 def _exchanges(part: GatePart, slices: Sequence[GatePart]) -> list[Exchange]:
     found = []
-    for action in filter(part.shared_bytes, (Action.MERGE, Action.SQUARE)):
+    for action in filter(part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE)):
         pieces = tuple(part.pieces(action))
         taken_count = sum(len(other.pieces(action)) for other in slices if other is not part)
         found.append(Exchange(action, pieces, part.cost_s(action) / max(1, len(pieces)), taken_count))

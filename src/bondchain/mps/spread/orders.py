@@ -1,4 +1,4 @@
-"""What a gate's owner and its parts tell each other. Only `Rows` holds an array."""
+"""What a gate's owner and its parts tell each other. Only `SharedRows` holds an array."""
 
 from enum import IntEnum
 
@@ -11,7 +11,7 @@ from bondchain.mps.tensor import Array
 RowRanges = tuple[tuple[int, int], ...]  # Where each of some runs of rows starts and stops.
 
 
-class Action(IntEnum):
+class PartAction(IntEnum):
     """As in kernel/part.c. What a slice has made in one, the others take in with its `taking`."""
 
     MERGE = 0
@@ -26,8 +26,8 @@ class Action(IntEnum):
     WEIGH_WAVE = 9
 
     @property
-    def taking(self) -> "Action":
-        return Action.TAKE_VECTORS if self == Action.FIND else Action(self + 1)
+    def taking(self) -> "PartAction":
+        return PartAction.TAKE_VECTORS if self == PartAction.FIND else PartAction(self + 1)
 
 
 class Tally(IntEnum):
@@ -63,7 +63,7 @@ class PartTerms(Struct, frozen=True, array_like=True):
 class Exchange(Struct, frozen=True, array_like=True):
     """An action that the slices of a component share out by rows."""
 
-    action: Action
+    action: PartAction
     pieces: tuple[RowRanges, ...]  # What this slice makes. It sends each to all others,
     piece_s: float  # at this cost each,
     taken_count: int  # and it gets so many from them.
@@ -99,18 +99,18 @@ class PartOrder(Struct, frozen=True, array_like=True):
     waves: tuple[Wave, ...]  # All but the last.
 
 
-class Rows(Struct, frozen=True, eq=False, array_like=True):
+class SharedRows(Struct, frozen=True, eq=False, array_like=True):
     """What one slice has made for another."""
 
     to: PartName
     node: str
     numbers: Array  # Flat bytes.
-    action: Action
+    action: PartAction
     ranges: RowRanges  # Vectors have none.
     slice_index: int  # Of its maker.
 
 
-class Choice(Struct, frozen=True, array_like=True):
+class PartChoice(Struct, frozen=True, array_like=True):
     """What the gate has decided from its components' weights, for one part."""
 
     name: PartName
@@ -121,16 +121,16 @@ class Choice(Struct, frozen=True, array_like=True):
     writing_s: float
 
 
-class Times(Struct, frozen=True, array_like=True):
+class PartTimes(Struct, frozen=True, array_like=True):
     """Of a part's steps since its last report. See Site.cpu_s and Site.path_s."""
 
     cpu_s: float = 0.0
     path_s: float = 0.0
 
 
-class Weighed(Struct, frozen=True, array_like=True, tag=True):
+class PartWeighed(Struct, frozen=True, array_like=True, tag=True):
     name: PartName
-    times: Times
+    times: PartTimes
     weighings: bytes  # Only the first of a component's slices sends them.
     image_flags: (
         bytes  # A bit for each entry of the images (kernel/reweighting.c). Most of a part's are zero,
@@ -138,17 +138,17 @@ class Weighed(Struct, frozen=True, array_like=True, tag=True):
     images: bytes  # and only the others are sent.
 
 
-class Written(Struct, frozen=True, array_like=True, tag=True):
+class PartWritten(Struct, frozen=True, array_like=True, tag=True):
     name: PartName
-    times: Times
+    times: PartTimes
     tallies: bytes
 
 
-class Failed(Struct, frozen=True, array_like=True, tag=True):
+class PartFailed(Struct, frozen=True, array_like=True, tag=True):
     """A check of the gate's own has failed, as it would have in the whole gate."""
 
     name: PartName
-    times: Times
+    times: PartTimes
 
 
-Report = Weighed | Written | Failed
+Report = PartWeighed | PartWritten | PartFailed

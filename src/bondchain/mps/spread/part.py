@@ -22,18 +22,18 @@ from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.spread.bundles import Operand, place
 from bondchain.mps.spread.header import BundleName, count_in_slice
 from bondchain.mps.spread.orders import (
-    Action,
-    Choice,
-    Failed,
+    PartAction,
+    PartChoice,
+    PartFailed,
     PartOrder,
     PartTerms,
+    PartTimes,
+    PartWeighed,
+    PartWritten,
     Report,
     RowRanges,
-    Rows,
+    SharedRows,
     Tally,
-    Times,
-    Weighed,
-    Written,
 )
 from bondchain.mps.tensor import Array
 
@@ -48,24 +48,24 @@ _NOTHING = np.empty(0, np.uint8)
 class Made(NamedTuple):
     """What a step gives. Any of it may be empty."""
 
-    rows: list[Rows]  # Each goes to its node, which may be this one.
+    rows: list[SharedRows]  # Each goes to its node, which may be this one.
     bundles: dict[BundleName, Array]  # They are held here, from before the report is sent.
-    report: Report | None  # For the owner. After `Written` or `Failed`, the part is over.
+    report: Report | None  # For the owner. After `PartWritten` or `PartFailed`, the part is over.
 
 
-class Step(NamedTuple):
+class PartStep(NamedTuple):
     cost_s: float  # As in mps/cost.py.
     memory_bytes: int  # About what it newly allocates. That is within the order's, and is not claimed.
     # With a count of threads, on a thread that computes. After a MemoryError, it may be tried again.
     run: Callable[[int], Made]
 
 
-class _Wait(NamedTuple):
+class _Inputs(NamedTuple):
     kind: int
     input_count: int
 
 
-class _Work(NamedTuple):
+class _Chore(NamedTuple):
     cost_s: float
     do: Callable[[], Any]
     memory_bytes: int = 0
@@ -99,45 +99,45 @@ class Part:
     def __init__(self, order: PartOrder) -> None:
         self.order, self._state = order, _Computation(order)
         self._inputs: dict[int, list[Any]] = defaultdict(list)
-        self._agenda = deque[_Wait | _Work]()
+        self._agenda = deque[_Inputs | _Chore]()
         self._waves_of_excerpts: list[int] = []
         weighing_s = order.weighing_s
         for number, wave in enumerate(order.waves):
-            work = _Work(wave.cost_s, partial(self._state.weigh_wave, wave.flags), is_wave=True)
-            self._agenda += [_Wait(_BLOCKS - number, wave.excerpt_count), work]
+            work = _Chore(wave.cost_s, partial(self._state.weigh_wave, wave.flags), is_wave=True)
+            self._agenda += [_Inputs(_BLOCKS - number, wave.excerpt_count), work]
             self._waves_of_excerpts += [number] * wave.excerpt_count
             weighing_s -= wave.cost_s
         last_count = len(order.excerpts) - len(self._waves_of_excerpts)
         self._waves_of_excerpts += [len(order.waves)] * last_count
-        self._agenda.append(_Wait(_BLOCKS - len(order.waves), last_count))
+        self._agenda.append(_Inputs(_BLOCKS - len(order.waves), last_count))
         for action, pieces, piece_s, taken_count in map(astuple, order.exchanges):
             # A slice that has no rows to make still has to begin the matrix that it takes the others' into.
             self._agenda += [
-                _Work(piece_s, partial(self._state.make_rows, action, own)) for own in pieces or [()]
+                _Chore(piece_s, partial(self._state.make_rows, action, own)) for own in pieces or [()]
             ]
-            self._agenda.append(_Wait(action, taken_count))
+            self._agenda.append(_Inputs(action, taken_count))
             weighing_s -= piece_s * len(pieces)
-        self._agenda += [_Work(weighing_s, self._state.weigh), _Wait(_CHOICE, 1)]
+        self._agenda += [_Chore(weighing_s, self._state.weigh), _Inputs(_CHOICE, 1)]
         self._unallocated_bytes = order.kernel_bytes
 
     def take_blocks(self, number: int, blocks: Sequence[Array]) -> None:
         self._inputs[_BLOCKS - self._waves_of_excerpts[number]].append((self.order.excerpts[number], blocks))
 
-    def take_rows(self, rows: Rows) -> None:
+    def take_rows(self, rows: SharedRows) -> None:
         self._inputs[rows.action].append(rows)
 
-    def take_choice(self, choice: Choice) -> None:
+    def take_choice(self, choice: PartChoice) -> None:
         self._inputs[_CHOICE].append(choice)
 
-    def next_step(self) -> Step | None:
+    def next_step(self) -> PartStep | None:
         """None if it must wait for an input, or is over. Do not ask while the last step still runs."""
-        works: deque[_Work] = deque()
+        works: deque[_Chore] = deque()
         while self._agenda and not self._state.is_over:
             next_up = self._agenda.popleft()
-            if isinstance(next_up, _Work) and next_up.is_wave and self._has_come(self._agenda[0]):
-                works.append(_Work(next_up.cost_s, list))  # Threads share more components better.
+            if isinstance(next_up, _Chore) and next_up.is_wave and self._has_come(self._agenda[0]):
+                works.append(_Chore(next_up.cost_s, list))  # Threads share more components better.
                 continue
-            if isinstance(next_up, _Work):
+            if isinstance(next_up, _Chore):
                 works.append(next_up._replace(memory_bytes=next_up.memory_bytes + self._unallocated_bytes))
                 self._unallocated_bytes = 0
                 break
@@ -147,26 +147,26 @@ class Part:
             elif inputs:
                 works.append(self._taking(next_up.kind, inputs))
             if len(inputs) < next_up.input_count:
-                self._agenda.appendleft(_Wait(next_up.kind, next_up.input_count - len(inputs)))
+                self._agenda.appendleft(_Inputs(next_up.kind, next_up.input_count - len(inputs)))
                 break
         if not works:
             return None
         cost_s, memory_bytes = sum(work.cost_s for work in works), sum(work.memory_bytes for work in works)
-        return Step(cost_s, memory_bytes, partial(self._state.run, works))
+        return PartStep(cost_s, memory_bytes, partial(self._state.run, works))
 
-    def _has_come(self, awaited: _Wait | _Work) -> bool:
-        return isinstance(awaited, _Wait) and len(self._inputs[awaited.kind]) == awaited.input_count
+    def _has_come(self, awaited: _Inputs | _Chore) -> bool:
+        return isinstance(awaited, _Inputs) and len(self._inputs[awaited.kind]) == awaited.input_count
 
-    def _taking(self, kind: int, inputs: list[Any]) -> _Work:
+    def _taking(self, kind: int, inputs: list[Any]) -> _Chore:
         if kind <= _BLOCKS:
             size_bytes = sum(excerpt.size_bytes for excerpt, _ in inputs)
-            return _Work(
+            return _Chore(
                 COPYING_S_PER_BYTE * size_bytes, partial(self._state.take_blocks, inputs), size_bytes
             )
         size_bytes = sum(rows.numbers.nbytes for rows in inputs)
-        return _Work(COPYING_S_PER_BYTE * size_bytes, partial(self._state.take_rows, inputs))
+        return _Chore(COPYING_S_PER_BYTE * size_bytes, partial(self._state.take_rows, inputs))
 
-    def _after(self, choice: Choice) -> list[_Wait | _Work]:
+    def _after(self, choice: PartChoice) -> list[_Inputs | _Chore]:
         """The first slice checks all vectors. For a residual, each slice that has any needs them all."""
         state, terms = self._state, self.order.terms
         cost_s, size_bytes = choice.writing_s, self.order.written_bytes
@@ -174,17 +174,19 @@ class Part:
             i for i in range(terms.slice_count) if count_in_slice(max(choice.kept), i, terms.slice_count)
         ]
         if terms.slice_index not in writers:
-            return [_Work(0.0, state.end)]
+            return [_Chore(0.0, state.end)]
         if terms.slice_count == 1:
-            return [_Work(cost_s, partial(state.write, choice, is_last=True), size_bytes)]
+            return [_Chore(cost_s, partial(state.write, choice, is_last=True), size_bytes)]
         checkers = writers if choice.tally == Tally.LOST_WEIGHTS else writers[:1]
         checks = terms.slice_index in checkers
-        agenda: list[_Wait | _Work] = [
-            _Work(FINDING_SHARE * cost_s, partial(state.find, choice, checkers), size_bytes // 2),
-            _Work((1 - FINDING_SHARE) * cost_s, partial(state.write, choice, is_last=not checks), size_bytes),
+        agenda: list[_Inputs | _Chore] = [
+            _Chore(FINDING_SHARE * cost_s, partial(state.find, choice, checkers), size_bytes // 2),
+            _Chore(
+                (1 - FINDING_SHARE) * cost_s, partial(state.write, choice, is_last=not checks), size_bytes
+            ),
         ]
         checking_s = cost_s * (2 * (1 - FINDING_SHARE) if choice.tally == Tally.LOST_WEIGHTS else 0.01)
-        return agenda + [_Wait(Action.FIND, len(writers) - 1), _Work(checking_s, state.check)] * checks
+        return agenda + [_Inputs(PartAction.FIND, len(writers) - 1), _Chore(checking_s, state.check)] * checks
 
 
 class _Computation:
@@ -196,12 +198,12 @@ class _Computation:
         self._entry_bytes = 8 if order.terms.is_single else 16
         self._old_entries: list[Array] = []
         self._in_kernel: Any = None
-        self._own_vectors: list[Rows] = []
+        self._own_vectors: list[SharedRows] = []
         self._bundles: dict[BundleName, Array] = {}
         self._tallies: Array = _NOTHING
-        self._times = Times()
+        self._times = PartTimes()
 
-    def run(self, works: deque[_Work], threads: int) -> Made:
+    def run(self, works: deque[_Chore], threads: int) -> Made:
         self._threads = self._threads or threads  # Its memory is planned for those of its first step.
         kernel.expect_terms(int(TERMS_PER_S * sum(work.cost_s for work in works)))
         began = kernel.times_s()
@@ -210,15 +212,15 @@ class _Computation:
                 found = works[0].do()
                 works.popleft()
         except _FailedCheck:
-            found, self._bundles = Failed(self._order.name, Times()), {}
-        if isinstance(found, Written | Failed):
+            found, self._bundles = PartFailed(self._order.name, PartTimes()), {}
+        if isinstance(found, PartWritten | PartFailed):
             self.is_over, self._in_kernel, self._old_entries, self._own_vectors = True, None, [], []
         ends = zip(astuple(self._times), kernel.times_s(), began, strict=True)
-        self._times = Times(*(earlier + max(0.0, now - before) for earlier, now, before in ends))
+        self._times = PartTimes(*(earlier + max(0.0, now - before) for earlier, now, before in ends))
         if not isinstance(found, Report):
             return Made(found or [], {}, None)
         made = Made([], self._bundles, replace(found, times=self._times))
-        self._bundles, self._times = {}, Times()
+        self._bundles, self._times = {}, PartTimes()
         return made
 
     def take_blocks(self, given: list[Any]) -> None:
@@ -230,69 +232,71 @@ class _Computation:
             own = [(excerpt, blocks) for excerpt, blocks in given if excerpt.bundle.site == site]
             place(entries, operand.row_factors, own, self._threads)
 
-    def make_rows(self, action: Action, ranges: RowRanges) -> list[Rows]:
-        columns, is_upper = self._order.shape[1], action == Action.SQUARE
+    def make_rows(self, action: PartAction, ranges: RowRanges) -> list[SharedRows]:
+        columns, is_upper = self._order.shape[1], action == PartAction.SQUARE
         entry_count = sum(columns - is_upper * row for own in ranges for row in range(*own))
         numbers = np.empty(entry_count * self._entry_bytes, np.uint8)
         self._act(action, self._flags(action, ranges), numbers)
         others = [i for i in range(self._order.terms.slice_count) if i != self._order.terms.slice_index]
         return [self._rows_for(index, numbers, action, ranges) for index in others if ranges]
 
-    def take_rows(self, given: list[Rows]) -> None:
+    def take_rows(self, given: list[SharedRows]) -> None:
         for rows in given:
-            is_of_vectors = rows.action == Action.FIND
+            is_of_vectors = rows.action == PartAction.FIND
             which = (
                 struct.pack("n", rows.slice_index) if is_of_vectors else self._flags(rows.action, rows.ranges)
             )
             self._act(rows.action.taking, which, rows.numbers)
 
     def weigh_wave(self, flags: bytes) -> None:
-        self._act(Action.WEIGH_WAVE, flags, _NOTHING)
+        self._act(PartAction.WEIGH_WAVE, flags, _NOTHING)
 
-    def weigh(self) -> Weighed:
+    def weigh(self) -> PartWeighed:
         order = self._order
         numbers = np.empty(order.weighing_length + 2 * IMAGE_DOUBLES * (len(order.schmidts[1]) // 8))
-        self._act(Action.WEIGH, b"", numbers)
+        self._act(PartAction.WEIGH, b"", numbers)
         weighings = numbers[: order.weighing_length].tobytes() * (order.terms.slice_index == 0)
         images = numbers[order.weighing_length :].reshape(-1, IMAGE_DOUBLES)
         flags = images.any(axis=1)
-        return Weighed(order.name, Times(), weighings, np.packbits(flags).tobytes(), images[flags].tobytes())
+        return PartWeighed(
+            order.name, PartTimes(), weighings, np.packbits(flags).tobytes(), images[flags].tobytes()
+        )
 
-    def find(self, choice: Choice, checkers: list[int]) -> list[Rows]:
+    def find(self, choice: PartChoice, checkers: list[int]) -> list[SharedRows]:
         terms = self._order.terms
         count = count_in_slice(choice.kept[0], terms.slice_index, terms.slice_count)
         numbers = np.empty(count * self._order.shape[1] * self._entry_bytes, np.uint8)
-        self._act(Action.FIND, _packed(choice), numbers)
-        rows = {index: self._rows_for(index, numbers, Action.FIND, ()) for index in checkers}
+        self._act(PartAction.FIND, _packed(choice), numbers)
+        rows = {index: self._rows_for(index, numbers, PartAction.FIND, ()) for index in checkers}
         self._own_vectors = [rows.pop(terms.slice_index)] if terms.slice_index in rows else []
         return list(rows.values())
 
-    def write(self, choice: Choice, is_last: bool) -> Written | None:
+    def write(self, choice: PartChoice, is_last: bool) -> PartWritten | None:
         self._tallies = np.empty(self._order.shape[0] if choice.tally else 0)
-        entries = self._act(Action.WRITE, _packed(choice), self._tallies)
+        entries = self._act(PartAction.WRITE, _packed(choice), self._tallies)
         self._bundles = dict(zip(self._order.new_bundles, entries, strict=True))
         return self.end() if is_last else None
 
-    def check(self) -> Written:
+    def check(self) -> PartWritten:
         self.take_rows(self._own_vectors)
-        self._act(Action.CHECK, b"", self._tallies)
+        self._act(PartAction.CHECK, b"", self._tallies)
         return self.end()
 
-    def end(self) -> Written:
-        return Written(self._order.name, Times(), self._tallies.tobytes())
+    def end(self) -> PartWritten:
+        return PartWritten(self._order.name, PartTimes(), self._tallies.tobytes())
 
-    def _rows_for(self, index: int, numbers: Array, action: Action, ranges: RowRanges) -> Rows:
+    def _rows_for(self, index: int, numbers: Array, action: PartAction, ranges: RowRanges) -> SharedRows:
         name, own_index = self._order.name, self._order.terms.slice_index
         to = replace(name, part=name.part - own_index + index)
-        return Rows(to, self._order.slice_nodes[index], numbers, action, ranges, own_index)
+        return SharedRows(to, self._order.slice_nodes[index], numbers, action, ranges, own_index)
 
-    def _flags(self, action: Action, ranges: RowRanges) -> bytes:
-        flags = np.zeros(self._order.shape[action == Action.SQUARE], bool)
+    def _flags(self, action: PartAction, ranges: RowRanges) -> bytes:
+        flags = np.zeros(self._order.shape[action == PartAction.SQUARE], bool)
         for top, bottom in ranges:
             flags[top:bottom] = True
         return flags.tobytes()
 
-    def _act(self, action: Action, given: bytes, numbers: Array) -> list[Array]:
+    def _act(self, action: PartAction, given: bytes, numbers: Array) -> list[Array]:
         order, threads = self._order, self._threads
         if not self._in_kernel:
             old_sites = list(zip(order.operands, self._old_entries, order.schmidts, strict=True))
@@ -307,11 +311,11 @@ class _Computation:
             raise MemoryError("no room for a part of a gate")
         if route > OUT_OF_MEMORY:
             raise ValueError(f"{action.name} does not fit {order.name}")
-        if action in (Action.SQUARE, Action.WEIGH, Action.TAKE_MERGED):
+        if action in (PartAction.SQUARE, PartAction.WEIGH, PartAction.TAKE_MERGED):
             self._old_entries = []
         return [tensor[2] for tensor in tensors if tensor]
 
 
-def _packed(choice: Choice) -> bytes:
+def _packed(choice: PartChoice) -> bytes:
     """As kernel/part.c's Choice."""
     return struct.pack(f"d{1 + len(choice.kept)}n", choice.kept_weight, choice.tally, *choice.kept)

@@ -20,17 +20,17 @@ from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.program import Program
 from bondchain.mps.spread.components import GatePart, GateTry, PairComponent, find_components
 from bondchain.mps.spread.dealing import Hand, deal_parts
-from bondchain.mps.spread.header import Bundle, Header, Origin, Spread, count_in_slice
-from bondchain.mps.spread.ordering import Ordering
+from bondchain.mps.spread.header import Bundle, BundleKind, SiteHeader, Spread, count_in_slice
+from bondchain.mps.spread.ordering import OrderWriter
 from bondchain.mps.spread.orders import (
-    Choice,
-    Failed,
+    PartChoice,
+    PartFailed,
     PartName,
     PartOrder,
+    PartWeighed,
+    PartWritten,
     Report,
     Tally,
-    Weighed,
-    Written,
 )
 from bondchain.mps.spread.part import IMAGE_DOUBLES
 from bondchain.mps.tensor import Array, sector_slices
@@ -44,12 +44,12 @@ class Deal(NamedTuple):
 
 
 class Chosen(NamedTuple):
-    choices: list[Choice]  # One for each part.
+    choices: list[PartChoice]  # One for each part.
 
 
 class Finished(NamedTuple):
-    left: Header
-    right: Header
+    left: SiteHeader
+    right: SiteHeader
 
 
 class Setback(Enum):
@@ -74,7 +74,9 @@ class _Replayed(NamedTuple):
     kept: list[int]
 
 
-def plan_gate(program: Program, left: Header, right: Header, truncation: Truncation) -> "SpreadGate | None":
+def plan_gate(
+    program: Program, left: SiteHeader, right: SiteHeader, truncation: Truncation
+) -> "SpreadGate | None":
     """The next gate of these sites, or None if it cannot be spread. Fans and recipes cannot."""
     page = program.page(left.site.index, left.site.clock)
     step = left.site.clock - page.first_clock
@@ -90,18 +92,18 @@ class SpreadGate:
     """It reads no entry, and its methods take milliseconds."""
 
     def __init__(
-        self, program: Program, headers: tuple[Header, Header], matrix: Array, truncation: Truncation
+        self, program: Program, headers: tuple[SiteHeader, SiteHeader], matrix: Array, truncation: Truncation
     ) -> None:
         self._matrix, self._truncation = matrix, truncation
         self._sites, self._ordering = (
             (headers[0].site, headers[1].site),
-            Ordering(headers, matrix, truncation),
+            OrderWriter(headers, matrix, truncation),
         )
         self._pages = [program.page(site.index, site.clock) for site in self._sites]
         self._cpu_s = self._path_s = 0.0
         self._parts: dict[PartName, GatePart] = {}
-        self._weighed: dict[PartName, Weighed] = {}
-        self._written: dict[PartName, Written] = {}
+        self._weighed: dict[PartName, PartWeighed] = {}
+        self._written: dict[PartName, PartWritten] = {}
 
     def begin_try(self, failed_count: int) -> Setback:
         self._parts, self._paused = {}, (paused := self._replay(failed_count))
@@ -139,15 +141,15 @@ class SpreadGate:
         if report.name not in self._parts:
             return None
         self._cpu_s += report.times.cpu_s
-        if isinstance(report, Failed):
+        if isinstance(report, PartFailed):
             self._path_s += report.times.path_s
             return self.begin_try(self._paused.failed_count + 1)
-        reports: dict[PartName, Any] = self._weighed if isinstance(report, Weighed) else self._written
+        reports: dict[PartName, Any] = self._weighed if isinstance(report, PartWeighed) else self._written
         reports[report.name] = report
         if len(reports) < len(self._parts):
             return None
         self._path_s += max(own.times.path_s for own in reports.values())
-        return self._choose() if isinstance(report, Weighed) else self._finish()
+        return self._choose() if isinstance(report, PartWeighed) else self._finish()
 
     def _replay(self, failed_count: int, *arrays: Array) -> _Replayed:
         """The arrays are the script's: its weights, and then its tallies, images and room for factors."""
@@ -175,7 +177,9 @@ class SpreadGate:
                 changed(own, likely_kept=count) for own, count in zip(part.components, kept, strict=True)
             ]
             writing_s = changed(part, components=known).writing_s
-            choices.append(Choice(name, part.node, kept, chosen.kept_weight, Tally(chosen.tally), writing_s))
+            choices.append(
+                PartChoice(name, part.node, kept, chosen.kept_weight, Tally(chosen.tally), writing_s)
+            )
         return Chosen(choices)
 
     def _finish(self) -> Finished | Setback:
@@ -203,7 +207,9 @@ class SpreadGate:
         right = replace(right, path_s=right.path_s + self._path_s, cpu_s=right.cpu_s + self._cpu_s)
         bundles, self._parts = self._bundles(), {}
         row_factors = factors.tobytes() * (self._chosen.tally == Tally.KEPT_WEIGHTS)
-        return Finished(Header(left, Spread(bundles[0], row_factors)), Header(right, Spread(bundles[1])))
+        return Finished(
+            SiteHeader(left, Spread(bundles[0], row_factors)), SiteHeader(right, Spread(bundles[1]))
+        )
 
     def _bundles(self) -> list[tuple[Bundle, ...]]:
         """Each component that keeps a state is a sector of the new bond."""
@@ -212,15 +218,15 @@ class SpreadGate:
         for name, part in self._parts.items():
             slicing = part.slice_index, part.slice_count
             counts = {own: n for own in part.components if (n := count_in_slice(kept[own.number], *slicing))}
-            for origin, bundle in zip(
-                (Origin.LEFT, Origin.RIGHT), self._ordering.new_bundles(name), strict=True
+            for kind, bundle in zip(
+                (BundleKind.LEFT, BundleKind.RIGHT), self._ordering.new_bundles(name), strict=True
             ):
-                size = sum(count * (own.rows, own.columns)[origin] for own, count in counts.items())
+                size = sum(count * (own.rows, own.columns)[kind] for own, count in counts.items())
                 own_sectors = tuple(sectors[own.number] for own in counts)
                 if size:
                     size_bytes = size * self._try.entry_bytes
-                    found[origin].append(Bundle(bundle, part.node, size_bytes, origin, own_sectors, *slicing))
-        return [tuple(found[Origin.LEFT]), tuple(found[Origin.RIGHT])]
+                    found[kind].append(Bundle(bundle, part.node, size_bytes, kind, own_sectors, *slicing))
+        return [tuple(found[BundleKind.LEFT]), tuple(found[BundleKind.RIGHT])]
 
 
 def _duration_s(orders: Sequence[PartOrder], hands: dict[str, Hand]) -> float:

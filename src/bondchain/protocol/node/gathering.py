@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.site import Site
 from bondchain.mps.spread.bundles import Gathering, excerpt_of_all
-from bondchain.mps.spread.header import Bundle, Header
+from bondchain.mps.spread.header import Bundle, SiteHeader
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.groups import Gather
@@ -53,7 +53,7 @@ class Gathers:
         value = order.site.index, order.site.clock
         same = next((each for each, its_value in self.under_way.items() if its_value == value), None)
         if take and not same:
-            self._begin(Header(order.site, order.spread), take, -order.site.layer, order.spread.bundles)
+            self._begin(SiteHeader(order.site, order.spread), take, -order.site.layer, order.spread.bundles)
             return
         if take and same:
             same.takers.append(take)
@@ -63,7 +63,7 @@ class Gathers:
         assert tracked.spread is not None
         self.waiting[tracked.site.index] = tracked
         self._begin(
-            Header(tracked.site, tracked.spread), partial(self._see_whole, tracked), 1 - tracked.layer
+            SiteHeader(tracked.site, tracked.spread), partial(self._see_whole, tracked), 1 - tracked.layer
         )
 
     def move_here(self, tracked: TrackedSite, bundles: list[Bundle]) -> None:
@@ -91,7 +91,7 @@ class Gathers:
         return sum(each.gathering.size_bytes for each in self.under_way)
 
     def _begin(
-        self, header: Header, take: TakeSite, urgency: float, gathered: tuple[Bundle, ...] = ()
+        self, header: SiteHeader, take: TakeSite, urgency: float, gathered: tuple[Bundle, ...] = ()
     ) -> None:
         site, gathering = header.site, Gathering(header)
         place = ProgramPlace(

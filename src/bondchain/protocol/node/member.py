@@ -15,7 +15,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps.spread.orders import PartName, PartOrder, Rows, Weighed
+from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, SharedRows
 from bondchain.mps.spread.part import Made, Part
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
@@ -52,7 +52,7 @@ class Parts:
         self._ready: list[tuple[int, bool, float, int, RunStep]] = []  # A heap.
         self._serials = count()
         self._dropped: dict[int, TryName] = {}  # By bond: the last. Its `Compute` may still be on its way.
-        self._early_rows: dict[PartName, list[Rows]] = defaultdict(list)  # Likewise.
+        self._early_rows: dict[PartName, list[SharedRows]] = defaultdict(list)  # Likewise.
 
     # What it is told.
 
@@ -118,7 +118,7 @@ class Parts:
         if made.report:
             self._links.send(begun.owner, PartReport(made.report))
             begun.is_weighed = True
-        if made.report is None or isinstance(made.report, Weighed):
+        if made.report is None or isinstance(made.report, PartWeighed):
             self._go_on(begun)
         else:
             del self.parts[task.name]

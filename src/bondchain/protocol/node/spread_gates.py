@@ -20,8 +20,8 @@ from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.mps.spread.dealing import Hand
-from bondchain.mps.spread.header import Header, spread_out
-from bondchain.mps.spread.orders import PartName, PartOrder, Report, Weighed, Written
+from bondchain.mps.spread.header import SiteHeader, spread_out
+from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, PartWritten, Report
 from bondchain.mps.spread.plan import Chosen, Deal, Finished, Setback, SpreadGate, plan_gate
 from bondchain.protocol.groups import Compute, Drop, Standing, TryName, WriteParts
 from bondchain.protocol.messages import TrackedSite
@@ -52,7 +52,7 @@ class _Dealt(Struct):
 class _GroupGate(Struct, eq=False):
     pair: Pair
     plan: SpreadGate
-    headers: list[Header]
+    headers: list[SiteHeader]
     since_s: float  # When it began to wait, or was dealt.
     epoch: int  # Of the layout by which it runs here.
     # The rest is of the present try.
@@ -121,9 +121,9 @@ class SpreadGates:
         if (gate := self.dealt.get(TryName.of(report.name))) is None:
             return
         self.got_on_s = self._node.clock.now_s
-        if isinstance(report, Written):
+        if isinstance(report, PartWritten):
             del gate.parts[report.name]
-        elif isinstance(report, Weighed) and (part := gate.parts.get(report.name)):
+        elif isinstance(report, PartWeighed) and (part := gate.parts.get(report.name)):
             part.done_s = part.scale * part.order.weighing_s
         match gate.plan.take(report):
             case Chosen(choices):
@@ -298,7 +298,7 @@ class SpreadGates:
         for tracked in self._gates.take_pair(pair):
             (self.to_make_whole if tracked.spread else self.done).append(tracked)
 
-    def _header_of(self, tracked: TrackedSite) -> Header:
+    def _header_of(self, tracked: TrackedSite) -> SiteHeader:
         if tracked.spread:
-            return Header(tracked.site, tracked.spread)
+            return SiteHeader(tracked.site, tracked.spread)
         return spread_out(tracked.site, self._node.name)[0]
