@@ -60,7 +60,7 @@ class PartStep(NamedTuple):
     run: Callable[[int], Made]
 
 
-class _Inputs(NamedTuple):
+class _Due(NamedTuple):
     kind: int
     input_count: int
 
@@ -99,25 +99,25 @@ class Part:
     def __init__(self, order: PartOrder) -> None:
         self.order, self._state = order, _Computation(order)
         self._inputs: dict[int, list[Any]] = defaultdict(list)
-        self._agenda = deque[_Inputs | _Chore]()
+        self._agenda = deque[_Due | _Chore]()
         self._waves_of_excerpts: list[int] = []
         weighing_s = order.weighing_s
         for number, wave in enumerate(order.waves):
             work = _Chore(wave.cost_s, partial(self._state.weigh_wave, wave.flags), is_wave=True)
-            self._agenda += [_Inputs(_BLOCKS - number, wave.excerpt_count), work]
+            self._agenda += [_Due(_BLOCKS - number, wave.excerpt_count), work]
             self._waves_of_excerpts += [number] * wave.excerpt_count
             weighing_s -= wave.cost_s
         last_count = len(order.excerpts) - len(self._waves_of_excerpts)
         self._waves_of_excerpts += [len(order.waves)] * last_count
-        self._agenda.append(_Inputs(_BLOCKS - len(order.waves), last_count))
+        self._agenda.append(_Due(_BLOCKS - len(order.waves), last_count))
         for action, pieces, piece_s, taken_count in map(astuple, order.exchanges):
             # A slice that has no rows to make still has to begin the matrix that it takes the others' into.
             self._agenda += [
                 _Chore(piece_s, partial(self._state.make_rows, action, own)) for own in pieces or [()]
             ]
-            self._agenda.append(_Inputs(action, taken_count))
+            self._agenda.append(_Due(action, taken_count))
             weighing_s -= piece_s * len(pieces)
-        self._agenda += [_Chore(weighing_s, self._state.weigh), _Inputs(_CHOICE, 1)]
+        self._agenda += [_Chore(weighing_s, self._state.weigh), _Due(_CHOICE, 1)]
         self._unallocated_bytes = order.kernel_bytes
 
     def take_blocks(self, number: int, blocks: Sequence[Array]) -> None:
@@ -147,15 +147,15 @@ class Part:
             elif inputs:
                 works.append(self._taking(next_up.kind, inputs))
             if len(inputs) < next_up.input_count:
-                self._agenda.appendleft(_Inputs(next_up.kind, next_up.input_count - len(inputs)))
+                self._agenda.appendleft(_Due(next_up.kind, next_up.input_count - len(inputs)))
                 break
         if not works:
             return None
         cost_s, memory_bytes = sum(work.cost_s for work in works), sum(work.memory_bytes for work in works)
         return PartStep(cost_s, memory_bytes, partial(self._state.run, works))
 
-    def _has_come(self, awaited: _Inputs | _Chore) -> bool:
-        return isinstance(awaited, _Inputs) and len(self._inputs[awaited.kind]) == awaited.input_count
+    def _has_come(self, awaited: _Due | _Chore) -> bool:
+        return isinstance(awaited, _Due) and len(self._inputs[awaited.kind]) == awaited.input_count
 
     def _taking(self, kind: int, inputs: list[Any]) -> _Chore:
         if kind <= _BLOCKS:
@@ -166,7 +166,7 @@ class Part:
         size_bytes = sum(rows.numbers.nbytes for rows in inputs)
         return _Chore(COPYING_S_PER_BYTE * size_bytes, partial(self._state.take_rows, inputs))
 
-    def _after(self, choice: PartChoice) -> list[_Inputs | _Chore]:
+    def _after(self, choice: PartChoice) -> list[_Due | _Chore]:
         """The first slice checks all vectors. For a residual, each slice that has any needs them all."""
         state, terms = self._state, self.order.terms
         cost_s, size_bytes = choice.writing_s, self.order.written_bytes
@@ -179,14 +179,14 @@ class Part:
             return [_Chore(cost_s, partial(state.write, choice, is_last=True), size_bytes)]
         checkers = writers if choice.tally == Tally.LOST_WEIGHTS else writers[:1]
         checks = terms.slice_index in checkers
-        agenda: list[_Inputs | _Chore] = [
+        agenda: list[_Due | _Chore] = [
             _Chore(FINDING_SHARE * cost_s, partial(state.find, choice, checkers), size_bytes // 2),
             _Chore(
                 (1 - FINDING_SHARE) * cost_s, partial(state.write, choice, is_last=not checks), size_bytes
             ),
         ]
         checking_s = cost_s * (2 * (1 - FINDING_SHARE) if choice.tally == Tally.LOST_WEIGHTS else 0.01)
-        return agenda + [_Inputs(PartAction.FIND, len(writers) - 1), _Chore(checking_s, state.check)] * checks
+        return agenda + [_Due(PartAction.FIND, len(writers) - 1), _Chore(checking_s, state.check)] * checks
 
 
 class _Computation:
