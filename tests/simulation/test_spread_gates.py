@@ -173,7 +173,7 @@ def test_status_shows_a_spread_gate_as_one_task_that_gets_on():
             shown += [task.done for task in cluster.status().long_tasks if (task.site, task.layer) == place]
             assert cluster.status().state == "running"
             cluster.world.run_for(2.0)
-        assert len(shown) > 5 and shown == sorted(shown) and shown[0] < 0.5 and shown[-1] > 0.8
+        assert len(shown) > 5 and shown == sorted(set(shown)) and shown[0] < 0.5 and shown[-1] > 0.8
 
 
 def test_doubled_packets_count_once():

@@ -52,6 +52,12 @@ class TryName(NamedTuple):
         return cls(part.bond, part.clock, part.try_number)
 
 
+class PartProgress(NamedTuple):
+    name: PartName
+    done_s: float  # Both are costs.
+    left_s: float
+
+
 class _Payload(Struct, frozen=True, eq=False, tag=True):
     pass
 
@@ -63,7 +69,7 @@ class Standing(_Payload, frozen=True):
     other_work_s: float  # The cost of what it has under way, beside this owner's parts.
     room_bytes: int  # For those parts.
     is_emptying: bool  # Some of its memory will soon be free, with no further gate.
-    done_s: tuple[tuple[PartName, float], ...]  # The cost of what it has done of each of them.
+    parts: tuple[PartProgress, ...]
 
 
 class Compute(_Payload, frozen=True):

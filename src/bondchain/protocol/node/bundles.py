@@ -17,7 +17,7 @@ from bondchain.protocol.node.group_links import GroupLinks
 
 # Smaller excerpts share a cargo. A larger cargo would cost no less, and its first ones would wait for the
 # rest.
-CARGO_BYTES = 2**24
+CARGO_BYTES = 2**20
 
 
 class _Held(Struct):

@@ -179,7 +179,7 @@ class GroupWork:
             node.other_work_s,
             free_bytes + self.member.held_bytes(owner),
             self._is_emptying or self.member.held_bytes() > self.member.held_bytes(owner),
-            self.member.done_for(owner),
+            self.member.progress_for(owner),
         )
 
     @property

@@ -19,7 +19,7 @@ from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, Shared
 from bondchain.mps.spread.part import Made, Part
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.groups import Cargo, Compute, PartReport, SliceRows, TryName, WriteParts
+from bondchain.protocol.groups import Cargo, Compute, PartProgress, PartReport, SliceRows, TryName, WriteParts
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.fetching import BlockFetcher
@@ -40,6 +40,14 @@ class _Begun(Struct, eq=False):
     done_s: float = 0.0  # The cost of the steps before that.
     is_weighed: bool = False
     is_chosen: bool = False
+    total_s: float = 0.0  # An estimate of the cost of all its steps.
+
+    @property
+    def progress(self) -> PartProgress:
+        task_s, left_s = (self.task.cost_s, self.task.left_s) if self.task else (0.0, 0.0)
+        later_s = 0.0 if self.is_chosen else self.compute.scale * self.order.writing_s
+        done_s = self.done_s + task_s - left_s
+        return PartProgress(self.order.name, done_s, max(self.total_s - done_s, left_s + later_s))
 
 
 class Parts:
@@ -64,6 +72,7 @@ class Parts:
             for rows in self._early_rows.pop(order.name, ()):
                 begun.part.take_rows(rows)
             urgency = order.weighing_s / (1 + order.weighing_s) - compute.layer
+            begun.total_s = compute.scale * (order.weighing_s + order.writing_s)
             begun.lacking_count = len(order.excerpts)
             begun.token = self._fetching.fetch(order.excerpts, urgency, partial(self._take_blocks, begun))
             self._go_on(begun)
@@ -81,7 +90,7 @@ class Parts:
         for choice in write.choices:
             if begun := self.parts.get(choice.name):
                 begun.part.take_choice(choice)
-                begun.is_chosen = True
+                begun.is_chosen, begun.total_s = True, begun.done_s + begun.compute.scale * choice.writing_s
                 self._go_on(begun)
 
     def drop(self, dropped: TryName) -> None:
@@ -125,12 +134,8 @@ class Parts:
 
     # What is here.
 
-    def done_for(self, owner: str) -> tuple[tuple[PartName, float], ...]:
-        own = (each for each in self.parts.values() if each.owner == owner)
-        return tuple(
-            (each.order.name, each.done_s + (each.task.cost_s - each.task.left_s if each.task else 0.0))
-            for each in own
-        )
+    def progress_for(self, owner: str) -> tuple[PartProgress, ...]:
+        return tuple(each.progress for each in self.parts.values() if each.owner == owner)
 
     def held_bytes(self, owner: str | None = None) -> int:
         """The most that its parts will take, or those of this owner."""

@@ -41,12 +41,8 @@ WAITING_SHARE = 0.25  # A gate may wait for so much of its time for members that
 
 class _Dealt(Struct):
     order: PartOrder
-    scale: float  # As in `Compute`.
-    done_s: float = 0.0
-
-    @property
-    def left_s(self) -> float:
-        return max(0.0, self.scale * (self.order.weighing_s + self.order.writing_s) - self.done_s)
+    left_s: float  # The cost of what is left of it,
+    done_s: float = 0.0  # and of what it has lately said is done.
 
 
 class _GroupGate(Struct, eq=False):
@@ -59,16 +55,22 @@ class _GroupGate(Struct, eq=False):
     name: TryName | None = None
     nodes: list[str] = []
     parts: dict[PartName, _Dealt] = {}  # Those that are not written yet.
-    dealt_s: float = 0.0  # The cost of all,
-    lent_count: int = 0  # and how many members have.
+    lent_count: int = 0  # How many parts members have.
+    done_share: float = 0.0
 
     @property
     def scale(self) -> float:
         return self.pair.cost_s / self.plan.cost_s
 
-    @property
-    def done_share(self) -> float:
-        return max(0.0, 1 - sum(part.left_s for part in self.parts.values()) / self.dealt_s)
+    def see_done(self, part: _Dealt, done_s: float, left_s: float) -> None:
+        """The share rises with all work that is done, however wrong the estimates were."""
+        part.left_s, all_left_s = (
+            left_s,
+            left_s + sum(each.left_s for each in self.parts.values() if each is not part),
+        )
+        if done_s > 0:
+            self.done_share += (1 - self.done_share) * done_s / (done_s + all_left_s)
+            part.done_s += done_s
 
 
 class SpreadGates:
@@ -112,10 +114,11 @@ class SpreadGates:
         known = self._standings.get((name, participant.joined))
         if known is None or known.serial < standing.serial:
             self._standings[name, participant.joined], self._has_news = standing, True
-        for part_name, done_s in standing.done_s:
+        for part_name, done_s, left_s in standing.parts:
             gate = self.dealt.get(TryName.of(part_name))
             if gate and (part := gate.parts.get(part_name)) and done_s > part.done_s:
-                part.done_s, self.got_on_s = done_s, self._node.clock.now_s
+                gate.see_done(part, done_s - part.done_s, left_s)
+                self.got_on_s = self._node.clock.now_s
 
     def take(self, report: Report) -> None:
         if (gate := self.dealt.get(TryName.of(report.name))) is None:
@@ -124,7 +127,7 @@ class SpreadGates:
         if isinstance(report, PartWritten):
             del gate.parts[report.name]
         elif isinstance(report, PartWeighed) and (part := gate.parts.get(report.name)):
-            part.done_s = part.scale * part.order.weighing_s
+            part.left_s = gate.scale * part.order.writing_s
         match gate.plan.take(report):
             case Chosen(choices):
                 for node in gate.nodes:
@@ -164,7 +167,9 @@ class SpreadGates:
     def long_tasks(self, after_s: float) -> Iterator[LongTask]:
         for gate in self.dealt.values():
             if (elapsed_s := self._node.clock.now_s - gate.since_s) >= after_s:
-                yield LongTask("gate", gate.pair.left.bond, gate.pair.left.layer, elapsed_s, gate.done_share)
+                yield LongTask(
+                    "gate", gate.pair.left.bond, gate.pair.left.layer, elapsed_s, min(1.0, gate.done_share)
+                )
 
     # Dealing.
 
@@ -256,8 +261,10 @@ class SpreadGates:
             self._bundles.of_whole_sites[header.spread.bundles[0].name] = entries
         gate.name, gate.since_s = TryName.of(orders[0].name), self._node.clock.now_s
         gate.nodes = list(dict.fromkeys(order.node for order in orders))
-        gate.parts = {order.name: _Dealt(order, gate.scale) for order in orders}
-        gate.dealt_s = sum(part.left_s for part in gate.parts.values())
+        gate.parts = {
+            order.name: _Dealt(order, gate.scale * (order.weighing_s + order.writing_s)) for order in orders
+        }
+        gate.done_share = 0.0
         gate.lent_count = sum(order.node != self._node.name for order in orders)
         self.dealt[gate.name] = gate
         for node in gate.nodes:

@@ -1,5 +1,7 @@
 """A cluster of fixed machines on one host. Each machine has a network namespace and a disk of its own."""
 
+# ruff: noqa: E501
+
 import fcntl
 import http.client
 import json
