@@ -9,3 +9,58 @@ Since then the last reading has become local, checkpoints come more often, and a
 2. What does each machine do meanwhile, and what does it wait for? Is there a long tail, and whose is it?
 
 One host cannot answer these: the state has 137 GiB, and pretend links cost no CPU time and have no disks beside them. Four machines first rehearse the scripts.
+
+## The method
+
+    BONDCHAIN_TRACE=FOLDER bondchain node ...                                 on each machine, with
+    python -m benchmarks.cluster.machine_load FOLDER/NODE.load INTERFACE DATA_FOLDER
+    python -m benchmarks.cluster.target two_charges FOLDER --seed 2701        Hubbard: 120 qubits, bond 32,768, 62 layers, 3,571 gates
+    python -m benchmarks.cluster.where_time_goes FOLDER --layers 32 36 41
+
+The 96 machines were virtual, with 8 cores of an AMD EPYC with AVX2 and 32 GiB each. Three more were the coordinators. The runs on 47 had AVX-512, and a gate took about half the CPU time there.
+Traffic went through tunnels that use the machines' cores. With all sending at once, TCP gave 0.5 to 2.6 Gbit/s, and 1.2 in the median. A machine drawn at random was cut off for good every 450 s.
+
+A phase is a band of layers, and a machine has finished it after its last gate in those layers. Cores' time is CPU time from the traces, and the rest is shared out by what the node said that it waited for.
+A second counts as one of sending if the machine's link carried 0.1 Gbit/s either way.
+
+## With lenders, at 2092df1c
+
+**The run was stopped after 870 s, at gate 2,492.** Its pace had been steady for ten layers, and the rest would have used the machines' time that the run with groups needed. So its whole time is projected, and it gave no answer to check.
+
+| | Took | The limit | How the limit was counted |
+|---|---|---|---|
+| A layer at the cap | 58 s | 19.5 s | 15,000 core-seconds in gates, over 768 cores. One pass of the state over the links would take 10 s |
+| The whole job, projected without a restart | about 2,000 s | about 650 s | The growth and 30 such layers |
+
+| | Layers 0 to 31: growth | 32 to 35 | 36 to 40 |
+|---|---|---|---|
+| Half of the 39 owners had finished at | 215 s | 437 s | 742 s |
+| 90% | 240 s | 470 s | 760 s |
+| The last | 272 s | 537 s | 828 s |
+| **The tail** | 32 s | 66 s | 68 s |
+| Cores, up to the 90%: computing | 28% | 34% | 34% |
+| ... sending, and on disk | 1.5%, 0.4% | 0.4%, 1.1% | 0.8%, 0.9% |
+| ... lenders that waited for a part | 41% | 31% | 29% |
+| ... idle beside a task of their own machine | 16% | 17% | 18% |
+| ... owners that waited for a neighbour | 11% | 13% | 13% |
+| ... owners that waited for lenders; blocked | 1.3%; 1.2% | 2.3%; 2.1% | 2.8%; 1.7% |
+| Machines: seconds of sending; mean Gbit/s | 50%; 0.28 | 57%; 0.35 | 56%; 0.32 |
+| Machines: disk busy, mean and most | 0%, 1% | 2%, 8% | 2%, 7% |
+
+| | Typical | The slowest 1% |
+|---|---|---|
+| A task of a gate, whole or lent | 1.0 s | 16 s |
+| A payload of 10 MB or more | 3.8 s | 14 s |
+| A smaller one | 16 ms | 0.4 s |
+
+**Why the last were last: more work.** One owner was among the last three in every phase. It had 2.1 to 2.5 times the median owner's work, and was in a gate 88 to 99% of the time. It held three sites and lent nothing,
+probably since its link had been measured at 0.5 Gbit/s, where TCP gave 1.1. All others waited for it, while 55 lenders were idle for half of their time. The host took at most 3% from any of the last.
+We first took it for a slow machine, as its gates took 45 s. But gates of the same size took as long wherever they ran whole.
+
+**So the machines mostly waited, and it is their coordination that must change.**
+
+- The layer is as slow as the worst range, and lending helps only ranges with a good link. [Groups](../network/groups.md) must be cut for the worst range.
+- One part keeps only about five of eight threads busy. A machine needs several parts at a time.
+- The run shrank from 30 owners to 12 in its first 7 s, and came back to 39 in eleven more layouts, when a site took up to 14 s to move.
+- Checkpoints were committed at 211, 467, 558, 725 and 858 s. Both machines that were lost were lenders, which cost no restart. An owner would have cost two to four minutes.
+- The time left swung between 870 and 31,000 s.
