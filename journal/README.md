@@ -221,6 +221,7 @@ Release 0.3 added these:
 | [figures-of-0.3.md](testing/figures-of-0.3.md) | The runs behind today's figures, and why short jobs are slower than with 0.2 |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 | [the-targets-size.md](testing/the-targets-size.md) | Hubbard at bond 32,768 on 48 machines: what it found, and where the time went |
+| [where-the-time-goes.md](testing/where-the-time-goes.md) | The same job on 96 machines, against its limit: tails, and what machines waited for |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 | [local-readings-and-thresholds.md](testing/local-readings-and-thresholds.md) | Generated cases and kills against both features, and what they found |
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |
