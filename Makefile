@@ -189,6 +189,7 @@ calibration: dev  ## Score error bars and estimates against exact answers, and t
 		$(BIN)/python -m benchmarks.calibration score newest out/calibration-$$rule --out out/estimates-$$rule.json || exit; done
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.search
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.readings
+	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.sums
 
 # The groups of benchmarks/cases.py that need only this host, and then the benchmarks that have scripts of their own.
 ROWS ?= small large steps shapes hot readings peers tenpy whole balancing gates recovery leader queue

@@ -13,6 +13,7 @@ import tempfile
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
+from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -47,7 +48,9 @@ CASES = {
 def run(way, path, cap, server, **options):
     """The result and its seconds."""
     if way != "command":
-        return timed(bondchain.run, path, cap, progress=False, **options, **(server if way == "cluster" else {}))
+        return timed(
+            bondchain.run, path, cap, progress=False, **options, **(server if way == "cluster" else {})
+        )
     flags = {name: "--" + name.replace("observables", "observe").replace("_", "-") for name in options}
     words = [flags[name] if each is True else f"{flags[name]}={each}" for name, each in options.items()]
     _, seconds = timed(command, "run", path, "--max-bond", cap, "--out", path.with_suffix(".json"), *words)
@@ -56,9 +59,9 @@ def run(way, path, cap, server, **options):
 
 def show(name, way, plain, series):
     """Each run has its seconds, and in brackets those of compiling, of the gates and of the last reading."""
+    phases = attrgetter("timing.compile_s", "timing.gates_s", "timing.readout_s")
     cells = [
-        f"{seconds:6.2f} ({found.timing.compile_s:.2f} {found.timing.gates_s:.2f} {found.timing.readout_s:.2f})"
-        for found, seconds in (plain, series)
+        "{:6.2f} ({:.2f} {:.2f} {:.2f})".format(seconds, *phases(each)) for each, seconds in (plain, series)
     ]
     print(f"{name:10}{way:8}", *cells, f"{series[1] / plain[1]:5.2f} times", flush=True)
 

@@ -11,6 +11,7 @@ changed after looking at those need new families. Scoring fails if a tolerance i
 The circuits are in the four files *families.py, and exact.py solves them.
 search.py is a command of its own, which tries to fool the bars with the small circuits of traps.py.
 So is readings.py. The ladders here read long strings and are traversed, and it scores local readings.
+And sums.py scores the estimates of sums, within a run and over several.
 """
 
 import argparse

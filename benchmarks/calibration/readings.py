@@ -23,8 +23,9 @@ from msgspec.structs import replace
 from benchmarks.calibration import scoring
 from benchmarks.calibration.__main__ import SETS
 from benchmarks.calibration.collect import ladders_of, request_for
+from benchmarks.calibration.families import Family, Steps
 from bondchain.readout.plan import LOCAL_SPAN
-from bondchain.readout.request import parse_observable
+from bondchain.readout.request import Request, parse_observable
 
 FAMILIES = {
     name: family
@@ -48,22 +49,27 @@ class Figures(NamedTuple):
     worst_in_bars: float
 
 
-def measure(name: str, threshold: float) -> Figures:
-    warnings.simplefilter("ignore")
+def local_case(name: str, seed: int = 0) -> tuple[Family, Steps, Request]:
+    """The family at a small size, one of its circuits, and the values that can be read locally."""
     family = FAMILIES[name]
     n = min(family.qubits, MOST_QUBITS[family.oracle]) if family.qubits != HEAVY_HEX_QUBITS else family.qubits
     caps = [cap for cap in (8, 16, 32, 64) if min(family.caps) <= cap <= (64 if n <= 220 else 32)]
     family = dataclasses.replace(
         family, qubits=n, caps=caps, points=4 if family.points == 8 else family.points
     )
-    rng = np.random.default_rng([0, zlib.crc32(name.encode())])
+    rng = np.random.default_rng([seed, zlib.crc32(name.encode())])
     steps, request = family.build(n, rng), request_for(family, rng)
 
     def span(text: str) -> int:
         return max(string[-1][0] - string[0][0] for _, string in parse_observable(text.split("=")[1], n))
 
     texts = tuple(text for text in request.observables if span(text) <= LOCAL_SPAN)
-    request = replace(request, observables=texts, correlations=())
+    return family, steps, replace(request, observables=texts, correlations=())
+
+
+def measure(name: str, threshold: float) -> Figures:
+    warnings.simplefilter("ignore")
+    family, steps, request = local_case(name)
     local, traversed = ladders_of(
         name, family, steps, [request, replace(request, exact_readout=True)], threshold=threshold
     )
@@ -85,7 +91,7 @@ def measure(name: str, threshold: float) -> Figures:
     logs = np.log(np.maximum(own, scoring.NEGLIGIBLE) / np.maximum(other, scoring.NEGLIGIBLE))
     ratios = np.exp(np.nanmean(np.where(np.maximum(own, other) > scoring.NEGLIGIBLE, logs, np.nan), axis=0))
     conserves_count = any(charge.group == "U(1)" for charge in local.rungs[0].symmetry.charges)
-    if len(caps) < 2:
+    if len(family.caps) < 2:
         return Figures(ratios, conserves_count, 0, 0, 0.0)
     cases = scoring.cases_of(local)
     in_bars = np.nan_to_num(cases.error / cases.bar).max(initial=0)

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from bondchain.frontend.run import load, run
     from bondchain.frontend.state import State
     from bondchain.results.result import Result, Series
+    from bondchain.results.weighted_sums import WeightedSum, weighted_sum
 
 __all__ = [
     "BadInput",
@@ -25,10 +26,12 @@ __all__ = [
     "Series",
     "State",
     "Unreachable",
+    "WeightedSum",
     "load",
     "overlap",
     "plan",
     "run",
+    "weighted_sum",
 ]
 _MODULES = {"overlap": "overlap", "plan": "planning"}  # In frontend/. All other names are in its run.py.
 

@@ -26,12 +26,24 @@ from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series, load
+from bondchain.results.weighted_sums import WeightedSum, weighted_sum
 from bondchain.system.memory import parse_size
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
-__all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "describe_job", "load", "run"]
+__all__ = [
+    "Result",
+    "Series",
+    "State",
+    "WeightedSum",
+    "as_ladder",
+    "choose_runner",
+    "describe_job",
+    "load",
+    "run",
+    "weighted_sum",
+]
 
 PathLike = str | os.PathLike[str]
 

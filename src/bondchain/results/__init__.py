@@ -23,6 +23,7 @@
     estimates.py   error estimates from two bond caps: the rule
     error_bars.py  the wider bars, which also guard against traps; and putting both into a result
     evidence.py    what the two caps show of each value
+    weighted_sums.py  a sum of several results, with errors of its own
     light_cones.py    the worst that the losses which can reach a value can do to it
     shared_losses.py  the losses that both caps seem to share
     losses.py      what truncation discarded near an observable

@@ -3,7 +3,7 @@
 A *value* is an observable, or one entry of a correlation table. All of them stand in one row: first the
 observables, and then each table, row by row. A value is a weighted sum of Pauli strings, its *terms*. What is
 known along the chain, such as the discarded weight, is looked up for each term, and averaged over a value's
-terms by the size of their coefficients.
+terms by the size of their coefficients. Losses that act in one place each add in squares instead.
 """
 
 import math
@@ -171,10 +171,12 @@ class Comparison:
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
             cutoff_amplitude=terms.mean(shared.likely_by_cutoff()),
             inherited_amplitude=terms.mean(shared.likely_inherited()),
-            direct_amplitude=terms.mean(shared.direct()),
+            direct_amplitude=np.maximum(
+                terms.mean_in_squares(shared.direct()), terms.in_one_place(shared.gathered())
+            ),
             full_bond_amplitude=terms.mean(shared.of_one_full_bond()),
-            undone=terms.mean(shared.undone()),
-            inside_amplitude=terms.mean(shared.inside_long_strings()),
+            undone=terms.mean_in_squares(shared.undone()),
+            inside_amplitude=terms.mean_in_squares(shared.inside_long_strings()),
             guard=self._guard(terms, cones),
             floor=floor_of(terms, cones),
             scale=terms.scale,
@@ -265,6 +267,9 @@ class Terms:
         self._coefficients[: len(terms)] = [coefficient for _, coefficient, _ in terms]
         self.letter_counts = np.full(len(self._owners), 2)
         self.letter_counts[: len(terms)] = [len(string) for *_, string in terms]
+        # The terms of a value that begin on one site are a *group*, and the same cuts move them all.
+        groups, self._groups = np.unique(self._owners * self._site_count + self.first, return_inverse=True)
+        self._group_owners = groups // self._site_count
 
         self.constants = np.zeros(len(values))  # Each value's multiple of the identity, which has no error.
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
@@ -283,7 +288,22 @@ class Terms:
         return self._weighted(weight.of(self.first, self.last) > LOST_WEIGHT)
 
     def mean(self, by_term: Array) -> Array:
-        total = self._total(np.abs(self._coefficients) * by_term)
+        return self._per_scale(self._total(np.abs(self._coefficients) * by_term))
+
+    def mean_in_squares(self, by_term: Array) -> Array:
+        """As `mean`, of errors whose signs in different places are unrelated."""
+        squares = np.bincount(self._group_owners, self._by_group(by_term) ** 2, len(self.constants))
+        return self._per_scale(np.sqrt(squares))
+
+    def in_one_place(self, by_term: Array) -> Array:
+        """As `mean`, of an error that reaches only the group where it does most."""
+        np.maximum.at(largest := np.zeros(len(self.constants)), self._group_owners, self._by_group(by_term))
+        return self._per_scale(largest)
+
+    def _by_group(self, by_term: Array) -> Array:
+        return np.bincount(self._groups, np.abs(self._coefficients) * by_term)
+
+    def _per_scale(self, total: Array) -> Array:
         return np.asarray(total / np.where(self.scale > 0, self.scale / self._units, 1))
 
     def mean_near(self, loss: Nearby | Carried) -> Array:

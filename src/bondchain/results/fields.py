@@ -98,7 +98,7 @@ def _values_in_order(request: Request, values: Mapping[str, Any]) -> Values:
     return np.array(list(map(value, _observable_names(request, values))))
 
 
-def _errors_in_order(
+def errors_in_order(
     request: Request, values: Mapping[str, object], errors: Mapping[str, Any], missing: object = None
 ) -> Floats:
     """[observable, ...]. That of a complex value is a distance in the complex plane."""
@@ -316,7 +316,7 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
 
     def _in_order_given(self, errors: Mapping[str, Floats]) -> Floats:
         missing = np.full(len(self), np.nan)
-        return _errors_in_order(self.request or Request(), self.observables, errors, missing).T
+        return errors_in_order(self.request or Request(), self.observables, errors, missing).T
 
     @cached_property
     def matrix_elements(self) -> Complexes:
@@ -581,4 +581,4 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
         return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder, ahead=ahead)
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
-        return _errors_in_order(self.settings.request, self.observables, by_name)
+        return errors_in_order(self.settings.request, self.observables, by_name)

@@ -54,14 +54,16 @@ class SharedLosses:
     def direct(self) -> Array:
         """The losses that often do their worst.
 
-        Those are what both caps cut alike on a bond; what swaps can have gathered of lone cuts; and a pair,
-        if a qubit of the string is the same at both caps.
+        Those are what both caps cut alike on a bond; and a pair, if a qubit of the string is unmoved.
         """
         cones = self._cones
         cut_alike = cones.of_one_bond(cones.amplitudes * self._ratios**ALIKE_EXPONENT * ~self._is_below_cap)
-        carried = self._crossed_share * cones.worst_of(cones.total(self._of_lone_cuts()))
         one_pair = cones.of_one_bond(np.sqrt(cones.weights) * ~self._is_below_cap)
-        return np.asarray(np.max([cut_alike, carried, self._is_unmoved * one_pair], axis=0))
+        return np.asarray(np.maximum(cut_alike, self._is_unmoved * one_pair))
+
+    def gathered(self) -> Array:
+        """What swaps can have brought together of lone cuts. They cannot bring it to all terms of a sum."""
+        return np.asarray(self._crossed_share * self._cones.worst_of(self._cones.total(self._of_lone_cuts())))
 
     def _of_lone_cuts(self) -> Array:
         """By bond: the part of its amplitude that may be a dropped pair.
