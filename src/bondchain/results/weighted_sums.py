@@ -59,8 +59,9 @@ def weighted_sum(results: Iterable[Result], weights: ArrayLike) -> WeightedSum:
         warnings.warn(READ_DIFFERENTLY, stacklevel=2)
     partners, unshared = list(map(_partner, results)), _unshared_losses(results, factors)
     over_time = None
-    if all(series := [each.series for each in results]):
-        over_time = _added(series, [each.series for each in partners], factors, unshared)
+    if len(series := [each.series for each in results if each.series]) == len(results):
+        smaller = [each.series or own for each, own in zip(partners, series, strict=True)]
+        over_time = _added(series, smaller, factors, unshared)
     return replace(_added(results, partners, factors, unshared), series=over_time)
 
 
@@ -94,7 +95,7 @@ def _step(larger: Result | Series, smaller: Result | Series) -> Array:
 
 def _share_left(part: Array, whole: Array) -> Array:
     """It is 1 where there is nothing to go by."""
-    return np.divide(part, whole, out=np.ones(whole.shape), where=whole > 0)
+    return np.asarray(np.divide(part, whole, out=np.ones(whole.shape), where=whole > 0))
 
 
 def _partner(result: Result) -> Result:
