@@ -18,9 +18,9 @@ from bondchain.protocol.node import gates
 from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.gates import GateQueue
-from bondchain.protocol.node.group import Group
+from bondchain.protocol.node.group import GroupWork
 from bondchain.protocol.node.link import Link, Links
-from bondchain.protocol.node.member import Member
+from bondchain.protocol.node.member import Parts
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.node.saving import Saver
@@ -282,7 +282,7 @@ BUGS = {
     ),
     "a group's member leaves with the bundle of an idle site": (
         "blocks are held",
-        Group.is_empty.fget,
+        GroupWork.is_empty.fget,
         "self.bundles.held or ",
         "",
     ),
@@ -300,7 +300,7 @@ BUGS = {
     ),
     "a group's bundle is held with other entries than its part wrote": (
         "exactly once",
-        Member.finish,
+        Parts.finish,
         "self._bundles.hold(name, entries,",
         "self._bundles.hold(name, entries[::-1].copy(),",
     ),

@@ -167,7 +167,7 @@ def test_status_shows_a_spread_gate_as_one_task_that_gets_on():
     with run_with_long_gates() as cluster:
         _, owner = catch_a_member(cluster)
         dealt, shown = group_of(owner).spread_gates.dealt, []
-        name, gate = max(dealt.items(), key=lambda item: item[1].since_s)
+        name, gate = cluster.until(lambda: [each for each in dealt.items() if not each[1].done_share], 600)[0]
         place = gate.pair.left.bond, gate.pair.left.layer
         while name in dealt:
             shown += [task.done for task in cluster.status().long_tasks if (task.site, task.layer) == place]
