@@ -167,13 +167,13 @@ def test_status_shows_a_spread_gate_as_one_task_that_gets_on():
     with run_with_long_gates() as cluster:
         _, owner = catch_a_member(cluster)
         dealt, shown = group_of(owner).spread_gates.dealt, []
-        name, gate = max(dealt.items(), key=lambda item: item[1].since_s)
+        name, gate = cluster.until(lambda: [each for each in dealt.items() if not each[1].done_share], 600)[0]
         place = gate.pair.left.bond, gate.pair.left.layer
         while name in dealt:
             shown += [task.done for task in cluster.status().long_tasks if (task.site, task.layer) == place]
             assert cluster.status().state == "running"
             cluster.world.run_for(2.0)
-        assert len(shown) > 5 and shown == sorted(shown) and shown[0] < 0.5 and shown[-1] > 0.8
+        assert len(shown) > 5 and shown == sorted(set(shown)) and shown[0] < 0.5 and shown[-1] > 0.8
 
 
 def test_doubled_packets_count_once():

@@ -22,7 +22,7 @@ from msgspec import Struct
 from bondchain.mps.site import Site
 from bondchain.mps.spread.bundles import Excerpt
 from bondchain.mps.spread.header import BundleName, Spread
-from bondchain.mps.spread.orders import Choice, PartName, PartOrder, Report, Rows
+from bondchain.mps.spread.orders import PartChoice, PartName, PartOrder, Report, SharedRows
 from bondchain.mps.tensor import Array
 
 # Two nodes have a link and a stream for each lane, so that nothing waits behind what is larger or less
@@ -52,6 +52,12 @@ class TryName(NamedTuple):
         return cls(part.bond, part.clock, part.try_number)
 
 
+class PartProgress(NamedTuple):
+    name: PartName
+    done_s: float  # Both are costs.
+    left_s: float
+
+
 class _Payload(Struct, frozen=True, eq=False, tag=True):
     pass
 
@@ -63,7 +69,7 @@ class Standing(_Payload, frozen=True):
     other_work_s: float  # The cost of what it has under way, beside this owner's parts.
     room_bytes: int  # For those parts.
     is_emptying: bool  # Some of its memory will soon be free, with no further gate.
-    done_s: tuple[tuple[PartName, float], ...]  # The cost of what it has done of each of them.
+    parts: tuple[PartProgress, ...]
 
 
 class Compute(_Payload, frozen=True):
@@ -78,7 +84,7 @@ class PartReport(_Payload, frozen=True):
 
 
 class WriteParts(_Payload, frozen=True):
-    choices: tuple[Choice, ...]
+    choices: tuple[PartChoice, ...]
 
 
 class Drop(_Payload, frozen=True):
@@ -101,7 +107,7 @@ class Blocks(_Payload, frozen=True):
 
 
 class SliceRows(_Payload, frozen=True):
-    rows: Rows  # But for its numbers, which are the cargo.
+    rows: SharedRows  # But for its numbers, which are the cargo.
     cargo: Cargo
     urgency: float
 
