@@ -3,7 +3,7 @@
 Each machine has one link, which carries so much in each direction, and one disk. Whatever uses one of these
 at the same time shares it evenly, as TCP streams do, unless it is a copy that gives way to sites:
 
-    a site                  the sender's link and the receiver's
+    a site or a cargo       the sender's link and the receiver's. The cargoes of gathers give way as copies do
     a shard                 is encoded and hashed by one thread, and is then served as it goes to the disk
     a copy of a shard       both links and the receiver's disk. Its source has it in the page cache
     a load                  one thread, and the disk if the page cache has had to let go of its shards
@@ -21,11 +21,11 @@ from unittest.mock import patch
 
 from bondchain.protocol import files
 from bondchain.protocol.files import FetchError
-from bondchain.protocol.messages import Envelope, sites_in
+from bondchain.protocol.messages import Envelope
 from bondchain.protocol.tasks import FetchFile, Loaded, LoadSites, TaskDone, WriteShard
 from bondchain.runtime.net.precedence import COPY_BYTES_PER_S_BESIDE_SITES
 from bondchain.schemas.link_speed import LinkSpeed
-from tests.simulation.harness.large_bonds import STEP_S, LongTaskNode, weight_bytes
+from tests.simulation.harness.large_bonds import STEP_S, LongTaskNode, payload_bytes, weight_bytes
 from tests.simulation.harness.large_sites import EarlyServingNode
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.network import Network
@@ -53,6 +53,8 @@ class Flow:
 
 
 class Hardware(Network):
+    cargo_scale = 1.0  # The bytes that one of a cargo's stands for.
+
     def __init__(self, link_bytes_per_s, disk_bytes_per_s, weights, world):
         super().__init__(world)
         self._capacities = {"out": link_bytes_per_s, "in": link_bytes_per_s, "disk": disk_bytes_per_s}
@@ -62,7 +64,7 @@ class Hardware(Network):
         self.written = defaultdict(list)  # By machine: the names of files, in order.
         self.cpu_s = Counter()  # By machine: what saving has taken.
         self._flows, self._rates = [], None
-        self._packets = {}  # Those that cross or wait, by run, attempt, sender and receiver.
+        self._packets = {}  # Those that cross or wait, by run, attempt, sender, receiver and lane.
         world.spawn(self._keep_flowing())
 
     def begin(self, flow):
@@ -72,7 +74,7 @@ class Hardware(Network):
     def send(self, source, address, message):
         if not isinstance(message, Envelope):
             return super().send(source, address, message)
-        key = message.run, message.attempt, message.sender, message.receiver
+        key = message.run, message.attempt, message.sender, message.receiver, message.lane
         self._packets.setdefault(key, []).append((source, address, message))
         return self._send_next(key) if len(self._packets[key]) == 1 else None
 
@@ -88,14 +90,18 @@ class Hardware(Network):
         waiting = self._packets[key]
         while waiting:
             source, address, message = waiting[0]
-            size_bytes = weight_bytes(tracked.site for tracked in sites_in(message.packet.payload))
+            cargo = getattr(payload := message.packet.payload, "cargo", None)
+            size_bytes = self.cargo_scale * cargo.size_bytes if cargo else payload_bytes(payload)
             if size_bytes and not self._is_due(message):
                 del waiting[0]
                 has_crossed = False
                 continue
             if size_bytes and not has_crossed:
                 ends = ("out", source), ("in", self.listeners[address].machine.name)
-                self.begin(Flow(size_bytes, ends, partial(self._send_next, key, True), lambda: True))
+                yielding = {"is_copy": True, "yields_on": ends.__iter__} if message.lane == "gathers" else {}
+                self.begin(
+                    Flow(size_bytes, ends, partial(self._send_next, key, True), lambda: True, **yielding)
+                )
                 return
             super().send(*waiting.pop(0))
             has_crossed = False

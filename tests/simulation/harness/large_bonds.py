@@ -36,8 +36,9 @@ def weight_bytes(sites):
     return WIDE_SITE_BYTES * sum(is_wide(site.tensor) for site in sites)
 
 
-def _payload_bytes(payload):
-    return weight_bytes(tracked.site for tracked in sites_in(payload))
+def payload_bytes(payload):
+    """A header weighs nothing."""
+    return weight_bytes(tracked.site for tracked in sites_in(payload) if not tracked.spread)
 
 
 @contextmanager
@@ -57,7 +58,7 @@ def large_bonds(gate_s):
         ),
         "bondchain.readout.reading.Reading.cost_s": reading_s,
         "bondchain.protocol.node.link.size_bytes": lambda each: (
-            _payload_bytes(each) or real_payload_bytes(each)
+            payload_bytes(each) or real_payload_bytes(each)
         ),
         "bondchain.protocol.run.progress.site_bytes": site_bytes,
         "bondchain.protocol.run.disk_room.site_bytes": site_bytes,
@@ -82,7 +83,7 @@ class PacedNetwork(Network):
         if not isinstance(message, Envelope):
             return super().send(source, address, message)
         key, now_s = (message.run, message.attempt, message.sender, message.receiver), self._world.now_s
-        crossing_s = _payload_bytes(message.packet.payload) / LINK_BYTES_PER_S
+        crossing_s = payload_bytes(message.packet.payload) / LINK_BYTES_PER_S
         self._busy_until_s[key] = max(now_s, self._busy_until_s.get(key, 0.0)) + crossing_s
         return self._world.after(self._busy_until_s[key] - now_s, super().send, source, address, message)
 
