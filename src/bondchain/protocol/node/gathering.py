@@ -50,8 +50,7 @@ class Gathers:
 
     def gather(self, order: Gather, take: TakeSite | None) -> None:
         """With no `take`, the value is no longer wanted, and its holders are only told so."""
-        value = order.site.index, order.site.clock
-        same = next((each for each, its_value in self.under_way.items() if its_value == value), None)
+        same = self._under_way_for(order.site)
         if take and not same:
             self._begin(SiteHeader(order.site, order.spread), take, -order.site.layer, order.spread.bundles)
             return
@@ -59,9 +58,13 @@ class Gathers:
             same.takers.append(take)
         self._fetching.fetch((), 0.0, lambda *_: None, order.spread.bundles)
 
-    def make_whole(self, tracked: TrackedSite) -> None:
+    def make_whole(self, tracked: TrackedSite, is_urgent: bool) -> None:
+        """If a gate waits for it, it does not join a `Gather`, which gives way to other cargoes."""
         assert tracked.spread is not None
         self.waiting[tracked.site.index] = tracked
+        if not is_urgent and (same := self._under_way_for(tracked.site)):
+            same.takers.append(partial(self._see_whole, tracked))
+            return
         self._begin(
             SiteHeader(tracked.site, tracked.spread), partial(self._see_whole, tracked), 1 - tracked.layer
         )
@@ -89,6 +92,11 @@ class Gathers:
 
     def held_bytes(self) -> int:
         return sum(each.gathering.size_bytes for each in self.under_way)
+
+    def _under_way_for(self, site: Site) -> _Underway | None:
+        return next(
+            (each for each, value in self.under_way.items() if value == (site.index, site.clock)), None
+        )
 
     def _begin(
         self, header: SiteHeader, take: TakeSite, urgency: float, gathered: tuple[Bundle, ...] = ()

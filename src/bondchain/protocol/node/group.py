@@ -69,22 +69,24 @@ class GroupWork:
             self._links.send(self._gatherer_of(tracked, is_read=bool(layers)), order)
 
     def _gatherer_of(self, tracked: TrackedSite, is_read: bool) -> str:
-        """The holders take turns at checkpoints, so that their links and disks share the work."""
+        """The node that reads it. For checkpoints alone, the holders of its group take turns."""
         assert tracked.spread is not None
         plan, index = self._attempt.plan, tracked.site.index
-        owner = plan.layout.owner(index)
-        able = [name for name in plan.layout.range_of[owner].group if name in tracked.spread.holders]
-        chosen = able[index % len(able)] if able and not is_read else owner
+        reader = self._readings.layout.owner(index)
+        able = [name for name in plan.layout.range_of[reader].group if name in tracked.spread.holders]
+        chosen = reader if is_read or not able else able[index % len(able)]
         return self._node.name if plan.participants[chosen].guest else chosen
 
     def holds_back(self, tracked: TrackedSite, destination: str) -> bool:
         """Whether a spread site must first be made whole, or have bundles moved. If so, that begins."""
         assert tracked.spread is not None
         plan, is_ours = self._attempt.plan, destination == self._node.name
-        has_gate = tracked.layer < self._program.depth
-        is_for_whole_gate = has_gate and (not self._attempt.members or self._gates.must_run_whole(tracked))
-        if plan.participants[destination].guest or (is_ours and is_for_whole_gate):
-            self.gathers.make_whole(tracked)
+        is_final = tracked.layer == self._program.depth
+        is_needed_whole = not self._readings.are_local if is_final else self._gates.must_run_whole(tracked)
+        if plan.participants[destination].guest or (
+            is_ours and (is_needed_whole or not self._attempt.members)
+        ):
+            self.gathers.make_whole(tracked, is_urgent=not is_final)
             return True
         leaving = [each for each in tracked.spread.bundles if each.holder not in plan.layout.range_of]
         if is_ours and leaving:
@@ -105,7 +107,7 @@ class GroupWork:
             while self._gates.for_group:
                 spread_gates.add(self._gates.for_group.pop(0))
             while spread_gates.to_make_whole:
-                self.gathers.make_whole(spread_gates.to_make_whole.pop())
+                self.gathers.make_whole(spread_gates.to_make_whole.pop(), is_urgent=True)
             if inbox:
                 self._hear(*inbox.popleft())
             elif spread_gates.done or self.gathers.done:

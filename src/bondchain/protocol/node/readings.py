@@ -1,6 +1,7 @@
 """The readings of one attempt on one node. Their steps become tasks, and their pieces cross the links.
 
-A piece goes to the owner of its site. The step queue decides all the rest, as it does for the reference.
+A piece goes to the owner of its site, or in a local reading perhaps to a member of its group. The step queue
+decides all the rest, as it does for the reference.
 
 A reading keeps its own copy of each site, and more beside. Where gates are quicker than readings, those would
 pile up. So once the readings behind the oldest have taken their share of the node's memory, the node begins
@@ -19,7 +20,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.views import Rows, SiteView, Wanted
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.layout import NEVER
+from bondchain.protocol.layout import NEVER, Layout
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
@@ -51,6 +52,7 @@ class Readings:
         self.queue = StepQueue(reader, range(0))
         self._offered_views: dict[int, list[SiteView]] = defaultdict(list)  # By the number of the reading.
         self._wishes: list[int] = []
+        self._read_sites = range(0)
         self._running_tasks = 0
         self._saved_count = 0  # How many of `layers` are saved.
         # By layer, for the readings behind the oldest that is not saved: the memory that each may come to
@@ -60,6 +62,11 @@ class Readings:
         # By index, for each large site that is ours: what it takes with a reading, and with its next value.
         self._large_bytes: dict[int, int] = {}
         self.done_share = 0.0  # How much of the final reading has been done on this node.
+
+    @property
+    def layout(self) -> Layout:
+        """Which node reads each site."""
+        return self._attempt.plan.layout.shared_out if self.are_local else self._attempt.plan.layout
 
     @property
     def threads_owed(self) -> int:
@@ -90,7 +97,7 @@ class Readings:
         return True
 
     def adopt_plan(self) -> None:
-        owned = self._attempt.owned_sites
+        owned = self._read_sites = self.layout.by_node.get(self._attempt.node.name, range(0))
         self._large_bytes = {index: size for index, size in self._large_bytes.items() if index in owned}
         self.queue.adopt(owned)
         self._send_off()
@@ -104,7 +111,7 @@ class Readings:
         site = tracked.site
         is_small = not (tracked.spread or is_large(site.tensor))
         needs_only_view = self._is_long and is_small and site.index not in self._reader.resting_sites
-        if not is_small and site.index in self._attempt.owned_sites:
+        if not is_small and site.index in self._read_sites:
             self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
         elif self._large_bytes:
             self._large_bytes.pop(site.index, None)
@@ -208,4 +215,4 @@ class Readings:
         """Send the pieces whose sites belong to other nodes."""
         leaving, self.queue.leaving = self.queue.leaving, []
         for piece in leaving:
-            self._links.send(self._attempt.plan.layout.owner(piece.site), PieceMessage(piece))
+            self._links.send(self.layout.owner(piece.site), PieceMessage(piece))

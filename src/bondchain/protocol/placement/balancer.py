@@ -82,6 +82,7 @@ class Balancer:
         self.nodes_reason = "" if balance else _BALANCING_IS_OFF
         self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
         self.may_spread = False  # Its ranges may have members.
+        self.reads_locally = False  # Then those read too.
         self.member_threads = 0  # How many more would help it as members, as `useful_threads` last found.
         self._groups_pause_s = 0.0
         self._speeds, self._fronts = Speeds(), Fronts()
@@ -141,7 +142,7 @@ class Balancer:
         Never None if there is no current layout, or if it uses a node that is not among the workers.
         `checkpoint` is given for a restart after a loss: see spares.py.
         """
-        is_off = not self.may_spread or self.is_spread or self.is_reading(chain)
+        is_off = not self.may_spread or self.is_spread or (self.is_reading(chain) and not self.reads_locally)
         if is_off and current and current.members:
             alone = current.without_members()
             return self.propose(now_s, chain, workers, alone, checkpoint) or Move(alone, _NO_USE_FOR_MEMBERS)

@@ -510,6 +510,7 @@ class RunController(Controller):
     ) -> Move | None:
         self.balancer.is_spread = run.failure_history.has_run_out_of_memory
         self.balancer.may_spread = may_have_members(run, self._roster)
+        self.balancer.reads_locally = self.progress.reads_locally
         now_s = self._roster.clock.now_s
         return self.balancer.propose(now_s, self.progress.chain(), workers, layout, checkpoint)
 

@@ -102,6 +102,10 @@ class Progress:
         return int(self.clocks.sum()) // 2
 
     @property
+    def reads_locally(self) -> bool:
+        return any(report.reads_locally for report in self._absorbed.values())
+
+    @property
     def long_tasks(self) -> list[LongTask]:
         """Those that the nodes have under way, oldest first."""
         tasks = (task for report in self._absorbed.values() for task in report.long_tasks)
@@ -230,7 +234,7 @@ class Progress:
         lead = run_ahead_layers or min(useful_lead, most_layers)
         lead = max(lead, int(layers_per_s * LEAST_RUN_AHEAD_S))
 
-        is_local = any(report.reads_locally for report in self._absorbed.values())
+        is_local = self.reads_locally
         each_bytes = LOCAL_READING_BYTES_PER_SITE * len(self.clocks) if is_local else self.state_bytes
         further_readings = min(
             1024 if is_local else 64, 1 + READING_BYTES_PER_CORE * core_count // each_bytes
