@@ -21,6 +21,7 @@ from benchmarks.target_jobs import TARGET
 
 COMMAND = str(Path(sys.executable).absolute().with_name("bondchain"))
 LOOK_EVERY_S = 10
+SIZES = ("qubits", "bond", "layers")
 
 
 def call(words: str, folder: Path) -> str:
@@ -73,11 +74,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("job", choices=list(TARGET))
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--bond", type=int, help="instead of the target's, for a rehearsal")
+    for size in SIZES:
+        parser.add_argument(f"--{size}", type=int, help="instead of the target's, for a rehearsal")
     parser.add_argument("--seed", type=int, default=0, help="another one gives a new circuit")
     given = parser.parse_args()
-    job = TARGET[given.job]
-    if not run_and_check(job._replace(bond=given.bond or job.bond).quench(given.seed), given.folder):
+    job = TARGET[given.job]._replace(**{size: value for size in SIZES if (value := getattr(given, size))})
+    if not run_and_check(job.quench(given.seed), given.folder):
         sys.exit("That is wrong.")
 
 
