@@ -64,3 +64,8 @@ We first took it for a slow machine, as its gates took 45 s. But gates of the sa
 - The run shrank from 30 owners to 12 in its first 7 s, and came back to 39 in eleven more layouts, when a site took up to 14 s to move.
 - Checkpoints were committed at 211, 467, 558, 725 and 858 s. Both machines that were lost were lenders, which cost no restart. An owner would have cost two to four minutes.
 - The time left swung between 870 and 31,000 s.
+
+## Groups on 18 machines: the question
+
+Do groups work with sites of 1.5 GiB, on real links and in 32 GiB, and how near the limit do they come? One host has neither the memory nor such links.
+A chain of 48 qubits has 17 bonds at the cap, and so on 18 machines as much work for each as the whole job has on 96, for a fifth of the cost.
