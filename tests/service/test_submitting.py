@@ -19,9 +19,7 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 from msgspec import UnsetType
 from msgspec.structs import replace
-from qiskit import qasm2
 
-from benchmarks.lattices import grid, ising
 from bondchain.client import Client
 from bondchain.config.cluster import UserLimits
 from bondchain.errors import BadInput, NotSaved
@@ -38,7 +36,6 @@ from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
 from bondchain.service.submitting import UNDER_WAY_PER_USER, Identities, Submissions
 from bondchain.system import children
-from tests.circuit.programs import compiled_bytes
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.processes import command_of
@@ -197,17 +194,6 @@ def test_one_key_is_one_run_for_each_owner(cluster, tmp_path):
     with pytest.raises(BadInput, match="same key"):
         first.submit(circuit, submission(max_bond=9, key="k"))
     assert len(first.runs()) == 1
-
-
-def test_a_job_whose_program_was_not_woven_is_found_by_its_circuit(cluster, tmp_path):
-    client, circuit, program = cluster.user().client, tmp_path / "grid.qasm", tmp_path / "grid.program"
-    qasm2.dump(ising(grid(3, 5), 4), circuit)
-    program.write_bytes(compiled_bytes(circuit, weaves=False))
-    assert program.read_bytes() != compiled_bytes(circuit)
-    client.wait(run := client.submit(program, submission(key="k")))
-    assert client.submit(circuit, submission(key="k")) == run
-    with pytest.raises(BadInput, match="same key"):
-        client.submit(bell(tmp_path), submission(key="k"))
 
 
 @pytest.mark.parametrize("kind", ["samples", "shots", "trajectory", "list"])

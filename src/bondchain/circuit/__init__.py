@@ -16,7 +16,6 @@ a conserved charge (symmetry/), lower measurements and noise (dynamic/), and do 
     sweep.py        a parametrised circuit and its values become the members of a list
     shape.py        what the points of a sweep have in common
     precompiled.py  accepting a program that is already compiled
-    equivalence.py  whether two programs are of one circuit
     refusals.py     why a circuit is refused
     loops.py        the inner loops, whose C is in _loops.c
 

@@ -52,11 +52,11 @@ Out = Annotated[Path | None, Option(help="Write the whole result here, as JSON."
 NewArithmetic = Annotated[
     bool, Option("--new-arithmetic", help="Go on from a checkpoint that another release computed.")
 ]
-# This lets a run go on whose program an outdated compiler has made. It is off because that compiler misread
-# some circuits. Turn it on if the circuit is gone, or if you know that the changelog's cases do not fit it.
-# Journal: journal/compiler/editions.md.
+# This lets an unfinished run go on with its stored program, though today's compiler makes another of the
+# circuit. It is off because the circuit may have been edited, or misread by a compiler before 0.3. Turn it on
+# if you know that neither is so, or if the circuit is gone. Journal: journal/compiler/editions.md.
 KeepProgram = Annotated[
-    bool, Option("--keep-program", help="Go on with an outdated compiler's program. The result will warn.")
+    bool, Option("--keep-program", help="Go on with the run's stored program. The result will warn.")
 ]
 SaveState = Annotated[Path | None, Option(help="Write the final state to this new folder.")]
 

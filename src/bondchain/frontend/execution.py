@@ -36,7 +36,6 @@ from bondchain.launch.one_host import (
     HostOptions,
     check_can_be_extended,
     keep_result,
-    keys_of_rungs,
 )
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
@@ -44,10 +43,11 @@ from bondchain.mps.site import Site, write_sites
 from bondchain.readout.bra import as_bra
 from bondchain.readout.request import single_shots
 from bondchain.readout.steps import BraSite
-from bondchain.reference.checkpoint import load_checkpoint
+from bondchain.reference.checkpoint import OWN_FOLDER, load_checkpoint
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import OnGate, is_users_state, run_job, run_reference
 from bondchain.reference.members import BRA_FOLLOWS, MemberRunner
+from bondchain.reference.same_program import is_same_program
 from bondchain.reference.start import StateNote
 from bondchain.reference.state import StateLabel, holds_state_of, save_state
 from bondchain.results.arithmetic import Scope
@@ -281,16 +281,13 @@ class Execution:
         is_seed_given = self._job.request.seed is not None
         with self._compiling():
             if checkpoint:
-                go_on = partial(self._go_on_from, checkpoint, is_seed_given, until)
-                return self._finished(self._with_either_route(go_on))
+                return self._finished(self._go_on_from(checkpoint, is_seed_given, until))
             return self._finished(self._job.after_earlier(self._run_here(math.inf, until)))
 
     def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
         if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
-        if host.folder and (ladder := self._job.ladder) and (keys := keys_of_rungs(host.folder, key, ladder)):
-            return self._rung_by_rung(host, keys)
         if host.folder and self._job.ladder and not host.new_arithmetic:
             check_can_be_extended(host.folder, key, self._job.ladder, self._job.inherits_limit)
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
@@ -310,10 +307,14 @@ class Execution:
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
 
-            def run(**more: bool) -> Result:
+            def run() -> Result:
                 # Our own cluster runs the same release, and need not check our programs.
                 submission = self._job.submission(
-                    key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds, **more
+                    key,
+                    self._tuning,
+                    freshly_compiled=True,
+                    has_drawn_seeds=has_drawn_seeds,
+                    keep_program=host.keep_program,
                 )
                 on_outage = partial(self._wait_out, cluster)
                 on_status = partial(_meet_needs, cluster.client, host)
@@ -330,18 +331,8 @@ class Execution:
                 found = wait()
                 return replace(found, warnings=found.warnings + [STOPPED] * (found.trust == "estimate"))
 
-            def resume() -> Result:
-                """A stored program is kept unchecked only if today's compiler does not bear it out."""
-                try:
-                    return self._with_either_route(run, identity)
-                except Conflict:
-                    if self._run or not host.keep_program:
-                        raise
-                with self._compiling(identity):
-                    return run(keep_program=True)
-
             try:
-                found = resume() if host.folder else run()
+                found = run()
             except (KeyboardInterrupt, _SeenEnough):
                 if host.folder:
                     self._display.say(describe_last_checkpoint(self._last_status, SAVE_WITHIN_S))
@@ -358,33 +349,6 @@ class Execution:
         if reason := why_cores_idled(result, *host.shape(usable_cores())):
             self._display.say(reason, "yellow")
         return result
-
-    def _with_either_route(self, resume: Callable[[], Result], identity: str | None = None) -> Result:
-        """Resume the job. If the folder has another program, compile it without weaving and try again.
-
-        A saved run is recognised by its program, and releases before 0.3 wove no circuit.
-        """
-        try:
-            return resume()
-        except Conflict:
-            if self._run:
-                raise
-            members = tuple(dataclasses.replace(each, weaves=False) for each in self._job.members)
-            self._job = dataclasses.replace(self._job, weaves=False, members=members)
-            with self._compiling(identity):
-                return resume()
-
-    def _rung_by_rung(self, host: HostOptions, keys: dict[int, str]) -> Result:
-        """For a folder that has a job of its own for each cap."""
-        job, rungs = self._job, []
-        for cap, key in keys.items():
-            save_state = job.save_state if cap == max(keys) else None
-            truncation = replace(job.truncation, max_bond=cap)
-            rung = dataclasses.replace(job, ladder=None, truncation=truncation, save_state=save_state)
-            execution = Execution(rung, self._display, self._tuning, cancelled=self._cancelled)
-            rungs.append(execution.on_this_host(host, key))
-            self.state_error = execution.state_error
-        return replace(rungs[-1], ladder=tuple(replace(rung, timeline=()) for rung in rungs))
 
     def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
         """A coordinator that is down is started again. If that does not help, the user must hear of it."""
@@ -601,16 +565,15 @@ class Execution:
 
     def _go_on_from(self, folder: Path, is_seed_given: bool, until: int | None) -> Result:
         """With the run's own program and settings, which may be another release's, and the job's readings."""
-        from bondchain.circuit.equivalence import likeness_of  # No other run needs it.
-
         job, (checkpoint, program, own_request, sites) = self._job, load_checkpoint(folder)
         truncation = checkpoint.truncation
         with self._compiled.path.open("rb") as file:
-            is_same = not self._compiled.listed and likeness_of(
-                program, Program(file), with_phase=bool(job.bra)
-            )
+            is_same = not self._compiled.listed and is_same_program(program.header, Program(file).header)
         if not is_same:
-            raise Conflict(f"{folder} is a checkpoint of another circuit.", "repeat the options of its run.")
+            raise Conflict(
+                f"{folder} is a checkpoint of another circuit, or of another release's program.",
+                f"repeat the options of its run, or give {folder / OWN_FOLDER}/program as the circuit.",
+            )
         limits = attrgetter("max_bond", "cutoff", "threshold")
         if job.ladder or limits(job.truncation) != limits(truncation):
             threshold = f"--threshold {truncation.threshold}" if truncation.threshold else "no threshold"

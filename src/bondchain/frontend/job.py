@@ -70,7 +70,6 @@ class JobDescription:
     members: "tuple[JobDescription, ...]" = ()  # If it is a list. Its own circuit is then the first's.
     values: Array | None = None  # Of the circuit's parameters, if it has any, in Qiskit's order.
     names_a_shot: bool = False  # A trajectory was asked for by its number, which may be 0.
-    weaves: bool = True  # As in `CompileOptions`.
     keep_state: bool | None = False  # The result is to hold the final state. None: if there is just one.
     earlier: Result | None = None  # Of the run that this one gives more steps.
     earlier_name: str = ""  # Its file, or a name such as "run:r12", if it was given so.
@@ -338,7 +337,6 @@ def _options_for(job: JobDescription) -> CompileOptions:
         start=job.start_survey.outline if job.start_survey else None,
         bra=job.bra_survey.outline if job.bra_survey else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
-        weaves=job.weaves,
         keep_layout=job.warn_of_layout,
         noise=job.noise,
     )
@@ -406,7 +404,6 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
             job.names_a_shot,
             start,
             bra,
-            job.weaves,
         )
         with_operators = {each.circuit: each for each in job.members if each.operator_width is not None}
         for source, member in with_operators.items():  # A list does not say how many qubits each file has.

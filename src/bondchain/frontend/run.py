@@ -86,7 +86,7 @@ def run(
         memory: The most that those nodes may hold together, in bytes or as in "32G".
         dir: Keep the run in this folder on this host. The same call then resumes it.
         new_arithmetic: Let the run in `dir` go on from a checkpoint that another release computed.
-        keep_program: Let the run in `dir` go on with an outdated compiler's program. The result will warn.
+        keep_program: Let the run in `dir` go on with its stored program, unchecked. The result will warn.
         server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
             none of `nodes`, `threads`, `memory` and `dir` is.
         token: For the server. By default BONDCHAIN_TOKEN.

@@ -30,7 +30,7 @@ from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
 from bondchain.schemas.status import Status
-from bondchain.service.endings import FinalPoint, PointTotals, read_totals
+from bondchain.service.endings import FinalPoint, PointTotals, read_totals, without_unsure_verdict
 
 
 def connect_to_folder(folder: Path, patience_s: float) -> Client:
@@ -87,8 +87,7 @@ def _stored_status(folder: Path, run: str) -> Status:
     found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
     if one_host.load_config(folder).one_file_system:
         found = on_one_file_system(found)
-    if found.climb and found.climb.tolerance_met:
-        found = _with_todays_verdict(found, folder, ledger, run)
+    found = without_unsure_verdict(found, ledger)
     frames = read_frames(read, ledger.main_run(run).id)
     if final_point := FinalPoint.of(ledger, run):
         return with_last_frame(found, final_point.complete(frames, partial(_totals_of_point, folder)))
@@ -102,19 +101,6 @@ def open_saved_file(folder: Path, name: str) -> IO[bytes]:
         with suppress(OSError):
             return cast(IO[bytes], CheckedFile(path.open("rb"), name, on_damage=lambda: None))
     raise BadInput(f"{folder} has no sound copy of {name}.", "put back the folders of its machines.")
-
-
-def _with_todays_verdict(status: Status, folder: Path, ledger: Ledger, run: str) -> Status:
-    # These load the TLS libraries, which no other command needs.
-    from bondchain.service.assembling import Assembly
-    from bondchain.service.verdicts import has_unsure_verdict, verdict_of, with_verdict
-
-    if not has_unsure_verdict(status, bool(ledger.job(run).series_files)):
-        return status
-    verdict = None
-    with suppress(BadInput, OSError):
-        verdict = verdict_of(Assembly(ledger, run), partial(open_saved_file, folder))
-    return with_verdict(status, verdict)
 
 
 def _totals_of_point(folder: Path, name: str) -> PointTotals | None:

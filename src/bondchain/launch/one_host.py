@@ -196,16 +196,6 @@ def _refuse_foreign_files(folder: Path, further_names: tuple[str, ...]) -> None:
         )
 
 
-def keys_of_rungs(folder: Path, key: str, ladder: Ladder) -> dict[int, str]:
-    """By cap, if the folder has these caps as separate jobs, as release 0.1 ran a ladder. Otherwise empty."""
-    keys = {cap: f"{key}-{at + 1}" if at else key for at, cap in enumerate(ladder.caps)}
-    with suppress(BadInput, Unreachable):  # Starting the cluster will tell what is wrong, if anything is.
-        ledger = read_ledger(partial(read_store, folder))
-        if len(keys) > 1 and ladder.tolerance is None and ledger.find(OPERATOR_NAME, f"{key}-2"):
-            return keys
-    return {}
-
-
 def check_can_be_extended(folder: Path, key: str, ladder: Ladder, inherits_limit: bool = False) -> None:
     """Refuse to extend a finished ladder whose arithmetic this host lacks.
 

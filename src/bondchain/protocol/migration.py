@@ -224,9 +224,6 @@ def _upgrade_failure(failure: Fields) -> None:
 
 def _upgrade_job(job: Fields) -> None:
     spec = job["spec"]
-    # Before 0.2, seeds were chosen otherwise.
-    if "identity" not in spec:
-        spec.update(identity="", former_defaults=["seed"])
     # Today's service joins the files of a start state if they are very many.
     if job["phase"] == "staging" and len(spec["inputs"].get("start", ())) > MOST_START_FILES:
         job.update(phase="failed", reason="it was not confirmed before the upgrade; submit it again")

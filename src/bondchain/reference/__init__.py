@@ -16,6 +16,7 @@
     export.py       a state as plain arrays, or for quimb or TeNPy
     fingerprint.py  a hash of all that the bits depend on
     code_digest.py  the part of that hash that covers our C
+    same_program.py  whether two programs are equal
     python_digest.py  and the part that covers our Python
 
 It may import results/, readout/, mps/ and system/.

@@ -66,7 +66,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # same submission, because the run whose settings it took over is deleted or extended.
     command_digest: Label | UnsetType = UNSET
     past: Past | UnsetType = UNSET  # If it gives an earlier run more steps.
-    # If the key's job is unfinished and has an outdated program, it goes on with that, whatever this circuit
+    # If the key's job is unfinished, it goes on with the program that it has, whatever this circuit
     # is. Off by default. `KeepProgram` in cli/options.py says why, and when to turn it on.
     keep_program: bool | UnsetType = UNSET
     inherits_limit: bool | UnsetType = (

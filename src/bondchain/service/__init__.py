@@ -8,7 +8,6 @@
     pruning.py     erasing leftovers and strays at an operator's word
     assembling.py  putting a result together
     endings.py     a finished run's last numbers, if its timeline lacks them
-    verdicts.py    whether a tolerance that another release has met is still met
     slow_reads.py  reading those two without holding up a status
     submitting.py  from an upload to a confirmed run
     preparing.py   from an upload's parts to the job's spec and its checked files

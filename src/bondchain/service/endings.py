@@ -1,6 +1,7 @@
-"""The last numbers of a finished run whose timeline lacks them, from the reading that its result has too.
+"""Making the status of a finished run agree with its result.
 
-A leader makes frames from the nodes' reports. There are none if the run finds its final point on the disks.
+If its timeline lacks the last numbers, they come from the reading that its result has too. A leader makes
+frames from the nodes' reports. There are none if the run finds its final point on the disks.
 """
 
 import mmap
@@ -10,10 +11,15 @@ from typing import NamedTuple, Self
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import profile
+from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.results.arithmetic import Scope, part_for
+from bondchain.results.ladder import Climb
 from bondchain.results.result import Frame
+from bondchain.schemas.status import Status
 
 
 class PointTotals(Struct):
@@ -63,3 +69,16 @@ class FinalPoint(NamedTuple):
         )
         before = (each for each in frames if each.gates_done < gates and each.time < self.ended_at)
         return [*before, Frame(self.ended_at, gates, error, totals.bond_dimensions, (), log_fidelity)]
+
+
+def without_unsure_verdict(status: Status, ledger: Ledger) -> Status:
+    """Status calls a tolerance met only if the result surely does.
+
+    A result gets this installation's bars, and may have lost one in an earlier series (results/joining.py).
+    """
+    if not (status.climb and status.climb.tolerance_met):
+        return status
+    used, own = status.arithmetic or "", own_arithmetic(Scope.RESULTS)
+    has_same_rules = part_for(Scope.RESULTS, used) == part_for(Scope.RESULTS, own)
+    is_sure = has_same_rules and not ledger.job(status.id).series_files
+    return status if is_sure else replace(status, climb=Climb(status.climb.rungs))

@@ -75,7 +75,7 @@ class Preparation:
                 truncation=replace(asked.truncation, max_bond=limit),
             )
 
-    def spec(self, weaves: bool) -> Spec:
+    def spec(self) -> Spec:
         began_s, parts = time.monotonic(), self.upload.parts
         if self._checks_observables:
             check_each_is_one(self.submission.request.observables)
@@ -83,7 +83,7 @@ class Preparation:
         bra = self._given_state("bra", parts.get("bra", []))
         if "series" in parts and ("members" in parts or not (start and self.submission.request.wants_series)):
             raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
-        spec = (self._of_list if "members" in parts else self._of_circuit)(start, bra, weaves)
+        spec = (self._of_list if "members" in parts else self._of_circuit)(start, bra)
         states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
         kept = {part: each.kept for part, each in states.items() if each and each.kept}
         ends = {part: each.end_digest for part, each in kept.items() if each.end_digest}
@@ -115,10 +115,10 @@ class Preparation:
     def _is_trusted(self) -> bool:
         return self.submission.freshly_compiled and self.caller.operator
 
-    def _of_circuit(self, given: GivenState | None, bra: GivenState | None, weaves: bool) -> Spec:
+    def _of_circuit(self, given: GivenState | None, bra: GivenState | None) -> Spec:
         submission, path = self.submission, self.upload.folder / "program"
         header = _take_as_it_is(self.upload.only("circuit"), path) if self._is_trusted else None
-        header, depends_on_host = (header, False) if header else self._compile(path, given, bra, weaves)
+        header, depends_on_host = (header, False) if header else self._compile(path, given, bra)
         compiled_with = own_arithmetic() if depends_on_host else ""
         digests = (each.survey.digest if each else "" for each in (given, bra))
         request = settled(submission.request, self.identity, header, *digests)
@@ -175,7 +175,7 @@ class Preparation:
             self.submission = replace(self.submission, past=past or msgspec.UNSET)
         return self._keep(path, ".series")
 
-    def _of_list(self, given: GivenState | None, bra: GivenState | None, weaves: bool) -> Spec:
+    def _of_list(self, given: GivenState | None, bra: GivenState | None) -> Spec:
         submission = self.submission
         if submission.ladder or submission.keep_state:
             raise BadInput(
@@ -194,7 +194,6 @@ class Preparation:
                 bool(submission.names_a_shot),
                 given.survey if given else None,
                 bra.survey if bra else None,
-                weaves,
             )
             outline = self.compilers.do(task, (sources, members, programs), self.limits, ListOutline)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
@@ -221,9 +220,7 @@ class Preparation:
             caller.user, submission.key, submission.name, inputs, *sizes, submission.tuning, outline=outline
         )
 
-    def _compile(
-        self, out: Path, start: GivenState | None, bra: GivenState | None, weaves: bool
-    ) -> options.Written:
+    def _compile(self, out: Path, start: GivenState | None, bra: GivenState | None) -> options.Written:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
         submission, circuit = self.submission, self.upload.only("circuit")
         chosen = options.CompileOptions.to_read(
@@ -235,7 +232,6 @@ class Preparation:
             name=submission.name,
             allow_includes=False,
             noise=submission.noise,
-            weaves=weaves,
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)

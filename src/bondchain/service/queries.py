@@ -32,7 +32,6 @@ from bondchain.protocol.restoration import last_restoration
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.reference.checkpoint import Checkpoint
-from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
@@ -49,11 +48,10 @@ from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
 from bondchain.service.assembling import Assembly, Results, check_has_result, sources_of
 from bondchain.service.checkpoints import newest_checkpoint
-from bondchain.service.endings import FinalPoint, PointTotals, read_totals
+from bondchain.service.endings import FinalPoint, PointTotals, read_totals, without_unsure_verdict
 from bondchain.service.kept_states import kept_shards
 from bondchain.service.slow_reads import SlowReads
 from bondchain.service.snapshots import Snapshots
-from bondchain.service.verdicts import fetch_verdict, has_unsure_verdict, with_verdict
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -79,7 +77,6 @@ class Reported(NamedTuple):
     status: Status
     resting_run: EndedAttempt | None  # If no node tells of its main run. The last frame then has its numbers,
     final_point: FinalPoint | None  # or else this.
-    joins_series: bool  # Its result has an earlier run's series before its own.
 
     @classmethod
     def of(cls, status: Status, ledger: Ledger, controllers: Container[str] = ()) -> "Reported":
@@ -89,7 +86,7 @@ class Reported(NamedTuple):
         elif main.plan and main.checkpoint_count and main.id not in controllers:
             is_unknown = not (status.largest_bond or status.member_count)
             ended = EndedAttempt(main.id, main.attempt - 1) if is_unknown else None
-        return cls(status, ended, FinalPoint.of(ledger, status.id), bool(ledger.job(status.id).series_files))
+        return cls(without_unsure_verdict(status, ledger), ended, FinalPoint.of(ledger, status.id))
 
 
 class Queries:
@@ -98,7 +95,6 @@ class Queries:
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
         self._snapshots = Snapshots(self._status_and_main_run)
         self._endings = SlowReads(self._totals_of_point)
-        self._verdicts = SlowReads(self._verdict_of)
         process.around_tick = self._snapshots.around_tick
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
@@ -129,19 +125,6 @@ class Queries:
 
     def _totals_of_point(self, name: str) -> PointTotals:
         return self._results.work_on([name], lambda paths, _: read_totals(paths[name]))
-
-    def with_todays_verdict(self, status: Status, joins_series: bool) -> Status:
-        if not has_unsure_verdict(status, joins_series):
-            return status
-        return with_verdict(status, self._verdicts.get((status.id, status.ladder, status.climb)))
-
-    def _verdict_of(self, judged: tuple[str, Ladder | None, Climb | None]) -> Climb:
-        job, *_ = judged  # The others only tell this verdict from that of an extension.
-        with self._process.leading() as term:
-            if job not in term.ledger.runs:
-                raise NotFound(f"there is no run {job}")
-            assembly = Assembly(term.ledger.excerpt([job]), job)
-        return fetch_verdict(assembly, self._results, self._process.workshop)
 
     def _leaders_word(self, caller: Caller, job: str) -> tuple[Reported, Run]:
         def afresh() -> tuple[Reported, Run]:

@@ -41,7 +41,7 @@ from bondchain.service.kept_states import KeptStates
 from bondchain.service.mending import Mending
 from bondchain.service.phases import Phases
 from bondchain.service.preparing import Preparation
-from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
+from bondchain.service.same_job import as_job_with_its_key
 from bondchain.service.tokens import OPERATOR
 from bondchain.service.upload import BeyondShare, DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
@@ -308,21 +308,8 @@ class Submissions:
         with self._process.leading() as term:
             name = term.ledger.find(caller.user, submission.key)
             stored = term.ledger.job(name).spec if name else None
-        has_drawn_seeds = submission.has_drawn_seeds or (
-            submission.request.seed is None and "members" not in upload.parts
-        )
-        leeway = bool(has_drawn_seeds), bool(submission.has_drawn_seeds), bool(submission.keep_program)
-
-        def compiled(own: Upload, weaves: bool) -> Spec:
-            preparation = Preparation(*services, caller, own, folder, submission, identity, limits, stored)
-            return preparation.spec(weaves)
-
-        spare = upload.copy() if stored and not submission.freshly_compiled else None
-        spec = as_job_with_its_key(self._process, [woven := compiled(upload, True)], upload.folder, *leeway)
-        if not (spare and is_key_of_other_files(self._process, spec)):
-            return spec
-        with spare.checked():  # That job's programs, or some of them, may not be woven.
-            return as_job_with_its_key(self._process, [compiled(spare, False), woven], upload.folder, *leeway)
+        spec = Preparation(*services, caller, upload, folder, submission, identity, limits, stored).spec()
+        return as_job_with_its_key(self._process, spec, submission, upload.folder, upload.digest())
 
     def _check_quota(self, user: str, key: str) -> None:
         with self._process.leading() as term:

@@ -54,18 +54,6 @@ class Upload:
         finally:
             self.check(filter(Path.exists, self.parts.get("circuit", ())))
 
-    def copy(self) -> "Upload":
-        """For a second use. Only the circuit is shared, as the first use leaves that as it is."""
-        other = Upload(self.folder)
-        for name, paths in self.parts.items():
-            for path in paths:
-                own = (
-                    path if name == "circuit" else shutil.copyfile(path, path.with_name(f"copy-{path.name}"))
-                )
-                other.parts.setdefault(name, []).append(own)
-                other.hashers[own] = self.hashers[path]
-        return other
-
     def check(self, paths: Iterable[Path]) -> None:
         for path in paths:
             hasher = blake3()

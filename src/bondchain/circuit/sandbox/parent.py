@@ -104,7 +104,6 @@ def compile_list(
     names_a_shot: bool = False,
     start: StateSurvey | None = None,
     bra: StateSurvey | None = None,
-    weaves: bool = True,
 ) -> ListOutline:
     """Compile all circuits of an uploaded list in one child, so the limits are on their sum.
 
@@ -112,7 +111,7 @@ def compile_list(
     missing follow from the job's `identity`.
     """
     paths = sources.absolute(), members.absolute(), out.absolute()
-    arguments = *paths, truncation, identity, noise, names_a_shot, start, bra, weaves
+    arguments = *paths, truncation, identity, noise, names_a_shot, start, bra
     given = members.read_bytes()
     try:
         reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)

@@ -64,7 +64,6 @@ def _compile_list(
     names_a_shot: bool,
     start: StateSurvey | None,
     bra: StateSurvey | None,
-    weaves: bool,
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
@@ -85,7 +84,6 @@ def _compile_list(
             noise=noise,
             allow_includes=False,
             bra=bra.outline if bra else None,
-            weaves=weaves,
         )
         return circuit.shape, replace(options, start=start.outline if start else None)
 

@@ -3,6 +3,7 @@
     coordinator.py  following, taking the lead, and giving it up
     term.py         what a new leader does first, and what it does at each tick
     commands.py     what people ask for
+    repeats.py      whether a submission is the job with its key, or extends it
     call_log.py     the latest calls, so that a repeat undoes none
     disk_watch.py   disks that are gone, absent, or another store's
     drains.py       draining a machine, until its disk says that it may be wiped

@@ -26,11 +26,10 @@ from bondchain.schemas.shards import Shard
 
 OUTDATED_PROGRAM = (
     "an earlier release compiled the run, and its compiler gave wrong answers for some circuits. "
-    "Submit it again with the same key: it goes on if today's compiler makes the same gates of it. "
+    "Submit it again with the same key: it goes on if today's compiler makes an equal program of it. "
     "Either way, it keeps all that it has saved. If the circuit is gone, `bondchain resume RUN "
     "--keep-program` goes on unchecked"
 )
-HOW_TO_KEEP_PROGRAM = " To go on with its program, unchecked, give --keep-program to `resume` or `run --dir`."
 
 
 class Stall(Struct, frozen=True):

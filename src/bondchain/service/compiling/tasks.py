@@ -40,7 +40,6 @@ class CompileList(Struct, frozen=True, tag=True):
     names_a_shot: bool
     start: StateSurvey | None = None
     bra: StateSurvey | None = None
-    weaves: bool = True
 
     def run(self, paths: Sequence[Path], limits: CompileLimits) -> ListOutline:
         sources, members, programs = paths
@@ -55,7 +54,6 @@ class CompileList(Struct, frozen=True, tag=True):
             self.names_a_shot,
             self.start,
             self.bra,
-            self.weaves,
         )
 
 

@@ -82,7 +82,8 @@ function ladderCard({ ladder, climb }) {
   if (climb.next_cap) rows.push([number(climb.next_cap), "", muted("under way"), ""]);
   const estimated = climb.estimate_met_at ? `; the estimates meet it at cap ${number(climb.estimate_met_at)}` : "";
   const columns = { "Bond cap": "", "Largest estimate": "", "Largest error bar": "", "Least certain": "wide" };
-  const verdict = { true: "met", false: "not met", null: "not met yet" }[climb.tolerance_met];
+  const open = climb.next_cap ? "not met yet" : "the result will tell";
+  const verdict = { true: "met", false: "not met", null: open }[climb.tolerance_met];
   const byWhat = ladder.trust === "estimate" ? " by the error estimates" : "";
   const likely = climb.likely_cap ? `, may need cap ${number(climb.likely_cap)}` : "";
   return card(

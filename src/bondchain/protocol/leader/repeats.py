@@ -1,0 +1,79 @@
+"""Is a submission under a job's key that same job, an extension of it, or another job?
+
+`compare` alone decides that. It goes by the names of the input files, which are those of their contents.
+Files with equal programs and requests have been given equal names before: see service/same_job.py.
+"""
+
+from enum import Enum
+
+from msgspec.structs import replace
+
+from bondchain.protocol.drafts import Draft, JobDraft
+from bondchain.protocol.ledger import Spec
+from bondchain.results.ladder import Ladder
+from bondchain.schemas.refusals import Refused
+
+
+class Repeat(Enum):
+    SAME = "same"  # It may have other tuning, and may trust the estimates where the job trusts the bars.
+    EXTENSION = "extension"  # It asks for further caps, a smaller tolerance, a larger limit, or the bars.
+    OTHER_CAPS = "other caps"  # It leaves out something that the job was asked for, so it is refused.
+    OTHER_JOB = "other job"  # It has another circuit, request, state or truncation, so it is refused.
+
+
+def compare(stored: Spec, new: Spec) -> Repeat:
+    truncation = stored.inputs.truncation
+    if not truncation.threshold:  # Under a threshold, those of the smaller rungs follow from the largest cap.
+        truncation = replace(truncation, max_bond=new.inputs.truncation.max_bond)
+    if replace(stored.inputs, truncation=truncation) != new.inputs or stored.keep_state != new.keep_state:
+        return Repeat.OTHER_JOB
+    before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (stored, new))
+    if not now.covers(before):
+        return Repeat.OTHER_CAPS
+    asks_for_more = not before.covers(now) or (new.trusts_bars and not stored.trusts_bars)
+    return Repeat.EXTENSION if asks_for_more else Repeat.SAME
+
+
+def check_is_its_job(draft: Draft | JobDraft, new: Spec) -> None:
+    """Raises Refused, with the ways out, unless the submission is the job or an extension of it."""
+    job, first = draft.entry, draft.runs[0].run
+    repeat = compare(job.spec, new)
+    if repeat is not Repeat.OTHER_JOB and new.ladder and not first.spec.inputs.probes:
+        raise Refused(
+            f"run {first.id} has the same key or folder, and ran bond cap {first.max_bond} without the "
+            "readings that error bars need.\n"
+            "  To fix: give this run its own --dir or --key. The earlier run stays as it is."
+        )
+    if repeat in (Repeat.SAME, Repeat.EXTENSION):
+        return
+    if job.spec.inputs.contents() != new.inputs.contents():
+        raise Refused(
+            f"run {job.id} has the same key or folder, but another circuit or other settings, or else "
+            "another release or kind of machine has made other gates of it.\n"
+            f"  To fix: give this run its own --dir or --key. {_how_to_read_or_go_on(draft)}"
+        )
+    advice = "repeat its command to go on with it, or give this run its own --dir or --key."
+    if repeat is Repeat.OTHER_CAPS and (ladder := job.spec.ladder) and ladder.tolerance is None:
+        advice += f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
+    if repeat is Repeat.OTHER_CAPS and isinstance(draft, JobDraft) and draft.entry.is_being_extended:
+        advice += (
+            f" It is being extended: `bondchain cancel {job.id}` brings back its finished result. "
+            "In a folder, say `bondchain cluster up` first."
+        )
+    raise Refused(
+        f"run {job.id} has the same key or folder, but another circuit or other settings.\n  To fix: {advice}"
+    )
+
+
+def _how_to_read_or_go_on(draft: Draft | JobDraft) -> str:
+    job, first = draft.entry, draft.runs[0]
+    if not first.saved.copies.keys() >= set(job.program_and_request):
+        return "The old one cannot be read without its circuit, which is not on the disks."
+    if job.phase == "done" and not first.run.keeps_program:
+        return f"`bondchain result {job.id}` gives the old one's result. For a folder, add --dir."
+    return (
+        f"`bondchain result {job.id}` reads the old one: with --partial its points so far, and with "
+        "--checkpoint --save-state FOLDER its state. To go on with the program that it has, say `bondchain "
+        f"resume {job.id} --keep-program`, or give that option to its `run --dir`. For a folder, add --dir, "
+        "and say `bondchain cluster up` before `resume`."
+    )
