@@ -11,16 +11,16 @@ from qiskit import qasm2, transpile
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.ledger import Inputs, Run, Spec
 from bondchain.service.assembling import UNCHECKED_PROGRAM
+from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
 from tests.release.make_old_clusters import unpack
 from tests.release.make_unfinished_jobs import misread_circuit, status
-from tests.release.test_repeated_commands import TODAY
 
 
 def test_a_misread_job_pauses_and_goes_on_only_with_keep_program(tmp_path):
     unpack("open-bugs-unfinished", tmp_path)
-    cluster = OneHostCluster(TODAY, tmp_path / "misread")
+    cluster = OneHostCluster(BONDCHAIN, tmp_path / "misread")
     sound_circuit = transpile(misread_circuit(), basis_gates=["u", "cx"], optimization_level=0)
     qasm2.dump(sound_circuit, cluster.folder / "sound.qasm")
     command = "submit", "sound.qasm", "--max-bond", 4

@@ -32,15 +32,17 @@ from tests.release.make_run_folders import (
 )
 from tests.release.test_upgrade import assert_holds
 
-# Release 0.1 routed otherwise, so nothing shows that these are the same circuit. It read a series in
-# mid-step.
-REFUSED = [("5b088a6", name) for name in ("routed", "half-routed", "series", "half-series")]
+# Release 0.1 had another kind of digest, so none of its programs is equal to one of today's.
+FIRST, LATER = RELEASES[0], RELEASES[1:]
+REFUSED = [(FIRST, name) for name in folders_of(FIRST, FINISHED | HALF_DONE)]
+REFUSED += [("b0c0a14", "from-state")]  # Its request does not name its start state.
 VALUES = "observables", "amplitudes", "samples", "outcomes", "standard_errors", "state_digest", "arithmetic"
 
 
 def cases(commands: dict[str, str], kinds: tuple[str, ...] = ("",)) -> list[tuple[str, str]]:
-    found = [(release, name) for release in RELEASES for name in folders_of(release, commands)]
-    return [each for each in found if each not in REFUSED and each[1].endswith(kinds)]
+    return [
+        (release, name) for release in LATER for name in folders_of(release, commands) if name.endswith(kinds)
+    ]
 
 
 class OldFolder:
@@ -142,7 +144,7 @@ def test_another_circuit_or_other_settings_are_still_refused(release, tmp_path):
     folder.assert_nothing_was_computed_or_lost()
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", LATER)
 def test_a_folder_that_has_saved_nothing_is_computed_as_a_new_one(release, tmp_path):
     folder = OldFolder(release, "waiting", tmp_path)
     new = folder.run()
@@ -176,7 +178,7 @@ def test_a_half_done_run_goes_on_when_asked_with_the_bits_of_the_reference(relea
 
 
 @pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("ladder", "tolerance")))
-def test_so_do_the_rungs_of_a_ladder(release, name, tmp_path):
+def test_the_rungs_of_a_half_done_ladder_go_on_when_asked(release, name, tmp_path):
     folder = OldFolder(release, name, tmp_path)
     new = folder.finish()
     assert new["settings"]["max_bond"] == 8 and new["state_digest"]
@@ -185,8 +187,7 @@ def test_so_do_the_rungs_of_a_ladder(release, name, tmp_path):
         rung = next(each for each in new["ladder"] or [new] if each["settings"]["max_bond"] == run.max_bond)
         if manifests and run.arithmetic != own_arithmetic():
             assert [each["gate_index"] for each in rung["arithmetic_changes"]] == [manifests[0].gate_index]
-    if release != "5b088a6":
-        folder.assert_names_the_change(new)
+    folder.assert_names_the_change(new)
 
 
 @pytest.mark.parametrize(("name", "more"), [("ladder", "--max-bond=4,8,16"), ("tolerance", "--max-bond=64")])
@@ -216,12 +217,6 @@ def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path)
         assert own["arithmetic"] == (folder.arithmetic if number in old_members else right["arithmetic"])
 
 
-@pytest.mark.xfail(reason="today's compiler takes another route", raises=AssertionError, strict=True)
-def test_a_finished_folder_with_distant_gates_is_found_by_its_command(tmp_path):
-    folder = OldFolder("5b088a6", "routed", tmp_path)
-    assert folder.run()["observables"] == folder.read("routed.json")["observables"]
-
-
 @pytest.mark.parametrize(("release", "name"), REFUSED)
 def test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_what_it_has(
     release, name, tmp_path
@@ -230,17 +225,18 @@ def test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_w
     assert "`bondchain result r1`" in folder.say(*words_for(name), "--new-arithmetic", code=2)
     folder.assert_nothing_was_computed_or_lost()
     if name in FINISHED:
-        assert (
-            folder.result_of("result", "r1", "--dir", name)["observables"]
-            == folder.read(f"{name}.json")["observables"]
-        )
+        old = folder.read(f"{name}.json")
+        for number, rung in enumerate(old["ladder"] or [old], 1):  # It ran each cap as a job.
+            new = folder.result_of("result", f"r{number}", "--dir", name)
+            assert_holds(new, {key: rung[key] for key in VALUES if key in rung}, tolerance=0)
     else:
-        folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "state")
+        begun = next(run for run, saved in folder.before.saved.items() if saved.manifests)
+        folder.say("result", begun, "--dir", name, "--checkpoint", "--save-state", "state")
         write_circuit(tmp_path / "more.qasm", 10, 1)
         folder.say("reference", "more.qasm", "--max-bond", 8, "--start-state", "state")
 
 
-@pytest.mark.parametrize("name", ["half-routed", "half-series"])
+@pytest.mark.parametrize("name", ["half-plain", "half-routed", "half-series"])
 def test_such_a_program_goes_on_with_keep_program_and_its_result_warns(name, tmp_path):
     folder, options = OldFolder("5b088a6", name, tmp_path), ("--new-arithmetic", "--keep-program")
     folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "checkpoint")
@@ -257,6 +253,18 @@ def test_such_a_program_goes_on_with_keep_program_and_its_result_warns(name, tmp
     ]
     again = folder.run("--keep-program")
     assert (again["state_digest"], again["warnings"]) == (new["state_digest"], new["warnings"])
+
+
+def test_a_half_done_ladder_of_the_first_release_goes_on_as_the_refusal_says(tmp_path):
+    folder, place = OldFolder(FIRST, "half-ladder", tmp_path), ("--dir", "half-ladder")
+    folder.say("cluster", "up", *place)
+    try:
+        for run in folder.before.runs.values():
+            if run.phase != "done":
+                folder.say("resume", run.id, *place, "--keep-program", "--new-arithmetic")
+            assert folder.result_of("result", run.id, *place, "--wait")["gate_index"] == run.spec.gate_count
+    finally:
+        folder.say("cluster", "down", *place)
 
 
 def test_keep_program_gives_no_warning_if_todays_compiler_bears_the_program_out(tmp_path):

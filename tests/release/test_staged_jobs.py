@@ -8,7 +8,6 @@ import pytest
 
 from tests.command import BONDCHAIN, empty_the_trash
 from tests.etcd_cluster import eventually
-from tests.release import make_joined_series
 from tests.release.clusters import OneHostCluster
 from tests.release.make_old_clusters import DATA, unpack
 from tests.release.make_staged_jobs import JOBS
@@ -27,38 +26,18 @@ def test_each_command_finds_its_job_and_no_other_does(tmp_path):
         assert "same key" in cluster.say("submit", *from_other, *cluster.as_operator, code=2)
 
 
-def test_so_does_one_that_follows_a_series_whose_bars_have_changed_since(tmp_path):
+def test_a_stage_that_follows_a_series_with_other_values_or_bars_is_another_job(tmp_path):
     unpack("7a6028b3-series", tmp_path)
-    with (cluster := OneHostCluster(BONDCHAIN, tmp_path)):
-        for job, command in make_joined_series.JOBS.items():
-            assert cluster.operate("submit", *command.split()).startswith(f"{job}-")
-        cluster.operate("result", "r3", "--out", "r3.json")
-        edited = json.loads((tmp_path / "r3.json").read_text())
-        from_file = make_joined_series.JOBS["r4"].replace("run:r3", "r3.json --start-state run:r3").split()
-        assert cluster.operate("submit", *from_file).startswith("r4-")
-        edited["series"]["observables"]["Z0"][1] += 0.01
-        (tmp_path / "r3.json").write_text(json.dumps(edited))
-        assert "same key" in cluster.say("submit", *from_file, *cluster.as_operator, code=2)
-
-
-@pytest.mark.parametrize(
-    "key",
-    [
-        "new",
-        pytest.param("after-ladder", marks=pytest.mark.xfail(raises=AssertionError, strict=True)),
-    ],
-)
-def test_but_not_one_that_follows_a_series_with_the_same_values_and_other_bars(tmp_path, key):
-    """The second key is that of an earlier release's job, whose bars may differ for that reason alone."""
-    unpack("7a6028b3-series", tmp_path)
-    submit = "submit", "circuit.qasm", "--after", "r3.json", "--start-state", "run:r3", "--key", key
+    submit = "submit", "circuit.qasm", "--after", "r3.json", "--start-state", "run:r3", "--key"
     with (cluster := OneHostCluster(BONDCHAIN, tmp_path)):
         cluster.operate("result", "r3", "--out", "r3.json")
-        assert cluster.operate(*submit) == cluster.operate(*submit)
-        edited = json.loads((tmp_path / "r3.json").read_text())
-        edited["series"]["error_bars"]["Z0"][1] = 0.25
-        (tmp_path / "r3.json").write_text(json.dumps(edited))
-        assert "same key" in cluster.say(*submit, *cluster.as_operator, code=2)
+        assert cluster.operate(*submit, "new") == cluster.operate(*submit, "new")
+        text = (tmp_path / "r3.json").read_text()
+        for column in "observables", "error_bars":
+            (edited := json.loads(text))["series"][column]["Z0"][1] = 0.25
+            (tmp_path / "r3.json").write_text(json.dumps(edited))
+            for key in "new", "after-ladder":
+                assert "same key" in cluster.say(*submit, key, *cluster.as_operator, code=2)
 
 
 @pytest.mark.parametrize("job", JOBS)

@@ -9,21 +9,17 @@ from tests.release.test_migration import unpack
 VERDICTS = {"r1": False, "r2": True}
 
 
-def test_status_has_the_verdict_and_the_bars_of_the_result_before_and_after_a_start(tmp_path):
+def test_status_leaves_the_verdict_to_the_result_while_it_runs_and_when_it_is_stopped(tmp_path):
     unpack("7a6028b3-tolerances", tmp_path)
     cluster = OneHostCluster(BONDCHAIN, tmp_path)
 
-    def judged_climb(run: str) -> dict:
-        climbs = (json.loads(cluster.operate("status", run, "--json"))["climb"] for _ in range(100))
-        return next(climb for climb in climbs if climb["tolerance_met"] is not None)
+    def verdicts_of_status() -> set:
+        statuses = (json.loads(cluster.operate("status", run, "--json")) for run in VERDICTS)
+        return {each["climb"]["tolerance_met"] for each in statuses}
 
     with cluster:
-        climbs = {run: judged_climb(run) for run in VERDICTS}
-        for run, climb in climbs.items():
+        assert verdicts_of_status() == {None}
+        for run, verdict in VERDICTS.items():
             cluster.operate("result", run, "--out", f"{run}.json")
-            result = json.loads((tmp_path / f"{run}.json").read_text())
-            assert climb["tolerance_met"] is result["tolerance_met"] is VERDICTS[run]
-            assert climb["rungs"] == result["rungs"]
-            if not VERDICTS[run]:
-                assert climb["rungs"][-1]["worst"][2] == result["error_bars"]["X0 Y11"]
-    assert {run: judged_climb(run) for run in VERDICTS} == climbs
+            assert json.loads((tmp_path / f"{run}.json").read_text())["tolerance_met"] is verdict
+    assert verdicts_of_status() == {None}

@@ -12,7 +12,7 @@ from tests.release.clusters import CLUSTERS, AnyCluster
 from tests.release.make_old_clusters import DATA, FINISHED, WAITING, write_circuit
 
 VALUES = "observables", "correlations", "entropies", "spectra", "amplitudes", "series"
-READS_OTHER_STATES = "ends in the same state, but reads others on the way"
+OTHER_GATES = "has made other gates of it"
 
 
 def assert_holds(new: object, old: object, tolerance: float, place: str = "") -> None:
@@ -90,18 +90,19 @@ def check_finished_run(ada: Researcher) -> None:
         assert_holds(ada.result(state, "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
     # Its series was read in the middle of steps, so it is not the answer to the same command today.
     refusal = ada.say("submit", *FINISHED, "--keep-state", "--key", "finished", code=2)
-    assert READS_OTHER_STATES in refusal and f"`bondchain result {ada.runs['finished']}`" in refusal
+    assert OTHER_GATES in refusal and f"`bondchain result {ada.runs['finished']}`" in refusal
     assert_holds(ada.result("finished"), ada.read("finished.json"), tolerance=0)
 
 
 def check_waiting_runs(ada: Researcher) -> None:
-    """The first release's program for the series has wrong points, so each must be borne out anew."""
+    """The first release's program for the series has wrong points, so none runs unasked."""
     for key in WAITING:
         status = ada.status(key)
         assert (status["state"], status["attempt"]) == ("paused", 0)
         assert "Submit it again" in status["reason"]
-    assert READS_OTHER_STATES in ada.say("submit", *WAITING["series"], "--key", "series", code=2)
-    ada.say("submit", *WAITING["from_state"], "--key", "from_state")
+    assert OTHER_GATES in ada.say("submit", *WAITING["series"], "--key", "series", code=2)
+    assert "--keep-program" in ada.say("submit", *WAITING["from_state"], "--key", "from_state", code=2)
+    ada.say("resume", ada.runs["from_state"], "--keep-program")
     old = ada.read("from_state.json")
     assert_holds(ada.result("from_state", "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
     ada.say("cancel", ada.runs["barriers"])

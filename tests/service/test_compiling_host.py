@@ -128,9 +128,7 @@ def test_a_result_names_the_machine_that_compiled_and_sent_its_circuit(tmp_path,
 
         assert send(one, "one") == first  # Another machine with that program may repeat it.
         saved(path, parts, angle=np.nextafter(0.3, 1))
-        assert send(one, "one") == first  # So may one that rounds otherwise.
-        saved(path, parts, angle=0.3000001)
-        with pytest.raises(BadInput, match=f"(?s)another kind of machine.*{laptop}.*watch r1"):
+        with pytest.raises(BadInput, match=r"(?s)kind of machine has made other gates.*result r1"):
             send(one, "one")
 
         other = make_job(saved(tmp_path / "other.qpy", [gates.CSwapGate()]), 4, ("Z0",))

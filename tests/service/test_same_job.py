@@ -1,59 +1,42 @@
-"""Which stored files count as those of a submission."""
+"""Which stored files count as those of a submission: equal programs and requests, and no others."""
 
 import io
 
 import pytest
 from msgspec import msgpack
-from msgspec.structs import replace
+from qiskit import qasm2
 
-from benchmarks.lattices import grid, ising
-from bondchain.circuit.compiler import compile_circuit, program_of
+from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
 from bondchain.readout.request import Request
 from bondchain.results.members import ListedCircuit, write_list
-from bondchain.service.same_job import Leeway, Verdict, compare_inputs
-from tests.release.make_old_clusters import unpack
+from bondchain.service.same_job import compare_files
 
-FINISHED = Leeway(is_list=False, takes_any_seed=False, has_drawn_seeds=False, is_finished_earlier=True)
-
-
-def test_each_circuit_of_a_list_may_match_by_another_route(tmp_path):
-    def files(name, *members):
-        programs = [
-            program_of(ising(grid(3, 5), steps), CompileOptions(weaves=each)) for steps, each in members
-        ]
-        listed = write_list(
-            file := io.BytesIO(), [ListedCircuit("", Request(), None, each) for each in programs], None
-        )
-        paths = [tmp_path / f"{name}.program", tmp_path / f"{name}.request"]
-        paths[0].write_bytes(file.getvalue())
-        paths[1].write_bytes(msgpack.encode(listed))
-        return paths
-
-    routes = [files(weaves, (4, weaves), (6, weaves)) for weaves in (False, True)]
-    stored, leeway = files("stored", (4, True), (6, False)), Leeway(True, False, False)
-    assert compare_inputs(stored, routes, leeway) == Verdict(True, True)
-    assert not any(compare_inputs(stored, [each], leeway).is_same_job for each in routes)
-    assert not compare_inputs(files("other", (4, True), (4, False)), routes, leeway).is_same_job
-
-
-def verdict(inputs, circuit, leeway, **asked):
-    """On the stored job that has this folder of inputs."""
-    (program,), (stored,) = inputs.glob("*.program"), inputs.glob("*.request")
-    request = replace(msgpack.decode(stored.read_bytes(), type=Request), **asked)
-    (own := circuit.with_suffix(".request")).write_bytes(msgpack.encode(request))
-    compile_circuit(circuit, new := circuit.with_suffix(".program"), CompileOptions.to_read(request))
-    return compare_inputs([program, own], [[new, own]], leeway)
+CIRCUIT = """OPENQASM 2.0; include "qelib1.inc"; qreg q[4]; creg c[1]; creg d[2];
+ry(0.4) q[1]; cx q[1],q[2]; measure q[2] -> c[0]; if(c==1) x q[3]; cx q[0],q[1];
+measure q[0] -> d[0]; measure q[1] -> d[1];"""
+REQUEST = Request(seed=5)
 
 
 @pytest.fixture
-def dynamic(tmp_path):
-    unpack("open-bugs", tmp_path)
-    return tmp_path / "run-folders/dynamic/machines/m0/r1/input", tmp_path / "run-folders/dynamic.qasm"
+def files(tmp_path):
+    def files(*texts, request=REQUEST):
+        """Of one circuit, or of a list if there are several."""
+        (folder := tmp_path / str(len(list(tmp_path.iterdir())))).mkdir()
+        programs = [program_of(qasm2.loads(text), CompileOptions()) for text in texts]
+        if len(programs) > 1:
+            circuits = [ListedCircuit(folder.name, request, None, each) for each in programs]
+            request, programs = write_list(file := io.BytesIO(), circuits, None), [file.getvalue()]
+        (folder / "program").write_bytes(programs[0])
+        (folder / "request").write_bytes(msgpack.encode(request))
+        return [folder / "program", folder / "request"]
+
+    return files
 
 
-def test_other_staircases_pass_in_a_program_that_will_not_run_again(dynamic):
-    assert verdict(*dynamic, FINISHED) == Verdict(True, True, False)
+def test_the_name_of_a_register_is_only_a_note(files):
+    renamed = CIRCUIT.replace("d[", "e[")
+    assert compare_files(files(CIRCUIT), files(renamed), False, False) == (True, True)
 
 
 @pytest.mark.parametrize(
@@ -61,27 +44,28 @@ def test_other_staircases_pass_in_a_program_that_will_not_run_again(dynamic):
     [
         ("measure q[2]", "measure q[3]"),
         ("x q[3]", "y q[3]"),
-        ("x q[3]", "x q[2]"),
         ("if(c==1) ", ""),
-        ("ry(0.4)", "ry(0.4000001)"),
-        ("creg c[1]", "creg c[2]"),
+        ("ry(0.4)", "ry(0.4000000001)"),
+        ("creg d[2]", "creg d[3]"),
+        ("q[0] -> d[0]; measure q[1] -> d[1]", "q[0] -> d[1]; measure q[1] -> d[0]"),
         ("if(c==1)", "reset q[2]; if(c==1)"),
     ],
 )
-def test_another_dynamic_circuit_is_another_job(dynamic, old, new):
-    inputs, circuit = dynamic
-    circuit.write_text(circuit.read_text().replace(old, new, 1))
-    assert not verdict(inputs, circuit, FINISHED).is_same_job
+def test_an_edited_circuit_has_another_program(files, old, new):
+    edited = CIRCUIT.replace(old, new, 1)
+    assert compare_files(files(CIRCUIT), files(edited), False, False) == (True, False)
+    assert compare_files(files(CIRCUIT, CIRCUIT), files(CIRCUIT, edited), True, False) == (True, False)
 
 
-def test_barriers_between_branches_count_only_if_the_run_may_have_read_there(tmp_path):
-    unpack("7a6028b3-branches", tmp_path)
-    job = *tmp_path.glob("cluster/machines/m0/r2*/input"), tmp_path / "circuit.qasm"
-    assert verdict(*job, FINISHED._replace(last_layer=9)) == Verdict(True, True, False)
-    assert verdict(*job, FINISHED._replace(last_layer=2)) == Verdict(True, False, False)
-    assert verdict(*job, FINISHED._replace(last_layer=9), at_barriers=True) == Verdict(True, False, False)
+def test_a_list_may_have_other_names_but_no_further_circuit(files):
+    stored = files(CIRCUIT, CIRCUIT)
+    assert compare_files(stored, files(CIRCUIT, CIRCUIT), True, False) == (True, True)
+    assert compare_files(stored, files(CIRCUIT, CIRCUIT, CIRCUIT), True, False) == (False, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its checkpoint suits no other program")
-def test_an_unfinished_run_that_lacks_staircases_is_found_by_its_command(dynamic):
-    assert verdict(*dynamic, FINISHED._replace(is_finished_earlier=False)).is_same_job
+@pytest.mark.parametrize("has_drawn_seeds", [False, True])
+def test_only_a_seed_that_the_user_has_not_named_may_differ(files, has_drawn_seeds):
+    stored, other_seed = files(CIRCUIT), files(CIRCUIT, request=Request(seed=6))
+    assert compare_files(stored, other_seed, False, has_drawn_seeds) == (has_drawn_seeds, has_drawn_seeds)
+    other_readings = files(CIRCUIT, request=Request(("X0",), seed=5))
+    assert compare_files(stored, other_readings, False, has_drawn_seeds) == (False, False)

@@ -1,4 +1,4 @@
-"""Status gives the verdict of the result, which may miss a tolerance that the climb itself has met."""
+"""Status never calls a tolerance met that the result misses, as it may though the climb itself has met it."""
 
 import json
 
@@ -21,18 +21,20 @@ def ending_with(bar):
     return replace(first, plain_series=series).with_state(first.state)
 
 
-def test_a_bar_that_the_earlier_series_had_lost_misses_the_tolerance_in_the_status_too(tmp_path_factory):
+def test_a_bar_that_the_earlier_series_had_lost_is_not_called_met(tmp_path_factory):
     with one_host(tmp_path_factory.mktemp("cluster")) as cluster:
         ada = Researcher(cluster, tmp_path_factory.mktemp("ada"))
         for name, bar in ("r1", 1e-9), ("r2", None):
             both = ada.run(kicks(1), after=ending_with(bar), tolerance=1e-3)
-            for _ in range(100):
-                if (verdict := ada.client.status(name).climb.tolerance_met) is not None:
-                    break
-            assert verdict is both.tolerance_met is bool(bar)
+            assert both.tolerance_met is bool(bar) and ada.client.status(name).climb.tolerance_met is None
+        assert (
+            ada.run(kicks(1), tolerance=1e-3).tolerance_met
+            is ada.client.status("r3").climb.tolerance_met
+            is True
+        )
 
 
-def test_so_it_does_in_a_stopped_folder(tmp_path):
+def test_a_stopped_folder_does_not_call_it_met_either(tmp_path):
     both = run(kicks(1), after=ending_with(None), tolerance=1e-3, nodes=1, dir=tmp_path / "run")
     status = json.loads(command.bondchain("status", "--dir", str(tmp_path / "run"), "--json").stdout)
-    assert status["climb"]["tolerance_met"] is both.tolerance_met is False
+    assert status["climb"]["tolerance_met"] is None and both.tolerance_met is False
