@@ -165,7 +165,8 @@ Release 0.3 added these:
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 | [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |
 | [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
-| [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word, and a command finds its job by what its circuit does |
+| [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word |
+| [equal-or-refused.md](saving/equal-or-refused.md) | A key finds its job only if the program and the request are equal |
 
 | Surviving failures: `surviving/` | |
 |---|---|

@@ -8,13 +8,13 @@ That was 700 lines, and five open bugs were cases that it still missed. Every im
 
 ## Options
 
-Counted on the 37 finished folders of four releases in `tests/release/data`.
+Counted on the 32 finished folders of four releases in `tests/release/data`.
 
 | Rule | Found | Verdict |
 |---|---|---|
-| The same meaning | 34 | Each release adds a case. Release 0.3 has it |
-| Equal digests and decoded requests, and equal bytes of states and of a sweep's shape | 25 | It lost two kinds of job of 0.3 itself. A start state is written afresh with today's fields, and a shape has notes |
-| **Equal digests and decoded requests. A state goes by its digest, and a sweep by its points' programs** | 31 | Chosen. It misses the five of 0.1, whose digest is of another kind, and one whose request names no start state |
+| The same meaning | 30 | Each release adds a case. Release 0.3 has it |
+| Equal digests and decoded requests, and equal bytes of states and of a sweep's shape | 21 | It lost two kinds of job of 0.3 itself. A start state is written afresh with today's fields, and a shape has notes |
+| **Equal digests and decoded requests. A state goes by its digest, and a sweep by its points' programs** | 26 | Chosen. It misses the five of 0.1, whose digest is of another kind, and one whose request names no start state |
 
 A refused job loses nothing: `result` reads it, and `--keep-program` lets it go on. That option now serves any unfinished job, since a later compiler may also make another program of a sound one.
 

@@ -40,9 +40,8 @@ VALUES = "observables", "amplitudes", "samples", "outcomes", "standard_errors", 
 
 
 def cases(commands: dict[str, str], kinds: tuple[str, ...] = ("",)) -> list[tuple[str, str]]:
-    return [
-        (release, name) for release in LATER for name in folders_of(release, commands) if name.endswith(kinds)
-    ]
+    found = [(release, name) for release in LATER for name in folders_of(release, commands)]
+    return [each for each in found if each not in REFUSED and each[1].endswith(kinds)]
 
 
 class OldFolder:
@@ -218,9 +217,7 @@ def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path)
 
 
 @pytest.mark.parametrize(("release", "name"), REFUSED)
-def test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_what_it_has(
-    release, name, tmp_path
-):
+def test_a_command_with_another_program_is_refused_and_its_job_keeps_what_it_has(release, name, tmp_path):
     folder = OldFolder(release, name, tmp_path)
     assert "`bondchain result r1`" in folder.say(*words_for(name), "--new-arithmetic", code=2)
     folder.assert_nothing_was_computed_or_lost()

@@ -17,7 +17,7 @@ from bondchain.protocol.leader.commands import (
     Ticket,
     subjects_and_rivals,
 )
-from bondchain.protocol.leader.repeats import Repeat, compare
+from bondchain.protocol.leader.repeats import Relation, compare
 from bondchain.protocol.ledger import Changes, Ledger, note_key
 from bondchain.schemas.refusals import Refused
 
@@ -66,7 +66,7 @@ def job_extended_since(command: Command, ticket: Ticket | None, ledger: Ledger) 
     if not isinstance(command, Submit) or ticket is None or ticket.repeats_from is None:
         return None
     name = ledger.find(command.spec.owner, command.spec.key)
-    if not (name and compare(command.spec, ledger.job(name).spec) is Repeat.EXTENSION):
+    if not (name and compare(command.spec, ledger.job(name).spec) is Relation.EXTENSION):
         return None
     calls = {each.call for each in _calls_since(ticket.repeats_from, ledger)}
     return name if _digest(ticket.call) in calls else None

@@ -14,37 +14,37 @@ from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import Refused
 
 
-class Repeat(Enum):
+class Relation(Enum):
     SAME = "same"  # It may have other tuning, and may trust the estimates where the job trusts the bars.
     EXTENSION = "extension"  # It asks for further caps, a smaller tolerance, a larger limit, or the bars.
     OTHER_CAPS = "other caps"  # It leaves out something that the job was asked for, so it is refused.
     OTHER_JOB = "other job"  # It has another circuit, request, state or truncation, so it is refused.
 
 
-def compare(stored: Spec, new: Spec) -> Repeat:
+def compare(stored: Spec, new: Spec) -> Relation:
     truncation = stored.inputs.truncation
     if not truncation.threshold:  # Under a threshold, those of the smaller rungs follow from the largest cap.
         truncation = replace(truncation, max_bond=new.inputs.truncation.max_bond)
     if replace(stored.inputs, truncation=truncation) != new.inputs or stored.keep_state != new.keep_state:
-        return Repeat.OTHER_JOB
+        return Relation.OTHER_JOB
     before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (stored, new))
     if not now.covers(before):
-        return Repeat.OTHER_CAPS
+        return Relation.OTHER_CAPS
     asks_for_more = not before.covers(now) or (new.trusts_bars and not stored.trusts_bars)
-    return Repeat.EXTENSION if asks_for_more else Repeat.SAME
+    return Relation.EXTENSION if asks_for_more else Relation.SAME
 
 
 def check_is_its_job(draft: Draft | JobDraft, new: Spec) -> None:
     """Raises Refused, with the ways out, unless the submission is the job or an extension of it."""
     job, first = draft.entry, draft.runs[0].run
     repeat = compare(job.spec, new)
-    if repeat is not Repeat.OTHER_JOB and new.ladder and not first.spec.inputs.probes:
+    if repeat is not Relation.OTHER_JOB and new.ladder and not first.spec.inputs.probes:
         raise Refused(
             f"run {first.id} has the same key or folder, and ran bond cap {first.max_bond} without the "
             "readings that error bars need.\n"
             "  To fix: give this run its own --dir or --key. The earlier run stays as it is."
         )
-    if repeat in (Repeat.SAME, Repeat.EXTENSION):
+    if repeat in (Relation.SAME, Relation.EXTENSION):
         return
     if job.spec.inputs.contents() != new.inputs.contents():
         raise Refused(
@@ -53,9 +53,9 @@ def check_is_its_job(draft: Draft | JobDraft, new: Spec) -> None:
             f"  To fix: give this run its own --dir or --key. {_how_to_read_or_go_on(draft)}"
         )
     advice = "repeat its command to go on with it, or give this run its own --dir or --key."
-    if repeat is Repeat.OTHER_CAPS and (ladder := job.spec.ladder) and ladder.tolerance is None:
+    if repeat is Relation.OTHER_CAPS and (ladder := job.spec.ladder) and ladder.tolerance is None:
         advice += f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
-    if repeat is Repeat.OTHER_CAPS and isinstance(draft, JobDraft) and draft.entry.is_being_extended:
+    if repeat is Relation.OTHER_CAPS and isinstance(draft, JobDraft) and draft.entry.is_being_extended:
         advice += (
             f" It is being extended: `bondchain cancel {job.id}` brings back its finished result. "
             "In a folder, say `bondchain cluster up` first."
