@@ -58,6 +58,7 @@ Release 0.3 added these:
 | From circuit to program: `compiler/` | |
 |---|---|
 | [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
+| [awkward-forms.md](compiler/awkward-forms.md) | Wide definitions, ramping loops, matrices in QPY and evolution gates, to the same digests |
 | [ten-times-the-data.md](compiler/ten-times-the-data.md) | A page for each site, a series in blocks, one copy of the matrices, and packed programs |
 | [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |

@@ -6,8 +6,8 @@
 
 **Cause.** `_unfold` in `circuit/readers/bulk.py` places each call of a body by itself.
 
-**Fix.** None was tried. It needs a faster way to open definitions, which is no small change to the compiler.
+**Fix.** All steps of one shape are placed at once: see [awkward-forms.md](../../compiler/awkward-forms.md).
 
-**Test.** `tests/open_bugs/connectors/steps_as_definitions_outlast_the_compiler.py`, which is expected to fail.
+**Test.** `tests/circuit/readers/test_forms_read_in_bulk.py` holds the digests, and `python -m benchmarks.slow_paths definitions` has the time.
 
 **Cost.** None.

@@ -8,6 +8,7 @@ rows, `weave` puts the rows of all gates back in circuit order, and `fuse` multi
                  [0, 1, 3]                        fused
 """
 
+import functools
 import os
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -25,6 +26,7 @@ from bondchain.mps.wiring import Wiring
 NONE = loops.NONE  # A one-qubit gate has no second qubit, and a barrier has neither.
 BATCH = 2**18  # Calls gathered at a time. It decides the order of products, so changing it changes digests.
 MOVED_AT_ONCE = 2**10  # Matrices. They stay in the processor's cache on the way.
+ROUNDING = 1e-7  # A gate may be so far from unitary, as when it was printed with eight digits.
 FEW_RECORDS = 64  # A dictionary tells these apart in less time than NumPy takes to be called.
 
 
@@ -169,6 +171,7 @@ class Gate(Struct, frozen=True, eq=False):
     size: int = 1  # How many standard gates it stands for.
     opens_with_barrier: bool = False  # As in `Wiring`.
     deviation: float = 0.0  # From the gate's own numbers: see readers/gates/deviations.py.
+    matrix: Array | None = None  # If it is one given matrix. `place_given` takes many such gates at once.
 
 
 NO_MATRICES = np.empty((0, 4, 4), complex)
@@ -191,6 +194,15 @@ def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array])
         return Operations(rows, matrices)
 
     return Gate(angle_count, qubit_count, unfold)
+
+
+def given_gate(matrix: Array) -> Gate:
+    """A gate on one or two qubits that is this matrix."""
+    return Gate(0, len(matrix) // 2, functools.partial(_unfold_given, matrix), matrix=matrix)
+
+
+def _unfold_given(matrix: Array, angles: Array) -> Operations:
+    return matrix_gate(0, len(matrix) // 2, lambda: matrix).unfold(angles)
 
 
 def composite_gate(angle_count: int, qubit_count: int, unfold: Unfold, size: int, keeps_steps: bool) -> Gate:
@@ -226,6 +238,15 @@ def place(gate: Gate, angles: Array, qubits: Array) -> Operations:
     steps = gate.unfold(angles[kept])
     check_gate_count(len(angles) * steps.rows.shape[1])
     return Operations(_relabel(steps.rows[which], qubits), steps.matrices)
+
+
+def place_given(gates: Sequence[Gate], call_counts: Sequence[int], qubits: Array) -> Operations:
+    """As `place`, for gates of one width that are given matrices. The calls come gate by gate."""
+    width, rows = qubits.shape[1], np.full((len(qubits), 1, 3), NONE, np.int32)
+    rows[:, 0, :width], rows[:, 0, 2] = qubits, np.arange(len(gates)).repeat(call_counts)
+    matrices = np.zeros((len(gates), 4, 4), complex)
+    matrices[:, : 2**width, : 2**width] = [gate.matrix for gate in gates]
+    return Operations(rows, matrices)
 
 
 def weave(groups: Sequence[PlacedCalls], count: int) -> tuple[Operations, Array]:
@@ -279,8 +300,7 @@ def adjoint(matrices: Array) -> Array:
     return np.asarray(matrices.conj().swapaxes(-1, -2))
 
 
-def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
-    """The default leaves room for matrices that were printed with eight digits."""
+def are_unitary(matrices: Array, tolerance: float = ROUNDING) -> bool:
     # With the matrices along the last axis, NumPy's inner loops are long instead of 4 entries each.
     rows = np.ascontiguousarray(matrices.transpose(1, 2, 0))
     conjugates = rows.conj()

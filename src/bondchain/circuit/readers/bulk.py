@@ -7,6 +7,7 @@ explain errors. At anything wrong or unusual it stops, and qasm.py asks Qiskit.
 
 import functools
 import re
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -52,13 +53,14 @@ class _DeclaredRegister(NamedTuple):
     size: int
 
 
-class _BodyCall(NamedTuple):
-    """One call in the body of a definition."""
+class _AlikeSteps(NamedTuple):
+    """The calls in the body of a definition that differ only in their numbers and qubits."""
 
     gate: Gate
     angles: Angles
-    numbers: Array
-    qubits: list[int]
+    steps: Array  # Their places in the body.
+    first_numbers: Array  # Where each one's numbers begin, among those of the definition.
+    qubits: Array
 
 
 def read_plain(text: bytes, version: int, options: CompileOptions, repeats: Sequence[Repeat] = ()) -> Parsed:
@@ -85,6 +87,7 @@ class _BulkReader:
         self.standard_names: set[str] = set()
         self._text, self._version, self._options = text, version, options
         self._gates: dict[str, Gate] = {}  # Those defined, and the standard ones that were used.
+        self._bodies: dict[tuple[str, str, str], list[_AlikeSteps]] = {}  # By the shapes of definitions.
         self._delays: set[str] = set()  # The names that have been taken for delays.
         self._registers: dict[str, _DeclaredRegister] = {}
         self._bit_count = 0
@@ -172,7 +175,7 @@ class _BulkReader:
             return True
         if match := _DEFINITION.fullmatch(shape):
             self._claim(match[1])
-            self._gates[match[1]] = self._define(_names(match[2] or ""), _names(match[3]), match[4], numbers)
+            self._gates[match[1]] = self._define(match[2] or "", match[3], match[4], numbers)
         elif self._version == 2 and (match := _OPAQUE.fullmatch(shape)):
             if match[1] in library.GATES:
                 raise Unusual
@@ -202,14 +205,31 @@ class _BulkReader:
             self._bit_count += int(size)
             self._bit_register_sizes += [] if is_lone else [int(size)]
 
-    def _define(self, parameters: list[str], wires: list[str], body: str, numbers: Array) -> Gate:
+    def _define(self, parameters: str, wires: str, body: str, numbers: Array) -> Gate:
+        """Qiskit exports each step of a ramp as a definition of its own, which differs only in numbers."""
+        if (shape := (parameters, wires, body)) not in self._bodies:
+            self._bodies[shape] = self._parse_body(_names(parameters), _names(wires), body)
+        groups, names = self._bodies[shape], _names(parameters)
+        size = sum(each.gate.size * len(each.steps) for each in groups) or 1
+        if size > refusals.MAX_GROWTH + len(self._text):
+            raise Unusual
+        unfold, keeps_steps = functools.partial(_unfold, names, groups, numbers[0]), self._options.keeps_steps
+        gate = operations.composite_gate(len(names), wires.count(",") + 1, unfold, size, keeps_steps)
+        openings = (each.gate.opens_with_barrier for each in groups if each.gate is not library.GLOBAL_PHASE)
+        return replace(gate, opens_with_barrier=next(openings, False))
+
+    def _parse_body(self, parameters: list[str], wires: list[str], body: str) -> list[_AlikeSteps]:
+        """In the order of their first steps."""
         *calls, rest = body.split(";")
         if rest.strip() or not wires or len({*parameters, *wires}) < len(parameters) + len(wires):
             raise Unusual
-        wire_numbers, steps = {wire: number for number, wire in enumerate(wires)}, []
+        wire_numbers, step_count, number_count = {wire: number for number, wire in enumerate(wires)}, 0, 0
+        alike = defaultdict[tuple[Gate, Angles], list[list[int]]](list)
         for call in calls:
             gate, angles, operands = self._parse_call(call.lstrip() + ";")
-            qubits = [wire_numbers.get(name, NONE) for name in _names(operands)]
+            qubits = [
+                wire_numbers.get(name.strip(), NONE) for name in operands.split(",") if operands.strip()
+            ]
             if NONE in qubits or not angles.names.issubset(parameters):
                 raise Unusual
             if gate is library.GLOBAL_PHASE and not qubits:
@@ -219,15 +239,11 @@ class _BulkReader:
             if not len(qubits) == len(set(qubits)) == gate.qubit_count:
                 raise Unusual
             if gate is not BARRIER or self._options.reads_barriers:
-                steps.append(_BodyCall(gate, angles, numbers[:1, : angles.number_count], qubits))
-            numbers = numbers[:, angles.number_count :]
-        size = sum(step.gate.size for step in steps) or 1
-        if size > refusals.MAX_GROWTH + len(self._text):
-            raise Unusual
-        unfold, keeps_steps = functools.partial(_unfold, parameters, steps), self._options.keeps_steps
-        gate = operations.composite_gate(len(parameters), len(wires), unfold, size, keeps_steps)
-        openings = (step.gate.opens_with_barrier for step in steps if step.gate is not library.GLOBAL_PHASE)
-        return replace(gate, opens_with_barrier=next(openings, False))
+                alike[gate, angles].append([step_count, number_count, *qubits])
+                step_count += 1
+            number_count += angles.number_count
+        tables = {key: np.array(rows) for key, rows in alike.items()}
+        return [_AlikeSteps(*key, table[:, 0], table[:, 1], table[:, 2:]) for key, table in tables.items()]
 
     def _parse_call(self, shape: str) -> tuple[Gate, Angles, str]:
         if not (match := _CALL.fullmatch(shape)):
@@ -333,13 +349,40 @@ def _broadcast(gate: Gate, angles: Array, operands: list[Array]) -> Operations:
     return Operations(placed.rows.reshape(count, width * placed.rows.shape[1], 3), placed.matrices)
 
 
-def _unfold(parameters: list[str], steps: list[_BodyCall], angles: Array) -> Operations:
-    count, values = len(angles), dict(zip(parameters, angles.T, strict=True))
-    parts = [Operations(np.empty((count, 0, 3), np.int32), operations.NO_MATRICES)]
-    for step in steps:
-        qubits = np.array([step.qubits]).repeat(count, axis=0)
-        parts.append(operations.place(step.gate, step.angles.evaluate(step.numbers, values, count), qubits))
-    return operations.join(parts)
+def _unfold(parameters: list[str], body: list[_AlikeSteps], numbers: Array, angles: Array) -> Operations:
+    """Steps that are alike are placed at once, for all calls."""
+    count, step_count = len(angles), sum(len(each.steps) for each in body)
+    groups, row_counts = [], np.zeros(step_count, int)
+    for gate, formulas, steps, first_numbers, qubits in body:
+        written = numbers[first_numbers.repeat(count)[:, None] + np.arange(formulas.number_count)]
+        values = dict(zip(parameters, np.tile(angles.T, len(steps)), strict=True))
+        try:
+            found = formulas.evaluate(written, values, len(written))
+        except Unusual:
+            raise Unusual from None  # Every call has that step, so the first is at fault.
+        by_step = found.reshape(len(steps), count, gate.angle_count)
+        for some in _placed_together(gate, by_step):
+            own_qubits = qubits[some].repeat(count, axis=0)
+            placed = operations.place(gate, by_step[some].reshape(len(own_qubits), -1), own_qubits)
+            groups.append((np.add.outer(steps[some], np.arange(count) * step_count).ravel(), placed))
+            row_counts[steps[some]] = placed.rows.shape[1]
+    woven, _ = operations.weave(groups, count * step_count)
+    rows = woven.rows.reshape(count, row_counts.sum(), 3)
+    # A program's digest goes by the order of the matrices: each step has its own, after those of the last.
+    matrix_count = max(1, len(woven.matrices))
+    keys = np.arange(step_count).repeat(row_counts) * matrix_count + rows[:, :, 2]
+    used, places = np.unique(keys, return_inverse=True)
+    rows[:, :, 2] = places.reshape(keys.shape)
+    return Operations(rows, woven.matrices[used % matrix_count])
+
+
+def _placed_together(gate: Gate, angles: Array) -> list[Array]:
+    """Sets of steps, from angles[step, call, :]. Other angles might reorder the matrices of a wide gate."""
+    firsts = operations.first_equal(angles) if angles.size else np.zeros(len(angles), int)
+    if not firsts.any() or gate.unfold(angles[0, :1]).rows.shape[1] == 1:
+        return [np.arange(len(angles))]
+    order = np.argsort(firsts, kind="stable")
+    return np.split(order, np.flatnonzero(np.diff(firsts[order])) + 1)
 
 
 def _names(text: str) -> list[str]:

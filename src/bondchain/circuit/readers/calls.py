@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -10,10 +11,7 @@ from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
 from qiskit.circuit.classical import expr
-from qiskit.circuit.library import (
-    MCPhaseGate,
-    MCXGate,
-)
+from qiskit.circuit.library import MCPhaseGate, MCXGate, UnitaryGate
 from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 
 from bondchain.circuit import library, operations, refusals
@@ -30,6 +28,7 @@ from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.wiring import Wiring, has_moved
 
 MOST_COMPARED_CALLS = 256
+_EXCHANGED = np.arange(16).reshape(2, 2, 2, 2).transpose(1, 0, 3, 2).reshape(4, 4)  # Entries of a matrix.
 
 
 class CallCollector:
@@ -104,9 +103,7 @@ class CallCollector:
     def flush(self) -> list[Operations]:
         """End the present batch. Returns all batches so far."""
         groups, first_row = [], self._row_count
-        for gate, (positions, angles, qubits) in self._calls.items():
-            columns = np.reshape(angles, (len(positions), -1)), np.reshape(qubits, (len(positions), -1))
-            placed = operations.place(gate, *columns)
+        for positions, placed in self._placed():
             groups.append((np.array(positions), placed))
             self._row_count += placed.rows.size // 3
             refusals.check_gate_count(self._row_count)
@@ -117,6 +114,21 @@ class CallCollector:
         self._calls.clear()
         self._call_count = 0
         return self._batches
+
+    def _placed(self) -> Iterator[tuple[list[int], Operations]]:
+        """The gates stay in the order of their first calls, which is that of their matrices in a program."""
+        for width, run in groupby(self._calls, lambda gate: gate.matrix is not None and gate.qubit_count):
+            if width:
+                gates = list(run)
+                calls = [self._calls[gate] for gate in gates]
+                qubits = np.reshape([qubit for _, _, own in calls for qubit in own], (-1, width))
+                placed = operations.place_given(gates, [len(own) for own, _, _ in calls], qubits)
+                yield [position for own, _, _ in calls for position in own], placed
+                continue
+            for gate in run:
+                positions, angles, wires = self._calls[gate]
+                shape = len(positions), -1
+                yield positions, operations.place(gate, np.reshape(angles, shape), np.reshape(wires, shape))
 
     def repeats(self) -> tuple[Repeat, ...]:
         """The loops in rows, once all has been flushed. Fusing would have moved their rows."""
@@ -133,6 +145,8 @@ class CallCollector:
     ) -> bool:
         """Handle the instruction, unless it is a gate. Returns whether it was handled."""
         match operation := item.operation:
+            case _ if qubits and type(operation) in (kinds.FileGate, UnitaryGate):
+                return False  # These come in millions, and each of the cases below takes a microsecond.
             case qk.Barrier():
                 if self._converter.options.reads_barriers:
                     self._call(BARRIER, [], [])
@@ -185,8 +199,10 @@ class CallCollector:
         """Only a dynamic circuit can read it."""
 
     def _definition_on_zeros(self, operation: Any, qubits: list[int]) -> QuantumCircuit | None:
+        if self._fresh.isdisjoint(qubits) and self._just_reset.isdisjoint(qubits):
+            return None
         is_zero = [qubit in self._fresh or qubit in self._just_reset for qubit in qubits]
-        definition = definition_on_zeros(operation, is_zero) if any(is_zero) else None
+        definition = definition_on_zeros(operation, is_zero)
         self.needs_zero_start |= definition is not None
         return definition
 
@@ -234,7 +250,8 @@ class CallCollector:
         all_angles += angles
         all_qubits += qubits
         self.size += gate.size
-        deviations.note(gate.deviation)
+        if gate.deviation:
+            deviations.note(gate.deviation)
         self._call_count += 1
         self._calls_so_far += 1
         if self._call_count == BATCH:
@@ -252,6 +269,7 @@ class GateConverter:
             name for kind, name in kinds.STANDARD_NAMES.items() if _has_foreign_subclass(kind)
         }
         self._known: dict[Hashable, tuple[Gate, object]] = {}  # The operation is kept so that its id is too.
+        self._last: tuple[Gate, object] = BARRIER, None
 
     def from_library(self, item: qk.CircuitInstruction) -> Gate | None:
         """The name of a standard item comes from its type, and costs far less than its operation."""
@@ -260,17 +278,18 @@ class GateConverter:
         return None
 
     def of(self, operation: Any) -> Gate:
-        key = self.identity(operation)
-        if key not in self._known:
-            if len(self._known) >= BATCH:
-                self._known.clear()
-            with deviations.collected() as own:
-                gate = self._convert(operation)
-            self._known[key] = replace(gate, deviation=gate.deviation + own.total), operation
-        return self._known[key][0]
+        if operation is not self._last[1]:  # A layer often calls one object all along the chain.
+            if (key := self.identity(operation)) not in self._known:
+                if len(self._known) >= BATCH:
+                    self._known.clear()
+                self._known[key] = self._of_unitary(operation) or self._convert(operation), operation
+            self._last = self._known[key][0], operation
+        return self._last[0]
 
     def identity(self, operation: Any) -> Hashable:
         """Equal only for operations that are surely the same gate."""
+        if type(operation) is UnitaryGate:
+            return id(operation)
         if isinstance(operation, qk.AnnotatedOperation):
             return self.identity(operation.base_op), repr(operation.modifiers)
         if is_standard(operation) or (type(operation) in (MCPhaseGate, MCXGate) and operation.num_qubits > 2):
@@ -283,16 +302,27 @@ class GateConverter:
             return id(operation)
         return (*kind, operation.num_qubits, *kinds.angles(operation.name, operation.params))
 
+    def _of_unitary(self, operation: Any) -> Gate | None:
+        """QPY gives each call of a matrix an object of its own. Copies of one are checked only once."""
+        if type(operation) is not UnitaryGate or operation.num_qubits > 2:
+            return None
+        key = operation.name, operation.num_qubits, np.asarray(operation.params[0], complex).tobytes()
+        if key not in self._known:
+            self._known[key] = self._convert(operation), None
+        return replace(self._known[key][0])  # A copy, so that its calls are grouped as they would be.
+
     def _convert(self, operation: Any) -> Gate:
-        qubit_count = operation.num_qubits
-        kinds.check_bound(operation.name, getattr(operation, "params", []))
         if (matrix := small_matrix(operation)) is not None:
             self.standard_names.add(operation.name)
-            order = [0, 2, 1, 3] if qubit_count == 2 else [0, 1]  # Qiskit's first qubit is least significant.
-            return operations.matrix_gate(0, qubit_count, lambda: matrix[order][:, order])
-        if isinstance(operation, kinds.SynthesisedGate):
-            return self._of_factors(operation.factors, qubit_count)
-        return self.of_body(definition_of(operation), operation.name)
+            # Qiskit's first qubit is least significant.
+            return operations.given_gate(matrix.take(_EXCHANGED) if len(matrix) == 4 else matrix)
+        kinds.check_bound(operation.name, getattr(operation, "params", []))
+        with deviations.collected() as own:
+            if isinstance(operation, kinds.SynthesisedGate):
+                gate = self._of_factors(operation.factors, operation.num_qubits)
+            else:
+                gate = self.of_body(definition_of(operation), operation.name)
+        return replace(gate, deviation=gate.deviation + own.total)
 
     def _of_factors(self, factors: Sequence[Factor], qubit_count: int) -> Gate:
         self.standard_names.add("unitary")

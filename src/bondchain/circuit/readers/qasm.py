@@ -21,7 +21,9 @@ from bondchain.circuit.refusals import Refusal, line_at
 MAX_INCLUDES = 100
 MAX_OPERATORS = 500  # In a statement for Qiskit, whose parsers recurse and slow down with the square of it.
 MAX_UNUSUAL_3 = 200_000  # Statements for the full OpenQASM 3 parser, which takes 2 to 4 ms for each.
+FEW_STATEMENTS = 2_000
 
+_FOR = re.compile(rb"\bfor\s")
 _BLANKS = rb"(?:\s++|//[^\n]*+|/\*.*?\*/)*+"
 _LONE_RETURN = re.compile(rb"\r(?!\n)")
 _VERSION = re.compile(_BLANKS + rb"OPENQASM\s+(\d)", re.DOTALL)
@@ -70,6 +72,9 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
         with suppress(NotPlain, Unusual):
             written_out, repeats = text_loops.written_out(_without_comments(text))
             return read_plain(written_out, version, options, repeats)
+    if version == 3 and _FOR.search(excerpt) and text.count(b";") < FEW_STATEMENTS:
+        with suppress(Refusal):  # That loop may be nearly all of the circuit, and is not to be read twice.
+            return _read_with_qiskit(plain, options, len(text))
     try:  # Most often the statement is simply wrong, and Qiskit can say why without reading a million others.
         _read_with_qiskit(plain._replace(text=excerpt), options, len(text))
     except Refusal as refusal:

@@ -16,7 +16,8 @@ import numpy as np
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 from qiskit.circuit import library as gates
-from qiskit.synthesis import synth_permutation_basic
+from qiskit.quantum_info import SparseObservable, SparsePauliOp
+from qiskit.synthesis import LieTrotter, SuzukiTrotter, synth_permutation_basic
 
 from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates import algebra, choices, deviations, kinds, modifiers, synthesis
@@ -191,7 +192,22 @@ def _by_qiskit(operation: Any) -> QuantumCircuit | None:
         own = gates.PauliProductRotationGate(own.pauli(), *own.params)
     elif kinds.is_standard(own) and hasattr(own, "__array__") and own.mutable:
         own._definition = None
+    elif type(own) is gates.PauliEvolutionGate and type(own.synthesis) in (LieTrotter, SuzukiTrotter):
+        is_list = isinstance(own.operator, list)
+        own.operator = list(map(_sparse, own.operator)) if is_list else _sparse(own.operator)
     return getattr(own, "definition", None)
+
+
+def _sparse(operator: Any) -> Any:
+    """The same terms. To list those of a `SparsePauliOp`, Qiskit would write out each one's identities."""
+    if type(operator) is not SparsePauliOp or operator.paulis.phase.any():
+        return operator
+    x, z = operator.paulis.x, operator.paulis.z
+    terms, qubits = np.divmod(np.flatnonzero(x | z), operator.num_qubits)
+    letters = SparseObservable.BitTerm.X * x[terms, qubits] + SparseObservable.BitTerm.Z * z[terms, qubits]
+    ends = np.searchsorted(terms, np.arange(len(x) + 1)).astype(np.uintp)
+    parts = operator.coeffs.astype(complex), letters.astype(np.uint8), qubits.astype(np.uint32), ends
+    return SparseObservable.from_raw_parts(operator.num_qubits, *parts)
 
 
 def _turns_about_identity(operation: Any) -> bool:

@@ -49,6 +49,7 @@ _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
     "after a float, but saw 'j'": "OpenQASM has no complex numbers. Save the circuit as QPY instead.",
 }
+_IDENTITIES = {size: np.eye(size) for size in (1, 2, 4)}
 _locks = [threading.RLock()]  # A child of a fork gets a new one: the thread that held the old one is gone.
 os.register_at_fork(after_in_child=lambda: _locks.append(threading.RLock()))
 
@@ -142,7 +143,9 @@ def small_matrix(operation: Any) -> Array | None:
     if isinstance(operation, Clifford):  # Qiskit would multiply its gates, and round by the processor.
         return None
     matrix = own_matrix(operation)
-    if not operations.are_unitary(matrix[None]):
+    if (
+        not abs(matrix.dot(matrix.conj().T) - _IDENTITIES[len(matrix)]).max() <= operations.ROUNDING
+    ):  # Or NaN.
         raise _not_unitary(operation.name, matrix)
     return matrix
 
@@ -163,6 +166,8 @@ def _computed_here(operation: Any) -> Array | None:
     if is_standard(operation) and given:
         is_open = getattr(operation, "ctrl_state", None) == 0
         return matrices.of_standard_gate(STANDARD_NAMES[operation.base_class], angles(name, given), is_open)
+    if kind is UnitaryGate and isinstance(given[0], np.ndarray):  # It has one, and needs no guard.
+        return np.asarray(given[0], complex)
     if kind is HamiltonianGate:
         return matrices.of_evolution(np.asarray(given[0], complex), *angles(name, given[1:]))
     if kind is RVGate:

@@ -2,6 +2,7 @@
 
     syntax.py       parses the text
     statements.py   carries out declarations, calls, loops and branches
+    layers.py       works out each angle and qubit of a loop of gates only as often as it changes
     subroutines.py  what `def` defines, and the bits that a block declares
     sizes.py        how many gates a loop is sure to have
     pragmas.py      Braket's gates by matrix

@@ -1,10 +1,11 @@
 """Carry out the statements of an OpenQASM 3 file, and so build its circuit."""
 
 from collections import ChainMap
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import cache, partial
+from itertools import chain, repeat
 from typing import Any, NamedTuple
 
 from openqasm3 import ast
@@ -17,12 +18,14 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.readers.gates import kinds, modifiers
 from bondchain.circuit.readers.qasm3 import arguments, arithmetic, phases, pragmas, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
+from bondchain.circuit.readers.qasm3.layers import Layers, LoopIndex
 from bondchain.circuit.readers.qasm3.sizes import GateCounter
 from bondchain.circuit.readers.qasm3.subroutines import LocalBits, ReturnFromCall, Subroutine, subroutine_of
 from bondchain.circuit.readers.qasm3.values import Measured, Sort, Typed, cast, condition_of, unsupported
 from bondchain.circuit.refusals import Refusal
 
 _MOST_UNCOUNTED_PASSES = 16  # To count the gates of a shorter inner loop, each time, would slow reading down.
+_USERS_ERRORS = ArithmeticError, TypeError, ValueError, QiskitError
 
 
 class Callee(NamedTuple):
@@ -92,6 +95,7 @@ class _CircuitBuilder:
         self.local_bits, self._subroutines = LocalBits(circuit), dict[str, Subroutine]()
         self._callers: dict[str, Callable[[Sequence[Any]], Typed | None]] = {}  # Of those, for expressions.
         self._read = Evaluator(self._symbols, self._physical_qubit, is_exported, self._callers)
+        self._layers = Layers(self._symbols, self._subroutines)
         self._defined: set[str] = set()
         self._has_declared_qubits = self._has_physical_qubits = False
         self._repeats = 1  # How often the loops around the present statement run.
@@ -108,14 +112,15 @@ class _CircuitBuilder:
             except Refusal as refusal:
                 refusal.line = refusal.line or line
                 raise
-            except (ArithmeticError, TypeError, ValueError, QiskitError) as error:
+            except _USERS_ERRORS as error:
                 problem = str(getattr(error, "message", error)).rstrip(".")
                 raise Refusal(f"{problem}.", "correct the statement.", line) from None
 
     def _carry_out(self, node: Any) -> None:
         match node:
             case ast.QuantumGate():
-                self._call(node)
+                gate = self._checked_callee(node).build(*map(self._read.angle, node.arguments))
+                self._broadcast(self._modified(gate, node.modifiers), node.qubits)
             case ast.QuantumPhase():
                 self._add_phase(node)
             case ast.QuantumMeasurementStatement():
@@ -326,7 +331,7 @@ class _CircuitBuilder:
             raise Refusal(f"gate '{name}' is not defined.", fix, node.span.start_line if node.span else None)
         return self._gates[name]
 
-    def _call(self, node: ast.QuantumGate) -> None:
+    def _checked_callee(self, node: ast.QuantumGate) -> Callee:
         if node.duration is not None:
             raise unsupported("a gate with a duration", "leave the duration out.")
         callee, count = self._callee(node), len(node.arguments)
@@ -337,8 +342,7 @@ class _CircuitBuilder:
             phases.check_phase_stays_global(node)
         if callee.circuits_parameters:
             arguments.check_call(node, callee.circuits_parameters, self._symbols.maps[-1])
-        gate = callee.build(*map(self._read.angle, node.arguments))
-        self._broadcast(self._modified(gate, node.modifiers), node.qubits)
+        return callee
 
     def _add_phase(self, node: ast.QuantumPhase) -> None:
         angle = self._read.angle(node.argument)
@@ -371,17 +375,30 @@ class _CircuitBuilder:
         return gate
 
     def _broadcast(self, gate: Any, nodes: Sequence[Any], idle_count: int = 0) -> None:
-        """The gate is applied once for each qubit of the registers among its operands."""
+        calls = self._operands(nodes, gate.num_qubits, idle_count)
+        self._append(zip(repeat(qk.CircuitInstruction(gate)), calls))
+
+    def _operands(self, nodes: Sequence[Any], qubit_count: int, idle_count: int = 0) -> list[list[qk.Qubit]]:
+        """Those of each call. A gate is applied once for each qubit of the registers among its operands."""
         operands = [self._read.stored(node, Sort.QUBIT) for node in nodes]
-        if len(operands) != gate.num_qubits + idle_count:
-            problem = f"this gate acts on {gate.num_qubits} qubits, and is given {len(operands)}."
+        if len(operands) != qubit_count + idle_count:
+            problem = f"this gate acts on {qubit_count} qubits, and is given {len(operands)}."
             raise Refusal(problem, "correct the call.")
         sizes = {operand.width for operand in operands if operand.width is not None}
         if len(sizes) > 1:
             raise Refusal("the registers of this call differ in size.", "give it registers of one size.")
-        for at in range(max(sizes, default=1)):
-            qubits = [operand.data[0 if operand.width is None else at] for operand in operands]
-            self.circuit.append(qk.CircuitInstruction(gate, qubits[: gate.num_qubits]))
+        count = max(sizes, default=1)
+        columns = [each.data * count if each.width is None else each.data for each in operands[:qubit_count]]
+        calls = [[column[at] for column in columns] for at in range(count)]
+        if qubit_count > 1 and any(len(set(qubits)) < qubit_count for qubits in calls):
+            raise Refusal("duplicate bit arguments.", "correct the statement.")
+        return calls
+
+    def _append(self, calls: Iterable[tuple[qk.CircuitInstruction, list[qk.Qubit]]]) -> None:
+        """Qiskit's `append` would check each again. It must copy a gate that it may later bind in place."""
+        unchecked = self.circuit._current_scope().append
+        for item, qubits in calls:
+            (self.circuit.append if item.is_parameterized() else unchecked)(item.replace(qubits=qubits))
 
     def _qubits(self, nodes: Sequence[Any]) -> list[qk.Qubit]:
         return [qubit for node in nodes for qubit in self._read.stored(node, Sort.QUBIT).data]
@@ -464,7 +481,7 @@ class _CircuitBuilder:
             self.local_bits.used_count, self._repeats = outside
 
     def _loop(self, node: ast.ForInLoop) -> None:
-        (sort, width), given = self._read.type_of(node.type), node.set_declaration
+        index, given = LoopIndex(node.identifier.name, *self._read.type_of(node.type)), node.set_declaration
         if isinstance(given, ast.RangeDefinition):
             steps = self._read.steps(given)
             count, members = (steps[-1] - steps[0]) // steps.step + 1 if steps else 0, None
@@ -483,15 +500,41 @@ class _CircuitBuilder:
             if outer_repeats == 1 or count > _MOST_UNCOUNTED_PASSES:
                 refusals.check_gate_count(count * self._counter.in_each_pass(node, self._symbols))
             bounds = [len(self.circuit.data)]  # Inside another block of the circuit, this does not grow.
+            if count and members is None and self._add_layer(node, index._replace(steps=steps)):
+                members = []
             for member in (Typed(Sort.INT, step) for step in steps) if members is None else members:
                 with self._scope():
-                    index = Symbol(cast(member, sort, width), is_variable=True, is_loop_index=True)
-                    self._name(node.identifier.name, index)
+                    self._name(index.name, index.at(member))
                     self.run(node.block)
                 bounds.append(len(self.circuit.data))
             if not uses_variable and bounds[0] < bounds[-1]:
                 self.written_out_loops.append(bounds)
         self._repeats = outer_repeats
+
+    def _add_layer(self, loop: ast.ForInLoop, index: LoopIndex) -> bool:
+        """False if the loop is no layer (layers.py), or has a fault, which its passes will find in order."""
+        if not self._layers.is_layer(loop):
+            return False
+        try:
+            with self._scope():
+                statements = [self._in_each_pass(node, index) for node in loop.block]
+        except (Refusal, *_USERS_ERRORS):
+            return False
+        passes = chain.from_iterable(zip(*statements, strict=True))
+        self._append((item, qubits) for item, calls in passes for qubits in calls)
+        return True
+
+    def _in_each_pass(self, node: Any, index: LoopIndex) -> Iterator[tuple[Any, Any]]:
+        """A statement's instruction, and the qubits of its calls."""
+        build, count = self._checked_callee(node).build, len(index.steps)
+        is_varied = self._layers.uses(node.arguments, index)
+        some = index if is_varied else index._replace(steps=index.steps[:1])
+        columns = [self._layers.angles(each, some, self._read) for each in node.arguments]
+        gates = map(build, *columns) if columns else [build()]
+        items = [qk.CircuitInstruction(self._modified(gate, node.modifiers)) for gate in gates]
+        items *= 1 if is_varied else count
+        operands = partial(self._operands, node.qubits, items[0].operation.num_qubits)
+        return zip(items, self._layers.in_each_pass(node.qubits, index, operands), strict=True)
 
     def _branch(self, node: ast.BranchingStatement) -> None:
         condition = condition_of(self._read.expression(node.condition))
