@@ -5,7 +5,7 @@
 The leader's side is real: `Progress` and `Balancer`, fed with reports that are as old as real ones. The nodes
 are imagined, in small steps of time. A gate does no arithmetic but takes the time of mps/cost.py, cores help
 one another's gates, links have a delay and a rate, and machines' speeds differ and wander. It leaves out
-checkpoints and the interpreter's lock, so it is too hopeful at small bonds.
+checkpoints and the interpreter's lock, so it is too hopeful at small bonds. It forms no groups.
 
 For each case it prints the seconds of gates, the bound, the machines in the last layout, the number of
 layouts, and how many times the average site changed its owner.
@@ -174,7 +174,7 @@ class Cluster:
         self.untimed: list[tuple[np.ndarray, ...]] = []  # Finished gates that no stopwatch has had yet.
         self.balancer = Balancer(self.sites.program, Truncation(case.max_bond), case.balance)
         self.progress = Progress(case.qubits, 0, (), 0.0)
-        self.progress._was_reported[:] = True
+        self.progress.was_reported[:] = True
         self.orders: deque[tuple[float, Layout | None, int]] = deque()  # When due, and the horizon.
         self.layout: Layout | None = None
         self.now_s, self.horizon, self.layout_count, self.moved_sites = 0.0, 0, 0, 0

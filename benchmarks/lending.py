@@ -1,10 +1,10 @@
-"""What lending gains: jobs with at most two large gates at a time, with lenders and with `--no-lend`.
+"""What groups gain: jobs with at most two large gates at a time, by default and with `--no-lend`.
 
     .venv/bin/python -m benchmarks.lending [CASE...] [--size small] [--link 10,0.2] [--only lend]
 
 short_chain  A Hubbard chain that is just long enough to fill its bond: two U(1) charges.
 hot_region   One such stretch in a long chain of small bonds: U(1).
-wide_chain   A Hubbard chain whose large gates fill every node. Lending must cost it nothing.
+wide_chain   A Hubbard chain whose large gates fill every node. Groups must cost it nothing.
 
 Each job is checked against its exact values, and both ways must give the same bits. The links are slowed as
 in runtime/net/slow_link.py. A size with fewer threads or smaller bonds has them slowed to match, so that a

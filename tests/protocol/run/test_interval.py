@@ -39,3 +39,9 @@ def test_losses_shorten_the_interval_as_the_root_of_the_time_between_them():
 def test_slow_disks_get_time_for_their_own_shards_and_for_copies():
     assert interval_s(2**27, write_s=40) == interval_s(2**27, write_s=40, loss_every_s=225) == 80
     assert interval_s(2**27, write_s=400) == MAX_UNSAVED_S / 3
+
+
+def test_a_run_on_many_machines_expects_more_losses_before_it_has_seen_any():
+    interval = Interval(Clock())
+    interval.see_sizes(2**27, machine_count=96)
+    assert interval.seconds(MAX_UNSAVED_S) == pytest.approx(interval_s(2**27, loss_every_s=450))

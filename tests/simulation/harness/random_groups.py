@@ -41,7 +41,8 @@ class _Grouping:
 
     def propose(self, now_s, chain, workers, current, checkpoint=None):
         spell = f"{self._seed} {now_s // self._steady_s}"
-        able = [each for each in workers if self._balancer.may_spread and not each.is_guest]
+        may_spread = self._balancer.may_spread and not self._balancer.is_spread
+        able = [each for each in workers if may_spread and not each.is_guest]
         members = [each.name for each in able if self._is_member(each, spell)][: len(workers) - 1]
         owners = [each for each in workers if each.name not in members]
         self._balancer.previous_layout = _without_members(self._balancer.previous_layout)

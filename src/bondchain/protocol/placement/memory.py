@@ -10,6 +10,7 @@ too large for these nodes.
 """
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,7 +19,7 @@ from msgspec import Struct
 from bondchain.mps.memory import SITES_PER_GATE
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
-from bondchain.protocol.layout import Layout
+from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.protocol.placement.partition import Partitioner, range_sums
@@ -117,13 +118,12 @@ def footprint_of(program: Program, request: Request, bra_bytes: int = 0) -> Foot
     )
 
 
-def most_bytes_per_thread(sizes: Array, layout: Layout, owners: Sequence[Worker]) -> float:
-    """Of any of these nodes of the layout. `sizes` are by site."""
-    before = np.append(0, sizes.cumsum())
-    ranges = ((layout.by_node[owner.name], max(1, owner.threads)) for owner in owners)
-    return float(
-        max(((before[own.stop] - before[own.start]) / threads for own, threads in ranges), default=0)
-    )
+def most_bytes_per_thread(sizes: Array, layout: Layout, nodes: Sequence[Worker]) -> float:
+    """Of any group of the layout, with these of its nodes. `sizes` are by site."""
+    before, threads = np.append(0, sizes.cumsum()), Counter[Range]()
+    for node in nodes:
+        threads[layout.range_of[node.name]] += max(1, node.threads)
+    return float(max(((before[own.stop] - before[own.start]) / threads[own] for own in threads), default=0))
 
 
 def least_bytes(outlook: Outlook, footprint: Footprint) -> float:

@@ -113,8 +113,12 @@ class RunController(Controller):
 
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
         self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
-        owners = self._roster.as_workers(plan.layout.by_node)
-        self._checkpoints.interval.see_sizes(most_bytes_per_thread(progress.sizes_bytes, plan.layout, owners))
+        nodes = self._roster.as_workers(plan.layout.range_of)
+        owners = [node for node in nodes if node.name in plan.layout.by_node]
+        self._checkpoints.interval.see_sizes(
+            most_bytes_per_thread(progress.sizes_bytes, plan.layout, nodes),
+            len({each.machine for each in nodes}),
+        )
         is_interval_fixed = run.spec.tuning.checkpoint_every_s is not None
         hurry_s = math.inf if is_interval_fixed else self._checkpoints.interval.under_losses_s
         is_memory_short = run.failure_history.has_run_out_of_memory

@@ -7,7 +7,8 @@ The sum of both is least at an interval of
 
 The cost follows from the bytes that each core has to save. A gate's work grows faster than its sites do, so
 this saves a narrow chain with large bonds every layer or two, and a long one every ten or more. Until losses
-are seen to come more often, one is expected each hour. The store keeps their times for the next leader.
+are seen to come more often, one is expected each hour, or from each machine twice a day if that is more. The
+store keeps their times for the next leader.
 """
 
 import math
@@ -19,7 +20,7 @@ from bondchain.protocol.effects import Clock
 
 CPU_S_PER_SAVED_BYTE = 3e-9  # To write a shard, send it, and write its copy. Measured, with TLS and hashes.
 LEAST_COST_S = 0.03  # Of the commits and orders, however small the state. It counts only under losses.
-CALM_S = 3600.0  # Between two losses, at most.
+CALM_S, MACHINES_CALM_S = 3600.0, 12 * 3600.0  # Between two losses, at most: of a run, and of one machine.
 WRITES_PER_INTERVAL = 2  # At least. A disk takes its own shards and another's copies, and must keep up.
 SHORTEST_INTERVAL_S = 10.0  # While nothing fails.
 SHORTEST_UNDER_LOSSES_S = 1.0  # Each checkpoint also costs two commits, and some orders for every node.
@@ -34,11 +35,12 @@ class Interval:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
-        self._cost_s = 0.0
+        self._cost_s, self._calm_s = 0.0, CALM_S
         self._losses_s = deque([clock.now_s], LOSSES_KEPT + 1)  # The first only says since when they count.
 
-    def see_sizes(self, bytes_per_thread: float) -> None:
-        """Of the node that has most."""
+    def see_sizes(self, bytes_per_thread: float, machine_count: int = 1) -> None:
+        """Of the group that has most, and the machines whose loss would end the attempt."""
+        self._calm_s = min(CALM_S, MACHINES_CALM_S / max(1, machine_count))
         self._cost_s = CPU_S_PER_SAVED_BYTE * bytes_per_thread
 
     def see_checkpoint(self, write_s: float) -> None:
@@ -58,7 +60,7 @@ class Interval:
             self._losses_s.extend(self._clock.now_s - age_s for age_s in ages_s)
 
     def seconds(self, max_unsaved_s: float) -> float:
-        calm_s = max(SHORTEST_INTERVAL_S, self._best_s(self._cost_s, CALM_S))
+        calm_s = max(SHORTEST_INTERVAL_S, self._best_s(self._cost_s, self._calm_s))
         return min(calm_s, self.under_losses_s, max_unsaved_s * LONGEST_INTERVAL_SHARE)
 
     @property
