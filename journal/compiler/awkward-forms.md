@@ -4,7 +4,7 @@
 Each form had to keep its program's digest, so that a repeated command finds its job with no comparison. A digest covers the *order* of the matrices, and
 gates that are never fused keep the order in which the reader placed them. That ruled out most of the obvious cures.
 
-The steps below are CPU seconds on a busy core. [performance.md](../../docs/performance.md#awkward-jobs) has the figures of a quiet one.
+The steps below are CPU seconds on a busy core. [performance.md](../../docs/performance.md) has the figures of a quiet one.
 
 | Form | Step | Time |
 |---|---|---|

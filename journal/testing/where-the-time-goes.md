@@ -40,10 +40,10 @@ A second counts as one of sending if the machine's link carried 0.1 Gbit/s eithe
 | **The tail** | 32 s | 66 s | 68 s |
 | Cores, up to the 90%: computing | 28% | 34% | 34% |
 | ... sending, and on disk | 1.5%, 0.4% | 0.4%, 1.1% | 0.8%, 0.9% |
-| ... lenders that waited for a part | 41% | 31% | 29% |
-| ... idle beside a task of their own machine | 16% | 17% | 18% |
-| ... owners that waited for a neighbour | 11% | 13% | 13% |
-| ... owners that waited for lenders; blocked | 1.3%; 1.2% | 2.3%; 2.1% | 2.8%; 1.7% |
+| ... lenders that waited for a part | 50% | 40% | 39% |
+| ... idle beside a task of their own machine | 2% | 2% | 3% |
+| ... owners that waited for a neighbour | 15% | 17% | 17% |
+| ... owners that waited for lenders; blocked | 1.7%; 1.2% | 3.0%; 2.1% | 3.8%; 1.7% |
 | Machines: seconds of sending; mean Gbit/s | 50%; 0.28 | 57%; 0.35 | 56%; 0.32 |
 | Machines: disk busy, mean and most | 0%, 1% | 2%, 8% | 2%, 7% |
 
@@ -54,13 +54,13 @@ A second counts as one of sending if the machine's link carried 0.1 Gbit/s eithe
 | A smaller one | 16 ms | 0.4 s |
 
 **Why the last were last: more work.** One owner was among the last three in every phase. It had 2.1 to 2.5 times the median owner's work, and was in a gate 88 to 99% of the time. It held three sites and lent nothing,
-probably since its link had been measured at 0.5 Gbit/s, where TCP gave 1.1. All others waited for it, while 55 lenders were idle for half of their time. The host took at most 3% from any of the last.
+probably since its link had been measured at 0.5 Gbit/s, where TCP gave 1.1. All others waited for it, while 55 lenders were idle for two thirds of their time. The host took at most 3% from any of the last.
 We first took it for a slow machine, as its gates took 45 s. But gates of the same size took as long wherever they ran whole.
 
 **So the machines mostly waited, and it is their coordination that must change.**
 
 - The layer is as slow as the worst range, and lending helps only ranges with a good link. [Groups](../network/groups.md) must be cut for the worst range.
-- One part keeps only about five of eight threads busy. A machine needs several parts at a time.
+- We first read that a part keeps only five of eight threads busy. That was the trace's fault: it shared the idle time out among cores that were helping too. It is nearly seven.
 - The run shrank from 30 owners to 12 in its first 7 s, and came back to 39 in eleven more layouts, when a site took up to 14 s to move.
 - Checkpoints were committed at 211, 467, 558, 725 and 858 s. Both machines that were lost were lenders, which cost no restart. An owner would have cost two to four minutes.
 - The time left swung between 870 and 31,000 s.
@@ -69,3 +69,20 @@ We first took it for a slow machine, as its gates took 45 s. But gates of the sa
 
 Do groups work with sites of 1.5 GiB, on real links and in 32 GiB, and how near the limit do they come? One host has neither the memory nor such links.
 A chain of 48 qubits has 17 bonds at the cap, and so on 18 machines as much work for each as the whole job has on 96, for a fifth of the cost.
+
+**The first try, at cba5bb08,** had `--qubits 48 --layers 8 --seed 1`, and machines with AVX-512. It was stopped after 495 s, in its last reading, so its answer was not checked. No machine ran out of memory.
+
+| | Layers 0 to 31 | 32 to 37 | 38 and 39 |
+|---|---|---|---|
+| Half; 90%; the last had finished at | 106; 113; 116 s | 326; 332; 340 s | 422; 459; 493 s |
+| Cores computing | 50% | 54% | 33% |
+| ... waiting for blocks; for other parts of the gate | 10%; 4% | 10%; 5% | 7%; 8% |
+| ... for an owner's order, or a neighbour | 26% | 13% | 34% |
+| ... for gathers | 0 | 1% | 7% |
+
+A calm layer took 33 to 43 s, where its work over the cores is 23 s. **The end was worst:** two layers took 170 s.
+
+- The host took 35% from one machine. It was put aside, taken back, and then held its gates up threefold.
+- The layout changed five times in the last three layers, for foreseen gains of 4 to 26%, and each change moved gigabytes. The last dissolved the groups before the reading.
+- The first checkpoint was committed after 315 s, and only one more followed.
+- The slowest 1% of small payloads took 7 s.

@@ -25,6 +25,19 @@ def test_all_the_time_of_the_cores_is_accounted_for():
     )
 
 
+def test_cores_that_help_with_a_gate_are_not_idle_beside_it():
+    events = [
+        Started(0.0, "n0", 2),
+        Used(0.0, {}),
+        Waiting(0.0, 1, "own tasks"),
+        Worked(0.0, 6.0, 6.0, "worker 0", "gates", None),
+        Waiting(6.0, 2, "neighbour"),
+        Used(10.0, {"other": 6.0, "helping": 5.0}),
+    ]
+    used = core_time(NodeTrace("n0", 2, events), 0.0, 10.0)
+    assert (used["idle: own tasks"], used["idle: neighbour"]) == pytest.approx((1.0, 8.0))
+
+
 def test_a_folder_without_traces_says_how_to_get_some(tmp_path):
     with pytest.raises(BadInput, match="BONDCHAIN_TRACE"):
         load(tmp_path)

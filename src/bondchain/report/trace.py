@@ -23,6 +23,9 @@ from bondchain.runtime.trace import Passed, Started, TraceEvent, Used, Waiting, 
 T = TypeVar("T")
 Seconds = defaultdict[str, float]
 USES = ("gates", "reading", "helping", "deciding", "wire", "disk", "other", "blocked")
+OWN_TASKS = (
+    "own tasks"  # What a node's free cores wait for while others have a task. Only then can they help.
+)
 
 
 @dataclass
@@ -81,8 +84,9 @@ def core_time(node: NodeTrace, start_s: float, stop_s: float) -> Seconds:
     for state, following in pairwise([*node.of(Waiting), Waiting(node.events[-1].at_s, 0, "")]):
         without_task[state.reason] += state.cores * inside_s(state.at_s, following.at_s)
     unused_s = max(0.0, node.cores * inside_s(node.events[0].at_s, node.events[-1].at_s) - sum(used.values()))
+    without_task[OWN_TASKS] = max(0.0, without_task[OWN_TASKS] - used["helping"])
     free_s = sum(without_task.values())
-    idle_s = min(unused_s, max(0.0, free_s - used["helping"]))
+    idle_s = min(unused_s, free_s)
     used["blocked"] = unused_s - idle_s
     for reason, seconds in without_task.items():
         if seconds:

@@ -26,7 +26,7 @@ _OPERATORS = {"+": np.add, "-": np.subtract, "*": np.multiply, "/": np.divide}
 Value = TypeVar("Value")
 
 
-class _NotPlain(Exception):
+class _NeedsEachPass(Exception):
     """The angle must be worked out pass by pass."""
 
 
@@ -40,7 +40,7 @@ class LoopIndex(NamedTuple):
         return Symbol(cast(member, self.sort, self.width), is_variable=True, is_loop_index=True)
 
 
-class Layers:
+class GateLoops:
     """The values that a part of a statement, such as its qubits, has in each pass of a loop."""
 
     def __init__(self, symbols: ChainMap[str, Symbol], subroutines: Container[str]) -> None:
@@ -78,7 +78,7 @@ class Layers:
     def angles(self, node: Any, index: LoopIndex, read: Evaluator) -> list[Any]:
         """An angle in each pass. A plain formula of the index is worked out for all passes at once."""
         if self.uses(node, index) and index.sort in (Sort.INT, Sort.UINT):
-            with np.errstate(all="ignore"), suppress(_NotPlain):
+            with np.errstate(all="ignore"), suppress(_NeedsEachPass):
                 return list(self._column(node, index, replace(read, is_in_angle=True)).tolist())
         return self.in_each_pass(node, index, partial(read.angle, node))
 
@@ -88,7 +88,7 @@ class Layers:
             case _ if not self.uses(node, index):
                 value = read.value(node)
                 if not isinstance(value.data, int | float) or value.sort not in (*WHOLE, Sort.FLOAT):
-                    raise _NotPlain
+                    raise _NeedsEachPass
                 return float(value.data)
             case ast.Identifier():
                 return np.array(self.in_each_pass(node, index, partial(read.angle, node)))
@@ -98,7 +98,7 @@ class Layers:
                 found = _OPERATORS[op.name](*(self._column(each, index, read) for each in (left, right)))
                 if np.isfinite(found).all():
                     return found
-        raise _NotPlain
+        raise _NeedsEachPass
 
     def _names_in(self, part: Any) -> set[str]:
         if id(part) not in self._names:

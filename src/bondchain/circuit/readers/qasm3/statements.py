@@ -18,7 +18,7 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.readers.gates import kinds, modifiers
 from bondchain.circuit.readers.qasm3 import arguments, arithmetic, phases, pragmas, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
-from bondchain.circuit.readers.qasm3.layers import Layers, LoopIndex
+from bondchain.circuit.readers.qasm3.layers import GateLoops, LoopIndex
 from bondchain.circuit.readers.qasm3.sizes import GateCounter
 from bondchain.circuit.readers.qasm3.subroutines import LocalBits, ReturnFromCall, Subroutine, subroutine_of
 from bondchain.circuit.readers.qasm3.values import Measured, Sort, Typed, cast, condition_of, unsupported
@@ -95,7 +95,7 @@ class _CircuitBuilder:
         self.local_bits, self._subroutines = LocalBits(circuit), dict[str, Subroutine]()
         self._callers: dict[str, Callable[[Sequence[Any]], Typed | None]] = {}  # Of those, for expressions.
         self._read = Evaluator(self._symbols, self._physical_qubit, is_exported, self._callers)
-        self._layers = Layers(self._symbols, self._subroutines)
+        self._layers = GateLoops(self._symbols, self._subroutines)
         self._defined: set[str] = set()
         self._has_declared_qubits = self._has_physical_qubits = False
         self._repeats = 1  # How often the loops around the present statement run.
