@@ -174,6 +174,7 @@ Release 0.3 added these:
 | [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
 | [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
+| [unsteady-machines.md](surviving/unsteady-machines.md) | A machine is judged by the time that it costs |
 | [sick-disks.md](surviving/sick-disks.md) | A sick disk is named, and never sends sites to nodes that cannot hold them |
 | [saving-elsewhere.md](surviving/saving-elsewhere.md) | A node whose disk is sick serves its files from memory |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |

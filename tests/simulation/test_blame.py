@@ -341,7 +341,7 @@ def test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart(slow,
 def test_two_crashing_runs_are_failed_though_all_machines_were_once_sick_and_one_gets_no_work(sick_s):
     """Each run's second witness can only be a machine that it has seen fail a control."""
     with scene(machine_count=3) as cluster:
-        cluster.until(cluster.leader).core.roster.backoff.add("n0", Why.STALLED, 1e6)
+        cluster.until(cluster.leader).core.roster.outages.put_aside("n0", 1e6)
         for machine in cluster.machines.values():
             machine.sickness = "raises"
         poisoners = [begin(cluster, Poisoner(cluster, Poison("crashes"))) for _ in range(2)]

@@ -2,7 +2,6 @@
 
 import pytest
 
-from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.files import size_of
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.ledger import files_of
@@ -53,7 +52,7 @@ def test_a_load_that_waits_for_last_copies_is_not_held_against_its_node(monkeypa
         reasons, saved_gates = set(), cluster.status().gates_done
         cluster.until(lambda: reasons.add(cluster.run.reason) or cluster.status().gates_done > saved_gates)
         assert reasons - {""} and all("copied from m" in each for each in reasons - {""})
-        assert not cluster.leader().core.roster.backoff.details(Why.STALLED)
+        assert not cluster.leader().core.roster.outages.aside()
 
 
 def test_the_memory_of_a_node_that_is_avoided_is_not_called_missing():
@@ -61,7 +60,7 @@ def test_the_memory_of_a_node_that_is_avoided_is_not_called_missing():
         files, roster = suspended_run(cluster), cluster.leader().core.roster
         give_notice(cluster, ["m1", "m2"], 60.0)
         cluster.world.run_for(1)
-        roster.backoff.add("n0", Why.STALLED, 60.0)
+        roster.outages.put_aside("n0", 60.0)
         assert not why_memory_is_awaited(cluster.run, roster, sum(map(size_of, files)))
         assert why_memory_is_awaited(cluster.run, roster, roster.nodes["n0"].memory_bytes)
 

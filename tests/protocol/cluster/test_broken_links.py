@@ -4,7 +4,6 @@ import pytest
 
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import Replicator
-from bondchain.protocol.run.health import AVOID_FOR_PATIENCES
 from tests.simulation.harness.scripted import scene
 
 
@@ -22,7 +21,7 @@ def test_a_copy_that_was_made_before_the_links_broke_does_not_pass_for_their_men
         assert roster.links.are_workers_apart
 
 
-@pytest.mark.parametrize(("grace_periods", "is_remembered"), [(AVOID_FOR_PATIENCES + 2, True), (13, False)])
+@pytest.mark.parametrize(("grace_periods", "is_remembered"), [(8, True), (13, False)])
 def test_a_broken_link_is_remembered_for_longer_than_a_machine_is_avoided(grace_periods, is_remembered):
     """No run tries that machine's other links meanwhile."""
     with scene(machine_count=4) as cluster:

@@ -5,7 +5,6 @@ from functools import cache
 import pytest
 
 from bondchain.mps.site import zero_site
-from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.status import job_status
 from bondchain.readout.request import Request
@@ -59,7 +58,7 @@ def test_a_job_without_its_state_names_the_holders_and_blames_no_node(job, has_b
         core = cluster.leader().core
         for _ in range(90):
             cluster.world.run_for(1)
-            assert not core.roster.backoff.details(Why.STALLED)
+            assert not core.roster.outages.aside()
         assert all(run.attempt <= has_begun for run in owner.ledger.runs.values())
         status = job_status(core.term.ledger, "r1", core.roster, core.term.controllers)
         assert status.state == "paused" and "m1, m2" in status.reason

@@ -6,7 +6,6 @@ from itertools import pairwise, product
 import pytest
 
 from bondchain.errors import OutOfMemory
-from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
@@ -101,8 +100,13 @@ def test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_l
         cluster.network.cut({"m1"}, {"m2"})
         cluster.network.cut({"m2"}, {"m1"})
         cluster.submit_workload(workload(entropies=True), Tuning(checkpoint_every_s=1000))
-        cluster.until(lambda: cluster.run and "It may need the memory of" in cluster.status().reason, 600)
-        assert "machine gone" not in cluster.status().reason
+        cluster.until(lambda: cluster.leader().core.roster.outages.aside())
+        reasons = set()
+        for _ in range(300):
+            cluster.world.run_for(0.2)
+            reasons.add(cluster.status().reason)
+        assert any("is cut off from" in each for each in reasons)
+        assert not any("machine gone" in each for each in reasons)
 
 
 BY_THREADS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the machine is chosen by threads")
@@ -129,14 +133,13 @@ def test_a_run_that_has_filled_the_smaller_of_two_workers_ends_on_the_larger_whi
         cluster.world.run_for(3)
         cluster.only_keep_files("n0")
         cluster.world.run_for(2)
-        cluster.leader().core.roster.backoff.add("n2", Why.STALLED, 20)
+        cluster.leader().core.roster.outages.put_aside("n2", 20)
         cluster.network.cut({"m1"}, {"m2"})
         cluster.network.cut({"m2"}, {"m1"})
         cluster.submit_workload(workload(depth=30, entropies=True), Tuning(checkpoint_every_s=1000))
         cluster.until(lambda: cluster.run and cluster.run.phase == "done", within_s=120)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tries an avoided machine's link")
 @pytest.mark.parametrize(("worker_count", "states", "cut_s"), [(2, 2.6, 45), (3, 2.0, 600)])
 def test_a_run_that_needs_all_workers_goes_on_soon_after_a_link_is_mended(worker_count, states, cut_s):
     with small_nodes(states, machine_count=1 + worker_count, grace_s=10.0) as cluster:

@@ -27,6 +27,7 @@
     room.py          keeping copies off disks that are short of room
     thinning.py      giving up older checkpoints before a disk has to erase from its trash
     scrubbing.py     looking over the files of runs that are not running
+    outages.py       putting aside the nodes that cost more time than they are worth
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other
     slowness.py      noticing a starved machine or a slow disk

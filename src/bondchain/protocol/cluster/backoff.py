@@ -10,7 +10,6 @@ from bondchain.protocol.effects import Clock
 
 
 class Why(IntEnum):  # A plain Enum is hashed by Python code, for each machine at each tick.
-    STALLED = auto()  # A node that an attempt was given up for. It gets no work.
     DISK_FAILED = auto()  # A machine that has reported an error. It gets no work and no copies.
     CANNOT_SAVE = auto()  # A machine that is late with a file of its own. Likewise.
     HUNG_DISK = auto()  # A machine on which a write does not return. Likewise, but only until it does.

@@ -19,6 +19,7 @@ from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.protocol.cluster.machines import KnownMachine, Machines
 from bondchain.protocol.cluster.obeyed_terms import ObeyedTerms
+from bondchain.protocol.cluster.outages import Outages
 from bondchain.protocol.cluster.slowness import (
     AVOID_SLOW_S,
     COMPARED_NODES,
@@ -83,6 +84,7 @@ class Roster:
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self.largest_node_bytes = 0  # Of those, likewise.
         self.backoff = Backoff(clock)
+        self.outages = Outages(clock, grace_s, lambda: len(self._working_machines()))
         self.links = BrokenLinks(self.backoff, grace_s, self._working_machines)
         self.parties: dict[str, str] = {}  # By run, of those that are kept apart: see placement/parties.py.
         self.planned: dict[str, set[str]] = {}  # By node, while there are such: the runs whose plans name it.
@@ -169,10 +171,13 @@ class Roster:
         machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
         if not identity.guest and self.own_machine not in ("", identity.machine):
             self.machines.copy_count = 2  # A machine needs no entry in the file to join.
+        before = self.nodes.get(identity.name)
         if (node := self._sender_if_news(report)) is None:
             if self.nodes[identity.name].identity == identity:  # See runtime/hang_alarm.py.
                 self.note_hung_read(identity.machine, report.hung_read_s)
             return
+        if before and (before is not node or not self.responsive(identity.name)):
+            self.outages.see_return(identity.name, before.answered_s)
         node.is_dead = False
         self._hung_up.pop(identity.address, None)
         echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo
@@ -240,6 +245,7 @@ class Roster:
                 machine.keeper_epoch = self.next_sequence_number()
             elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
                 del self.nodes[name]
+                self.outages.forget(name)
         # Whoever has not refused our calls by the time that it is lost anyway need not be remembered.
         self._hung_up = {
             address: node for address, node in self._hung_up.items() if now_s - node.answered_s < self.grace_s
@@ -308,22 +314,23 @@ class Roster:
         return node is not None and not node.is_dead and self.clock.now_s - node.answered_s < SILENT_AFTER_S
 
     def workers(self, or_slow: bool = False) -> list[Worker]:
-        """The nodes that may get work. Suspect and slow ones are left out, unless no others round alike."""
+        """The nodes that may get work. Those in trouble are left out, unless no others round alike.
+
+        `or_slow` includes those that only cost time: slow ones, and those that are put aside.
+        """
         able = self._able_nodes()
-        trusted = [
-            node for node in able if not (self._is_suspect(node) or self.is_excluded(node.identity.machine))
-        ]
-        quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
-        chosen = quick
-        for fallback in trusted, able:
+        roomy = (node for node in able if not node.report.is_low_on_memory)
+        trusted = [node for node in roomy if not self.is_excluded(node.identity.machine)]
+        steady = [node for node in trusted if or_slow or not self.outages.is_aside(node.identity.name)]
+        chosen = [node for node in steady if or_slow or not self.is_slow(node.identity.machine)]
+        for fallback in steady, trusted, able:
             served = {node.identity.arithmetic for node in chosen}
             chosen += [node for node in fallback if node.identity.arithmetic not in served]
         return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
 
-    def workers_with_any_disk(self, or_avoided: bool = False) -> list[Worker]:
+    def workers_with_any_disk(self) -> list[Worker]:
         """The nodes that can hold sites and compute, however slowly, and whether or not they can save."""
-        roomy = (node for node in self._able_nodes() if not node.report.is_low_on_memory)
-        return [node.as_worker() for node in roomy if or_avoided or not self._is_suspect(node)]
+        return [node.as_worker() for node in self._able_nodes() if not node.report.is_low_on_memory]
 
     def is_leaving(self, node: KnownNode) -> bool:
         """Has it been given notice, or is its machine being drained?"""
@@ -348,9 +355,6 @@ class Roster:
             and not (node.report.stuck or self.is_leaving(node) or self.closing)
             and not self.machines[node.identity.machine].is_foreign
         ]
-
-    def _is_suspect(self, node: KnownNode) -> bool:
-        return node.report.is_low_on_memory or self.backoff.holds(node.identity.name, Why.STALLED)
 
     def may_join(self, run: str, node: str) -> bool:
         """A quarantined run and the others each wait until the other side has left the node.
@@ -422,7 +426,9 @@ class Roster:
     def is_backed_off(self, machine: str) -> bool:
         """Should copies go to another machine, if there is one?"""
         is_passed_over = self.backoff.holds(machine, Why.LATE, Why.LEAVING, Why.WRITE_WAITS)
-        return is_passed_over or self.is_excluded(machine) or self.is_slow(machine)
+        keeper = self.machines[machine].keeper if machine in self.machines else None
+        is_aside = keeper is not None and self.outages.is_aside(keeper.name)
+        return is_passed_over or is_aside or self.is_excluded(machine) or self.is_slow(machine)
 
     def has_working_disk(self, machine: str) -> bool:
         """One that is late with its copies may only be busy, so that is not held against it here."""

@@ -515,6 +515,8 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         for why, warning in _WARNINGS_OF_MACHINES.items()
         for name, detail in roster.backoff.details(why).items()
     ]
+    aside = {who.machine: who.name for who in roster.identities(roster.outages.aside())}
+    warnings += [roster.outages.warning(node, machine) for machine, node in aside.items()]
     if roster.links.are_workers_apart:
         warnings.append("the workers cannot reach each other, so each run keeps to one machine if it fits")
     if controller and run.plan and (slow := controller.health.link_waits.warning(run.attempt)):

@@ -402,6 +402,8 @@ class RunController(Controller):
         self._lenders.revise(draft, workers, reports)
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
             self._prepare_restart(draft, plan, workers)
+            if self.state is RunState.RUNNING and self.health.awaits_flapping_nodes(stall):
+                self._rebalance(draft, plan, reports, workers)
             return stall
 
         self._fallback = None

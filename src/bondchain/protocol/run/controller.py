@@ -75,7 +75,8 @@ class Controller(ABC):
         self._granted = tuple(worker.name for worker in workers)
         workers = usable_workers(draft.run, workers, self.progress.held_bytes, self._roster)
         workers = self._with_enough_memory(draft, workers)
-        self._has_now = {*self._granted, *(worker.name for worker in workers)}
+        self.health.usable = {worker.name for worker in workers}
+        self._has_now = {*self._granted, *self.health.usable}
 
         stall = None
         if draft.run.plan:
@@ -249,6 +250,7 @@ class Controller(ABC):
 
     def _give_up(self, draft: Draft, stall: Stall) -> None:
         """End the attempt. If the run may be to blame, this can also quarantine it or fail it."""
+        self.health.charge_for_loss(stall, self.unsaved_s(draft.run, draft.saved))
         self._end_attempt(draft, RunEvent.ATTEMPT_LOST, stall.reason)
         if stall.loss:
             had_throughout = tuple(name for name in self._always_had if name in self._has_now)

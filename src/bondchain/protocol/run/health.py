@@ -7,8 +7,10 @@ Three things are checked, in this order:
     idleness    All answer, but has none of them got anything done for a long time?
 
 Giving up is always safe, since attempts are fenced off from each other. A wrong suspicion only costs time.
-Patience doubles after each time-out, so that a run which is only far slower than we think still gets through.
-Only a task that outlasts the longest patience is held against its run, as no attempt would give it more.
+
+A wait for certain nodes is charged to them, and cluster/outages.py says what follows. If a task is overdue,
+or all wait for nobody, the run itself may be far slower than we think, so its *patience* doubles. Only a task
+that outlasts the longest patience is held against its run, as no attempt would give it more.
 """
 
 from collections import Counter, defaultdict
@@ -39,7 +41,7 @@ from bondchain.protocol.run.standstill import Standstill
 SLOWEST_LOAD_BYTES_PER_S = 5e6
 SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
 TELL_OF_IDLENESS_S = SILENT_AFTER_S + 0.5  # By then a silent node or link has shown, if that is the cause.
-AVOID_FOR_PATIENCES = 6  # Whoever an attempt was given up for.
+GRACE_PERIODS_TO_LEAVE = 6  # Of waiting for a node that is put aside, until its sites are given up.
 COPY_PATIENCES = 4  # A finished reading is given so many more, to try one machine after another.
 MOST_DOUBLINGS = 8  # Of the patience. It is then 43 minutes by default, and 7 hours for a task that computes.
 
@@ -63,7 +65,9 @@ class HealthCheck:
         self._run, self._roster = run, roster
         self.link_waits = LinkWaits(roster)
         self.standstill = Standstill(roster)
+        self.usable: set[str] = set()  # The nodes that the run may use just now.
         self._timeout_count = 0
+        self._leaving_s = 0.0  # Spent waiting for the participants that are put aside, and are to leave.
         self._attempt, self._began_apart = 0, False  # The last one seen, and if workers were apart by then.
         self._unanswered_since_s: dict[_Unanswered, float] = {}
         self._cut: list[_Unanswered] = []  # Those of them that carry nothing. The others are only slow.
@@ -105,6 +109,7 @@ class HealthCheck:
         self.standstill.observe(reports, has_got_on)
         now_s = self._roster.clock.now_s
         step_s, self._checked_s = now_s - self._checked_s, now_s
+        stall = self._check_leavers(plan, stall, progress, step_s)
         if stall or may_be_idle or has_got_on:
             self._alive_s, self._busy_s = now_s, 0.0
             self._awaited_s.clear()
@@ -145,12 +150,52 @@ class HealthCheck:
             return replace(stall, give_up=True, loss=Loss(silent[0]))
         return stall
 
-    def _time_out(self, reason: str, suspects: tuple[str, ...]) -> Stall:
-        """Give the attempt up, avoid the suspects for a while, and be more patient next time."""
-        for name in suspects:
-            self._roster.backoff.add(name, Why.STALLED, AVOID_FOR_PATIENCES * self.patience_s)
+    def _time_out(self, reason: str) -> Stall:
+        """Give the attempt up with nobody to blame, and be more patient next time."""
         self._timeout_count = min(self._timeout_count + 1, MOST_DOUBLINGS)
-        return Stall(reason, suspects, give_up=True)
+        return Stall(reason, give_up=True)
+
+    # What nodes cost.
+
+    def charge_for_loss(self, stall: Stall, redone_s: float) -> None:
+        """What a run's own task may have caused is not held against its node: see escalation.py."""
+        nodes, loss = stall.unreachable, stall.loss
+        if loss and loss.failure and loss.failure.kind != "killed":
+            return
+        if nodes := nodes or ((loss.node,) if loss else ()):
+            self._charge(nodes, self._roster.clock.now_s - SILENT_AFTER_S, redone_s)  # A restart takes that.
+
+    def awaits_flapping_nodes(self, stall: Stall) -> bool:
+        """Their next return may be brief, so the orders to hand on their sites must be ready by then."""
+        outages = self._roster.outages
+        return bool(self.usable) and all(
+            outages.is_aside(name) and outages.owed_before_s(name) > 0 and name not in self.usable
+            for name in stall.unreachable
+        )
+
+    def _charge(self, nodes: tuple[str, ...], since_s: float, redone_s: float = 0.0) -> None:
+        known = self._roster.identities(nodes)
+        share = 1 / max(1, len({who.machine for who in known}))
+        self._roster.outages.charge((who.name for who in known), since_s, share, redone_s)
+
+    def _extra_wait_s(self, suspects: tuple[str, ...]) -> float:
+        """Nodes that are put aside and used all the same would be used again, so a restart gains little."""
+        outages = self._roster.outages
+        are_needed = all(outages.is_aside(name) and name in self.usable for name in suspects)
+        return min(map(outages.owed_before_s, suspects)) if suspects and are_needed else 0.0
+
+    def _check_leavers(
+        self, plan: AttemptPlan, stall: Stall | None, progress: Progress, step_s: float
+    ) -> Stall | None:
+        """A link that flaps may never be up for long enough to carry a large site."""
+        leavers = {name for name in self._roster.outages.aside() if name in plan.participants} - self.usable
+        if not (leavers and self.usable):
+            self._leaving_s = 0.0
+        elif stall and not stall.give_up and leavers.intersection(stall.unreachable):
+            self._leaving_s += min(step_s, SILENT_AFTER_S)
+            if self._leaving_s > GRACE_PERIODS_TO_LEAVE * self._roster.grace_s:
+                return replace(stall, give_up=True)
+        return stall
 
     # Nodes.
 
@@ -168,8 +213,15 @@ class HealthCheck:
                 return Stall(f"{name}: {failure.text}", give_up=True, loss=loss)
             if name in reports and node and node.report.stuck:
                 loss = self._loss_by_hang(name)
-                return replace(self._time_out(f"{name} answers, but makes no progress", ()), loss=loss)
-        return self.check_silence(plan)
+                return replace(self._time_out(f"{name} answers, but makes no progress"), loss=loss)
+        if (stall := self.check_silence(plan)) and not roster.is_term_young:
+            silence_s = min(map(roster.silence_s, stall.unreachable))
+            machines = {who.machine for who in roster.identities(stall.unreachable)}
+            # Their idle neighbours are charged too, or they would be tried next.
+            alike = (name for name in roster.nodes if roster.machine_of(name) in machines)
+            silent = tuple(name for name in alike if not roster.responsive(name))
+            self._charge(silent, roster.clock.now_s - silence_s)
+        return stall
 
     def _loss_by_hang(self, name: str) -> Loss:
         places = tuple(each for each in self._roster.nodes[name].report.stuck_places if each.run == self._run)
@@ -212,10 +264,9 @@ class HealthCheck:
         reason = f"{suspect} is cut off from {name_some(others)}"
         # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
         broken_s = max(roster.clock.waited_s(since_s[link]) - roster.silence_s(link.sender) for link in cut)
-        if broken_s > roster.grace_s + SILENT_AFTER_S * (2**self._timeout_count - 1):
-            avoided = self._whom_to_avoid(suspect, others)
-            return replace(self._time_out(reason, avoided), unreachable=(suspect,))
-        return Stall(reason, (suspect,))
+        blamed = self._whom_to_blame(suspect, others)
+        self._charge(blamed, min(since_s[link] for link in cut))
+        return Stall(reason, (suspect,), give_up=broken_s > roster.grace_s + self._extra_wait_s(blamed))
 
     def _tell_the_roster(self, broken: list[_Unanswered], found_after_s: float = 0.0) -> None:
         """It pools the broken links of all runs: see cluster/broken_links.py."""
@@ -226,12 +277,12 @@ class HealthCheck:
             if one != other:
                 roster.links.see_broken(one, other, busy_machines, found_after_s)
 
-    def _whom_to_avoid(self, suspect: str, others: list[str]) -> tuple[str, ...]:
+    def _whom_to_blame(self, suspect: str, others: list[str]) -> tuple[str, ...]:
         """Networks fail between machines, so the suspect's neighbours would only be found cut off next."""
         roster, machine = self._roster, self._roster.machine_of(suspect)
         if machine in map(roster.machine_of, others):  # Its own neighbours miss it, so it is not the network.
             return (suspect,)
-        # The next attempt keeps to one machine, so nobody need be avoided. But if this one has needed several
+        # The next attempt keeps to one machine, so nobody need be blamed. But if this one has needed several
         # all the same, so will the next, and the suspect may be the only one that is cut off.
         if roster.links.are_workers_apart and not self._began_apart:
             return ()
@@ -285,22 +336,26 @@ class HealthCheck:
             idle_s -= self._await("a copy", step_s)
             reason = f"a reading on {self._name_machines(suspects)} waits for another machine to fetch a copy"
             size_bytes = max(size_of(file) for name in suspects for file in reports[name].unsaved_files)
-            extra_s = COPY_PATIENCES * (self.patience_s + size_bytes / SLOWEST_COPY_BYTES_PER_S)
+            extra_s = COPY_PATIENCES * (self._roster.grace_s + size_bytes / SLOWEST_COPY_BYTES_PER_S)
         else:
             idle_s -= self._await("anything else", step_s)
             reason, extra_s = _why_all_wait(plan, reports), moving_s
             if slow := list(self._unanswered_since_s) or self._crawling_links(reports):
                 suspect, others = _commonest_end(slow, reports)
                 reason = f"the link between {suspect} and {name_some(others)} is very slow"
-                suspects = self._whom_to_avoid(suspect, others)
+                suspects = self._whom_to_blame(suspect, others)
             else:  # A sender excuses the silence of large sites for longer than we wait here.
                 broken = _undelivered_links(reports)
                 if not broken and (sick := sick_machines_of(plan, self._roster)):
                     reason = why_disks_are_awaited(sick)
-        if idle_s > 2 * self.patience_s + extra_s:
-            self._tell_the_roster(broken, found_after_s=idle_s)
-            return self._time_out(reason, suspects)
-        return Stall(reason, loading)
+        patience_s = self._roster.grace_s + self._extra_wait_s(suspects) if suspects else self.patience_s
+        if idle_s <= 2 * patience_s + extra_s:
+            return Stall(reason, loading)
+        self._tell_the_roster(broken, found_after_s=idle_s)
+        if not suspects:
+            return self._time_out(reason)
+        self._roster.outages.charge(suspects, self._alive_s)  # Each in full, so that none is chosen again.
+        return Stall(reason, suspects, give_up=True)
 
     def _crawling_links(self, reports: Reports) -> list[_Unanswered]:
         """Those with payloads to deliver, if bytes still cross all of them."""

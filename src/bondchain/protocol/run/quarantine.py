@@ -103,7 +103,7 @@ class FailureTracker:
         reason = f"waiting to try again, after {why_quarantined(run.failure_history)}"
         if wanted := wait.ruling.wanted:
             reason += f". It may need the memory of {', '.join(sorted(wanted)[:8])}"
-            present = roster.workers(or_slow=True) + roster.workers_with_any_disk(or_avoided=True)
+            present = roster.workers(or_slow=True) + roster.workers_with_any_disk()
             if away := sorted(wanted - {worker.machine for worker in present}):
                 reason += f". If {' or '.join(away[:8])} will not return, say `bondchain machine gone NAME`"
         return reason

@@ -102,7 +102,7 @@ def why_memory_is_awaited(run: Run, roster: Roster, state_bytes: int) -> Stall |
     } - roster.declared.states.keys()
     if not away:
         return None
-    at_hand = roster.workers_with_any_disk(or_avoided=True)
+    at_hand = roster.workers_with_any_disk()
     at_hand_bytes = sum(each.memory_bytes for each in at_hand if each.name in alike)
     if LEAST_FOOTPRINT * state_bytes <= at_hand_bytes:
         return None
