@@ -16,7 +16,7 @@ Each node has one account (`protocol/cluster/outages.py`), which the health chec
 | When is it put aside? | When it owes a grace period | One short silence must move no sites |
 | For how long? | Until it has answered for three grace periods, and for long enough to pay off its *earlier* outages. At most 30 minutes | At the target's size one loss costs about 100 s, or five hours of payments. With eight losses an hour, counting the last outage would keep every repaired machine idle for the full 30 minutes |
 | Who pays if several are silent? | Each a share | The leader may be the one that is cut off, or a rack has lost power |
-| What if a run needs it? | It is used, as a sick disk's machine is | That alone ends the wait after a mended cut: the attempt is on both ends, and its links deliver by themselves |
+| What if a run needs it? | A run stays on it if it needs its memory, and begins there if it has run out on the others | That alone ends the wait after a mended cut: the attempt is on both ends, and its links deliver by themselves |
 
 The rule replaces the avoidance of stalled nodes, and the doubling of every wait that has a suspect. A run's patience still doubles for a task that is overdue, and when all nodes wait for nobody. That judges the run, which may be far slower than we think, and avoids no machine.
 
@@ -28,6 +28,11 @@ The rule replaces the avoidance of stalled nodes, and the doubling of every wait
 | **And commit that layout during the silence** | 74%. The orders wait for the node, and two outages suffice |
 
 A large site may never cross in one return. So after six more grace periods of waiting for such a node, the attempt is given up all the same.
+
+## What we guessed wrong
+- **That a run should begin on such a machine whenever its estimate asks for the memory.** Seed 152 has a link that is cut for good, and a run that fits although the estimate says not. It began on both ends for ever. Now it must first have run out.
+- **That such a machine should get no copies at all.** It may be the only place for a result's third copy, for which nobody waits. It is now only the last choice for those that are awaited.
+- **That every restart of a node may be charged.** A harmful run then had its victims put aside, and took the other runs' nodes. A crash in a task clears the account, and is left to [the escalation](escalation.md).
 
 ## Measured
 One trial each, on four cores of a busy host, with four workers of one thread, 64 qubits at bond 64, and about 65 s of faults. Every point equalled the reference's.

@@ -87,16 +87,19 @@ def test_a_silent_node_pauses_the_run_and_in_the_end_restarts_it():
     wake n1
     wait seconds=2
         => the leader resumes the run
+    # Its silences now add up to that period, so it is put aside. Its next return need only be brief.
     pause n1
     wait seconds=4
+        => the leader lays out attempt 1: 0-5 on n0, 6-11 on n2
         => the leader pauses the run: no answer from n1
     wait seconds=4
         => the leader restarts from layer 4: no answer from n1
         => the leader lays out attempt 2: 0-5 on n0, 6-11 on n2
         => the leader resumes the run
-    # It wakes with sites of attempt 1, which count for nothing. It gets new ones by a move.
+    # It wakes with sites of attempt 1, which count for nothing. It gets new ones once it is steady.
     wake n1
-    wait seconds=2
+    wait seconds=25
+    wait seconds=15
         => the leader lays out attempt 2: 0-3 on n0, 4-7 on n1, 8-11 on n2
     """
     assert play(script) == script

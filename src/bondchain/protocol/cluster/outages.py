@@ -5,7 +5,7 @@ cannot load, and with the work that they do again because of it. Nodes that are 
 charge. A machine that is one of N adds 1/N to the cluster's speed, and pays off with half of that.
 The other half stands for the moves that take it in and out.
 
-A node that owes a grace period is *put aside*: its sites move to others, and it gets no work and no copies,
+A node that owes a grace period is *put aside*: its sites move to others, and it gets no work or checkpoints,
 unless a run cannot do without it. It is tried again once it has answered without a break for long enough to
 pay off its earlier outages. The last is not counted in that, since any machine fails once.
 

@@ -246,7 +246,8 @@ class Replicator:
             is_in_wrong_rack = (
                 do_racks_matter and share_a_rack(roster, [*chosen, machine]) == prefers_other_rack
             )
-            return lacks_it and roster.is_backed_off(machine), is_in_wrong_rack, lacks_it
+            is_passed_over = roster.is_backed_off(machine) or roster.is_aside(machine)
+            return lacks_it and is_passed_over, is_in_wrong_rack, lacks_it
 
         # No later partner can beat one whose only drawback is that it lacks the file, unless it has the file.
         spares = [each for each in holders if machines.counts(each) and machines.is_apart(each, chosen)]

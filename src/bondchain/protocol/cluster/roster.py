@@ -177,7 +177,7 @@ class Roster:
                 self.note_hung_read(identity.machine, report.hung_read_s)
             return
         if before and (before is not node or not self.responsive(identity.name)):
-            self.outages.see_return(identity.name, before.answered_s)
+            self._see_return(before, report)
         node.is_dead = False
         self._hung_up.pop(identity.address, None)
         echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo
@@ -199,6 +199,19 @@ class Roster:
         inventory = report.inventory
         if inventory and machine.keeper == identity and inventory.keeper_epoch == machine.keeper_epoch:
             self.machines.take_inventory(machine, inventory)
+
+    def _see_return(self, before: KnownNode, report: Report) -> None:
+        """A crash in a run's task may be that run's fault, which is for run/escalation.py to judge."""
+        name, death = report.identity.name, report.last_death
+        if (
+            death
+            and death.incarnation == before.identity.incarnation
+            and death.places
+            and death.kind != "killed"
+        ):
+            self.outages.forget(name)
+        else:
+            self.outages.see_return(name, before.answered_s)
 
     def see_hang_up(self, who: Identity) -> bool:
         """Say whether a refusal of our next call would show that this node is dead."""
@@ -426,9 +439,12 @@ class Roster:
     def is_backed_off(self, machine: str) -> bool:
         """Should copies go to another machine, if there is one?"""
         is_passed_over = self.backoff.holds(machine, Why.LATE, Why.LEAVING, Why.WRITE_WAITS)
+        return is_passed_over or self.is_excluded(machine) or self.is_slow(machine)
+
+    def is_aside(self, machine: str) -> bool:
+        """Then no copy that somebody waits for should go there."""
         keeper = self.machines[machine].keeper if machine in self.machines else None
-        is_aside = keeper is not None and self.outages.is_aside(keeper.name)
-        return is_passed_over or is_aside or self.is_excluded(machine) or self.is_slow(machine)
+        return keeper is not None and self.outages.is_aside(keeper.name)
 
     def has_working_disk(self, machine: str) -> bool:
         """One that is late with its copies may only be busy, so that is not held against it here."""

@@ -171,7 +171,8 @@ class Controller(ABC):
             return Stall(why_set_aside(run.failure_history))
         if reason := self.failure_tracker.why_waiting(run):
             return Stall(reason)
-        lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
+        awaited = set(self._granted).difference(roster.outages.aside(), (each.name for each in workers))
+        lacks_nodes = awaited and run.failure_history.is_quarantined and len(workers) < len(self._granted)
         if lacks_nodes and not have_enough_memory(run, workers, self.progress.held_bytes):
             return None  # Other runs have yet to leave some of its nodes.
         if not workers:

@@ -5,10 +5,10 @@ must have left a node before the other side joins it. While workers cannot reach
 one machine. And a run keeps a slow node that it already has, although the scheduler grants none.
 
 Memory has the last word. A sick disk's work is saved on others, but nodes that cannot hold the state lose it.
-So a run computes on machines that have sick disks or are put aside, if it needs their memory. If it needs
-that of a machine that is leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is
-still there. A sick disk could not load that checkpoint, so then the sites move to the machines that stay, if
-they fit there at all.
+So a run computes on machines with sick disks, if it needs their memory. If it needs that of a machine that is
+leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is still there. A sick disk
+could not load that checkpoint, so then the sites move to the machines that stay, if they fit there at all.
+A run also stays on a node that is put aside, if it needs its memory. It begins there only if it has run out.
 """
 
 from collections import Counter, defaultdict
@@ -47,6 +47,9 @@ def with_enough_memory(
     """Amend the usable workers. What the run needs of them all is worked out only if that is in doubt."""
     if not workers:
         return []
+    steady = [each for each in workers if not roster.outages.is_aside(each.name)]
+    if 0 < len(steady) < len(workers) and needed_bytes() <= usable_bytes(steady):
+        workers = steady
     owners, names = roster.as_workers(run.plan.layout.by_node if run.plan else ()), _names(workers)
     dropped = [each for each in owners if each.name not in names and roster.responsive(each.name)]
     if dropped and (room_bytes := usable_bytes(workers)) < usable_bytes(owners):
@@ -61,7 +64,7 @@ def with_enough_memory(
             can_save = not any(cannot_save(roster, each.machine) for each in kept)
             if is_one_leaving and can_save and not must_move_unsaved:
                 return []
-    spare = _last_resorts(run, workers, roster)
+    spare = _with_sick_disks(run, workers, roster)
     if spare:
         sound = (each for each in roster.workers() if each.arithmetic == workers[0].arithmetic)
         if needed_bytes() > max(usable_bytes(workers), usable_bytes(sound)):
@@ -96,24 +99,21 @@ def _is_withheld(worker: Worker, roster: Roster) -> bool:
     return roster.is_excluded(machine) or roster.is_slow(machine) or roster.outages.is_aside(worker.name)
 
 
-def _last_resorts(run: Run, workers: list[Worker], roster: Roster) -> list[Worker]:
-    """Those that could join these workers. A sick disk must have the program already, as it takes no file."""
-    aside = {
-        who.name for who in roster.identities(roster.outages.aside()) if not roster.is_excluded(who.machine)
-    }
+def _with_sick_disks(run: Run, workers: list[Worker], roster: Roster) -> list[Worker]:
+    """Those that could join these workers. They must have the program already, as they cannot fetch it."""
     machines = {
         machine
         for machine in roster.excluded_machines()
         if all(roster.machines.has(machine, name) for name in run.program_and_request)
     } - run.failure_history.sick_machines
-    if not (machines or aside) or roster.links.are_workers_apart:
+    if not machines or roster.links.are_workers_apart:
         return []
     names, arithmetic = _names(workers), workers[0].arithmetic
     return [
         each
         for each in roster.workers_with_any_disk()
-        if (each.machine in machines or each.name in aside) and each.arithmetic == arithmetic
-        if each.name not in names and roster.may_join(run.id, each.name)
+        if each.machine in machines and each.arithmetic == arithmetic and each.name not in names
+        if roster.may_join(run.id, each.name)
     ]
 
 

@@ -67,6 +67,7 @@ class HealthCheck:
         self.standstill = Standstill(roster)
         self.usable: set[str] = set()  # The nodes that the run may use just now.
         self._timeout_count = 0
+        self._began_aside: list[str] = []  # The nodes that were put aside when the attempt began.
         self._leaving_s = 0.0  # Spent waiting for the participants that are put aside, and are to leave.
         self._attempt, self._began_apart = 0, False  # The last one seen, and if workers were apart by then.
         self._unanswered_since_s: dict[_Unanswered, float] = {}
@@ -95,6 +96,7 @@ class HealthCheck:
         """
         if plan.attempt != self._attempt:
             self._attempt, self._began_apart = plan.attempt, self._roster.links.are_workers_apart
+            self._began_aside = self._roster.outages.aside()
         self.link_waits.observe(plan.attempt, reports)
         unanswered = _unanswered_links(reports)
         just_loaded = self._just_loaded(plan, reports)
@@ -179,9 +181,9 @@ class HealthCheck:
         self._roster.outages.charge((who.name for who in known), since_s, share, redone_s)
 
     def _extra_wait_s(self, suspects: tuple[str, ...]) -> float:
-        """Nodes that are put aside and used all the same would be used again, so a restart gains little."""
+        """Nodes that were put aside, and chosen all the same, would be chosen again after a restart."""
         outages = self._roster.outages
-        are_needed = all(outages.is_aside(name) and name in self.usable for name in suspects)
+        are_needed = self.usable.intersection(self._began_aside, outages.aside()).issuperset(suspects)
         return min(map(outages.owed_before_s, suspects)) if suspects and are_needed else 0.0
 
     def _check_leavers(
