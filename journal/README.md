@@ -33,7 +33,7 @@ Release 0.3 added these:
 | [update-rule.md](gate/update-rule.md) | A gate is a pure function of two sites |
 | [equal-bits.md](gate/equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](gate/fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
-| [reached-code.md](gate/reached-code.md) | It hashes only the code that the reference reaches, and no names |
+| [reached-code.md](gate/reached-code.md) | Hashing only the code that the reference reaches, and why whole files came back |
 | [kernel.md](gate/kernel.md) | A native kernel for the gate |
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [reach.md](gate/reach.md) | The roofline, and an eigenvector is found from only the rows that it reaches |

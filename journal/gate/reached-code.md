@@ -24,3 +24,9 @@ We left the annotations of functions out, as they compute nothing. Then `Program
 So annotations are followed, and a test profiles three real runs and asks that each function that was called is hashed or listed.
 
 A parameter cannot simply be numbered. Exchanging the names of two changes what a call by keyword does. So it keeps its name if any reached call has that keyword.
+
+## Since 0.4: whole files again
+
+The kernel's C changed between each two of the five released commits, and again after 0.3. So following names never spared an upgrade, and since `--new-arithmetic` a false alarm costs one word.
+It did cost 280 lines, a cache, a race with Python's parser, and a list of 25 patterns that every new check or estimate had to join. The fingerprint now hashes the text of the files, in the same three parts.
+The price: a release that only rewords a comment in `mps/`, `readout/` or `reference/` pauses the runs that are under way. Commit 2092df1c has the other design.

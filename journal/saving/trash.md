@@ -32,7 +32,7 @@ That was also most of the failing seeds of [release 0.3](../testing/last-checks-
 
 The price: a newer store's work that only notes or a late disk would have shown stayed until a prune. It now stays for 30 days, or until room is short, as P73a says of any deletion.
 With that design, at 055a095a, 2,953 seeds outside the suite passed, of 19 families. 678 of them swap stores. A seed can still fail if a store that was put back finds work that the other never confirmed: the job then stays, and the check is stricter.
-A tombstone still says which runs were done if the job has no tag, because nothing else can compare a store with a backup from before release 0.2.
+A tombstone says nothing more, since [nothing replaces a backup from before release 0.2](migration.md#since-04-no-way-back-through-todays-code).
 
 ## What it does not do
 

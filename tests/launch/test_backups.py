@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import secrets
 import shutil
 import socket
 import sqlite3
@@ -33,12 +34,18 @@ from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_clu
 
 TOKEN, REVOKED = note_key("token/ada"), note_key("revoked/token/ada")
 KEPT = {Ledger.STORE_KEY: b"ours", **{f"history/r1/{n:05}": b"%d" % n * 200 for n in range(5000)}}
+KEPT |= {Ledger.VERSION_KEY: b"%d" % migration.VERSION, **next_count(Ledger(), "founder")}
 KEYS = KEPT | {Ledger.CLUSTER_KEY: msgpack.encode({"last_run": 7, "unknown": "kept"}), TOKEN: b"{}"}
 
 
 def commit(config: Config, changes: dict[str, bytes]) -> None:
     with closing(open_store(config)) as store:
         eventually(lambda: (term := store.lead("writer")) and store.commit(term, changes))
+
+
+def commit_counted(config: Config, changes: dict[str, bytes]) -> None:
+    """As a new leader would."""
+    commit(config, changes | next_count(migrated(config), secrets.token_hex(8)))
 
 
 def restore(config: Config, file: Path, *names: str, keep_tokens: bool = False) -> backups.RestoreOutcome:
@@ -215,23 +222,42 @@ def store_of_release_0_1(folder: Path) -> Config:
     return old
 
 
-def test_a_backup_of_release_0_1_is_replaced_only_by_one_of_the_same_store(config, tmp_path) -> None:
+def test_a_backup_of_release_0_1_has_no_count_of_commits_so_only_an_equal_one_replaces_it(config, tmp_path):
     old = store_of_release_0_1(tmp_path)
     keys = backups.back_up(old, file := tmp_path / "old.backup").ledger_keys
-    assert Ledger.STORE_KEY not in keys
+    assert Ledger.STORE_KEY not in keys and backups.back_up(old, file).ledger_keys == keys
     with pytest.raises(BadInput, match="backup of another store"):
         backups.back_up(config, file)
-    commit(old, migration.changes_for(keys, lambda prefix: {}))
-    assert Ledger.STORE_KEY in backups.back_up(old, file).ledger_keys
+    upgrade(old)
+    commit_counted(old, {})
+    with pytest.raises(BadInput, match="have work that this store lacks"):
+        backups.back_up(old, file)
 
 
-def test_a_store_of_release_0_1_skips_its_numbers_only_when_it_is_migrated(tmp_path) -> None:
-    """That release would take the skipped numbers for deleted jobs, and erase their files."""
+def test_a_backup_of_release_0_1_is_converted_as_it_is_restored(tmp_path) -> None:
+    """That release stops at the version's key. It would erase the files of the numbers that are skipped."""
     old = store_of_release_0_1(tmp_path)
     last_job = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys)
+    before = migrated(old)
     assert restore(old, file).first_job == last_job + 100_001
-    assert last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) == last_job
-    assert last_job_in(migration.upgraded(keys, lambda prefix: {})) == last_job + 100_000
+    assert last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) == last_job + 100_000
+    assert migration.changes_for(keys, lambda prefix: {}) == {}
+    after = migrated(old)
+    assert (after.runs, after.saved, after.store_id) == (before.runs, before.saved, before.store_id)
+    assert after.cluster.last_unmarked_job == last_job
+
+
+def test_the_placeholders_that_a_restore_by_release_0_3_has_left_are_no_jobs(tmp_path) -> None:
+    before = migrated(old := store_of_release_0_1(tmp_path))
+    run = msgpack.decode(peek(old.sqlite_path, run_key("r1"))[run_key("r1")])
+    run |= {
+        "id": "r99",
+        "phase": "cancelled",
+        "submitted_at": 1.0,
+        "spec": run["spec"] | {"owner": "(restore)"},
+    }
+    commit(old, {run_key("r99"): msgpack.encode(run), saved_key("r99"): msgpack.encode({})})
+    assert (migrated(old).runs, migrated(old).store_id) == (before.runs, before.store_id)
 
 
 def migrated(config: Config) -> Ledger:
@@ -249,43 +275,10 @@ def upgrade(config: Config) -> None:
     commit(config, migration.changes_for(peek(config.sqlite_path, Ledger.PREFIX), lambda prefix: {}))
 
 
-@pytest.mark.parametrize("sign", ["its folder", "the replaced store", "none on this host"])
-def test_release_0_1_would_neither_use_nor_erase_the_folder_of_a_later_job(tmp_path, sign) -> None:
-    """It gives out the number after its last, and erases the folders up to there that it has no run for."""
-    old = store_of_release_0_1(tmp_path)
-    last_job = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys)
-    before, later = migrated(old), f"r{last_job + 2}"
-    if sign == "its folder":
-        (old.machine("m0").data_dir / later).mkdir(parents=True)
-    elif sign == "the replaced store":
-        add_old_run(old, later)
-    else:
-        shutil.rmtree(old.sqlite_path.parent)
-    for _ in range(2):
-        restore(old, file)
-        passed = range(last_job + 1, last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) + 1)
-        assert last_job + 2 in passed and all(run_key(f"r{number}") in keys for number in passed)
-        after = migrated(old)
-        assert (after.runs, after.saved, after.store_id) == (before.runs, before.saved, before.store_id)
-
-
-@pytest.mark.parametrize("sign", ["its folder", "its tombstone", "the count of jobs"])
-def test_nor_would_it_give_the_number_of_a_job_with_a_tag_again(tmp_path, sign) -> None:
-    old = store_of_release_0_1(tmp_path)
-    later = last_job_in(backups.back_up(old, file := tmp_path / "old.backup").ledger_keys) + 2
-    upgrade(old)
-    if sign == "its folder":
-        (old.machine("m0").data_dir / f"r{later}-kqxwbd").mkdir(parents=True)
-    elif sign == "its tombstone":
-        commit(old, {gone_key(f"r{later}-kqxwbd"): b"deleted"})
-    else:
-        commit(old, migrated(old).cluster_with(last_run=later))
-    restore(old, file)
-    assert last_job_in(keys := peek(old.sqlite_path, Ledger.PREFIX)) == later and run_key(f"r{later}") in keys
-
-
-@pytest.mark.parametrize("count", [1, None])
-def test_a_backup_of_release_0_1_gets_its_clusters_id_though_its_runs_were_deleted(tmp_path, count) -> None:
+@pytest.mark.parametrize("count", [1, -1])
+def test_a_backup_of_release_0_1_gets_its_clusters_id_though_its_oldest_runs_were_deleted(
+    tmp_path, count
+) -> None:
     old = store_of_release_0_1(tmp_path)
     backups.back_up(old, file := tmp_path / "old.backup")
     deleted = {
@@ -299,17 +292,19 @@ def test_a_backup_of_release_0_1_gets_its_clusters_id_though_its_runs_were_delet
     assert "r1" in migrated(old).runs and migrated(old).store_id == store_id
 
 
-def test_so_does_a_plain_copy_by_the_mark_in_its_coordinators_folder(tmp_path) -> None:
+def test_a_plain_copy_of_release_0_1_gets_its_clusters_id_by_the_mark_in_its_coordinators_folder(
+    tmp_path,
+) -> None:
     copy, newer = store_of_release_0_1(tmp_path), store_of_release_0_1(tmp_path / "newer")
     commit(newer, {run_key("r1"): None, saved_key("r1"): None})
     (tmp_path / store_mark_folder(store_id := migrated(newer).store_id)).mkdir(parents=True)
     with closing(open_store(copy)) as store:
         (cache := LedgerCache(store, tmp_path)).catch_up()
-        cache.commit_migration(eventually(lambda: store.lead("leader")))
+        cache.commit_migration(eventually(lambda: store.lead("leader")), tmp_path)
     assert migrated(copy).store_id == store_id
 
 
-def test_nor_does_a_store_without_an_id_pass_for_another_clusters(config, tmp_path) -> None:
+def test_a_store_without_an_id_does_not_pass_for_another_clusters(config, tmp_path) -> None:
     old, other = store_of_release_0_1(tmp_path), store_of_release_0_1(tmp_path / "other")
     backups.back_up(old, file := tmp_path / "old.backup")
     runs = peek(other.sqlite_path, run_key("")).items()
@@ -321,23 +316,21 @@ def test_nor_does_a_store_without_an_id_pass_for_another_clusters(config, tmp_pa
             backups.back_up(each, file)
 
 
-@pytest.mark.parametrize("sign", ["a later job", "a tombstone", "the count of commits"])
-def test_a_deleted_job_is_no_work_that_a_restored_store_has_lost(tmp_path, sign) -> None:
+def test_a_deleted_job_is_no_work_that_a_restored_store_has_lost(tmp_path) -> None:
     upgrade(old := store_of_release_0_1(tmp_path))
-    if sign == "the count of commits":
-        commit(old, next_count(migrated(old), "term"))
+    commit_counted(old, {})
     backups.back_up(old, nightly := tmp_path / "nightly")
-    job = migrated(old).job_ids()[0 if sign == "a later job" else -1]
-    commit(
-        old, {run_key(job): None, saved_key(job): None, gone_key(job): b"deleted" if "tomb" in sign else None}
-    )
+    job = migrated(old).job_ids()[-1]
+    commit_counted(old, {run_key(job): None, saved_key(job): None})
     backups.back_up(old, tmp_path / "moving")
     restore(old, tmp_path / "moving")
     assert run_key(job) not in backups.back_up(old, nightly).ledger_keys
 
 
 @pytest.mark.parametrize("counts_commits", [True, False])
-def test_but_a_result_that_its_tombstone_does_not_cover_is(tmp_path, counts_commits) -> None:
+def test_a_result_that_an_older_store_has_deleted_unseen_is_work_that_it_lacks(
+    tmp_path, counts_commits
+) -> None:
     upgrade(old := store_of_release_0_1(tmp_path))
     backups.back_up(old, tmp_path / "older")
     if counts_commits:
@@ -349,7 +342,7 @@ def test_but_a_result_that_its_tombstone_does_not_cover_is(tmp_path, counts_comm
     commit(old, {run_key(job): None, saved_key(job): None, gone_key(job): unfinished})
     backups.back_up(old, tmp_path / "moving")
     restore(old, tmp_path / "moving")
-    with pytest.raises(BadInput, match="has work that this store lacks"):
+    with pytest.raises(BadInput, match="have work that this store lacks"):
         backups.back_up(old, nightly)
 
 
@@ -360,7 +353,7 @@ def test_a_later_backup_of_an_older_store_does_not_make_that_the_newer_one(tmp_p
     commit(older := sqlite_config(tmp_path / "older"), KEYS | {Ledger.STORE_KEY: keys[Ledger.STORE_KEY]})
     backups.back_up(older, tmp_path / "later")
     restore(older, tmp_path / "later")
-    with pytest.raises(BadInput, match="has work that this store lacks"):
+    with pytest.raises(BadInput, match="have work that this store lacks"):
         backups.back_up(older, nightly)
 
 
@@ -377,7 +370,7 @@ def test_a_table_whose_damage_hides_rows_replaces_no_backup(config, file) -> Non
 @pytest.mark.parametrize("how", ["a copy", "a copy that has gone on", "a restore"])
 def test_a_store_that_was_put_back_does_not_replace_a_newer_backup(config, file, tmp_path, how) -> None:
     shutil.copytree(folder := config.sqlite_path.parent, tmp_path / "copy")
-    commit(config, {Ledger.CLUSTER_KEY: msgpack.encode({"last_run": 8})})
+    commit_counted(config, {Ledger.CLUSTER_KEY: msgpack.encode({"last_run": 8})})
     backups.back_up(config, nightly := tmp_path / "nightly")
     if how == "a restore":
         restore(config, file)
@@ -385,8 +378,8 @@ def test_a_store_that_was_put_back_does_not_replace_a_newer_backup(config, file,
         shutil.rmtree(folder)
         (tmp_path / "copy").rename(folder)
     for number in range(5 * (how != "a copy")):
-        commit(config, {"later": b"%d" % number})
-    with pytest.raises(BadInput, match="has work that this store lacks"):
+        commit_counted(config, {"later": b"%d" % number})
+    with pytest.raises(BadInput, match="have work that this store lacks"):
         backups.back_up(config, nightly)
     restore(config, nightly)
     for _ in range(2):
@@ -394,7 +387,9 @@ def test_a_store_that_was_put_back_does_not_replace_a_newer_backup(config, file,
 
 
 @pytest.mark.parametrize("is_put_back", [True, False])
-def test_nor_does_a_copy_that_has_overtaken_it_in_all_numbers(config, tmp_path, is_put_back) -> None:
+def test_a_copy_that_has_overtaken_a_newer_backup_in_all_numbers_does_not_replace_it(
+    config, tmp_path, is_put_back
+) -> None:
     def take_a_job(term):
         ledger = Ledger()
         ledger.apply(peek(config.sqlite_path, Ledger.PREFIX))
@@ -409,7 +404,7 @@ def test_nor_does_a_copy_that_has_overtaken_it_in_all_numbers(config, tmp_path, 
         (tmp_path / "copy").rename(folder)
     for term in "abc":
         take_a_job(term)
-    with pytest.raises(BadInput, match="has work that this store lacks") if is_put_back else nullcontext():
+    with pytest.raises(BadInput, match="have work that this store lacks") if is_put_back else nullcontext():
         assert last_job_in(backups.back_up(config, nightly).ledger_keys) == 12
 
 
@@ -424,21 +419,8 @@ def test_a_backup_of_release_0_1_is_kept_if_other_hosts_may_have_its_last_result
     else:
         run |= {"phase": "active"} if job_is == "unfinished" else {"submitted_at": 1.0}
         commit(old, {run_key("r99"): msgpack.encode(run)})
-    with pytest.raises(BadInput, match="has work that this store lacks"):
+    with pytest.raises(BadInput, match="have work that this store lacks"):
         backups.back_up(old, nightly)
-
-
-def test_a_job_of_release_0_1_whose_readings_are_still_here_was_not_deleted(tmp_path, monkeypatch) -> None:
-    monkeypatch.setattr("bondchain.launch.this_host.own_folder", lambda config: tmp_path)
-    backups.back_up(old := store_of_release_0_1(tmp_path), nightly := tmp_path / "nightly")
-    job = migrated(old).job_ids()[-1]
-    commit(old, {run_key(job): None, saved_key(job): None})
-    (points := old.machine(old.coordinators[0].machine).data_dir / job / "points").mkdir(parents=True)
-    (points / "reading").touch()
-    with pytest.raises(BadInput, match="has work that this store lacks"):
-        backups.back_up(old, nightly)
-    (points / "reading").unlink()
-    assert run_key(job) not in backups.back_up(old, nightly).ledger_keys
 
 
 def test_a_damaged_store_is_replaced_but_not_backed_up(config, file) -> None:
@@ -468,9 +450,8 @@ def test_the_backup_of_another_cluster_is_neither_restored_nor_replaced(config, 
     assert_is_restored(peek(other.sqlite_path, ""))
 
 
-def test_an_earlier_releases_keys_stay_as_they_are_and_a_later_releases_are_refused(config, file) -> None:
+def test_the_backup_of_a_later_release_is_refused(config, file) -> None:
     restore(config, file)
-    assert Ledger.VERSION_KEY not in peek(config.sqlite_path, "")  # So its first leader migrates it.
     commit(config, {Ledger.VERSION_KEY: b"%d" % (migration.VERSION + 1)})
     backups.back_up(config, file)
     with pytest.raises(migration.NewerStore):

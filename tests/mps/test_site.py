@@ -13,9 +13,7 @@ import pytest
 from bondchain.circuit.readers.expressions import Angles
 from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.reference.fingerprint import PACKAGE, noise
-from bondchain.reference.python_digest import ReachedCode, Sources
-from bondchain.system.parser_race import despite_parser_race
+from bondchain.reference.fingerprint import noise
 
 
 def shard_of(*sites: Site) -> io.BytesIO:
@@ -23,15 +21,9 @@ def shard_of(*sites: Site) -> io.BytesIO:
     return file
 
 
-def digest_of_errors() -> str:
-    sources = Sources({"errors": (PACKAGE / "errors.py").read_text("utf-8")})
-    return ReachedCode(sources, ["errors.BadInput"]).digest()
-
-
 USERS_OF_THE_PARSER = {
     "a shard": lambda: [site.index for site in read_sites(shard_of(zero_site(0), zero_site(1)))],
     "angles": lambda: Angles("a + b * pi, -c", version=2).names,
-    "the digest of code": lambda: despite_parser_race(digest_of_errors),
 }
 
 

@@ -5,8 +5,6 @@ import re
 import shutil
 import subprocess
 import sys
-from fnmatch import fnmatchcase
-from functools import cache, partial
 from pathlib import Path
 
 import pytest
@@ -20,9 +18,8 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.native import kernel
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request
-from bondchain.reference.fingerprint import DECIDES_NO_BIT, LEFT_OUT, fingerprint, own_sources, reached_code
+from bondchain.reference.fingerprint import fingerprint, hashed_files
 from bondchain.reference.loop import run_reference
-from bondchain.reference.python_digest import Sources
 from bondchain.results.arithmetic import Scope, within
 
 PACKAGE = Path(bondchain.__file__).parent
@@ -93,86 +90,26 @@ def fingerprint_of(tree):
     return subprocess.check_output([sys.executable, "-c", code], cwd=tree / "src", text=True).strip()
 
 
-def first_scope_that_notices(module, edit):
-    texts = own_sources().texts
-    edited = {**texts, module: edit(texts[module])}
-    assert edited != texts
-    return next(
-        (each for each in Scope if reached_code(each, Sources(edited)).digest() != digests()[each]), None
-    )
-
-
-@cache
-def digests():
-    return {scope: reached_code(scope, own_sources()).digest() for scope in Scope}
-
-
-@pytest.mark.parametrize(
-    ("module", "constant", "scope"),
-    [
-        ("readout.plan", "LOCAL_SPAN", Scope.GATES),
-        ("mps.pages", "HISTORY_FACTOR", Scope.GATES),
-        ("mps.basis", "USERS_AXIS", Scope.GATES),
-        ("results.error_bars", "LOST_SHARE", Scope.RESULTS),
-        ("results.tolerance", "AIM", Scope.RESULTS),
-        ("results.mixture", "_FIDELITIES", Scope.RESULTS),
-        ("circuit.chain.routing", "LEAST_NETWORK_GATES", Scope.COMPILER),
-        ("mps.cost", "COST_TERMS_S", Scope.COMPILER),  # They say how long a symmetry is searched for.
-        ("results.members", "LARGE_FROM_S", None),
-        ("results.policies", "LARGE_MEMBERS_AT_ONCE", None),
-        ("results.result", "SHOWN_ROWS", None),
-        ("readout.request", "MAX_TERMS", None),
-        ("mps.program", "MAX_HEADER_BYTES", None),
-        ("reference.members", "PACE", None),
-        ("reference.editing", "LARGEST_BOND", None),
-    ],
-)
-def test_a_constant_counts_only_for_the_jobs_whose_bits_it_decides(module, constant, scope):
-    def doubled(text):
-        return re.sub(rf"(?m)^{constant}\b(.*?) = ", rf"{constant}\1 = 2 * ", text, count=1)
-
-    assert first_scope_that_notices(module, doubled) is scope
-
-
-@pytest.mark.parametrize(
-    ("module", "name"),
-    [
-        ("results.evidence", "of_shortcuts"),
-        ("results.tolerance", "HOPELESS"),
-        ("readout.short_strings", "_reweightings"),
-    ],
-)
-def test_renaming_counts_for_nothing(module, name):
-    assert first_scope_that_notices(module, partial(re.sub, rf"\b{name}\b", "a_better_name")) is None
-
-
-def test_the_cache_follows_the_files_and_is_not_believed_if_it_is_damaged(tree):
-    package, prints = tree / "src/bondchain", [fingerprint_of(tree)]
-    assert prints == [fingerprint()]
-    kept = package / "__pycache__/code_digest"
-    for damaged in "0" + kept.read_text(), "":
-        kept.write_text(damaged)
-        assert fingerprint_of(tree) == prints[0]
-    for name, line in ("circuit/_loops.c", "int unused;\n"), ("mps/gate.py", "UNUSED = 1\n"):
-        append(package / name, line)
-        prints.append(fingerprint_of(tree))
-    assert len(set(prints)) == 3
-    assert within(Scope.RESULTS, prints[0]) == within(Scope.RESULTS, prints[1])
-    assert within(Scope.GATES, prints[1]) != within(Scope.GATES, prints[2])
-
-
-def test_the_code_that_orders_qubits_counts(tree):
+def test_a_file_counts_only_for_the_jobs_that_run_it(tree):
     before = fingerprint_of(tree)
-    append(tree / "src/bondchain/circuit/chain/_annealing.c", "int unused;\n")
-    assert fingerprint_of(tree) != before
-
-
-def test_a_first_use_at_the_prompt_gives_the_same(tree):
-    typed = "1 + 1\nfrom bondchain.reference.fingerprint import fingerprint\nprint(fingerprint())\n"
-    (tree / "src/bondchain/__pycache__/code_digest").unlink(missing_ok=True)
-    own = os.environ | {"PYTHONPATH": str(tree / "src")}
-    printed = subprocess.check_output([sys.executable, "-i"], input=typed, text=True, env=own)
-    assert printed.split() == ["2", fingerprint()]
+    assert before == fingerprint()
+    for name, scope in {
+        "mps/gate.py": Scope.GATES,
+        "mps/dynamic/drawing.py": Scope.GATES,
+        "readout/plan.py": Scope.GATES,
+        "reference/loop.py": Scope.GATES,
+        "results/error_bars.py": Scope.RESULTS,
+        "circuit/chain/routing.py": Scope.COMPILER,
+        "circuit/chain/_annealing.c": Scope.COMPILER,
+        "circuit/readers/qasm.py": None,
+        "protocol/files.py": None,
+    }.items():
+        append(tree / "src/bondchain" / name, "UNUSED = 1\n")
+        now = fingerprint_of(tree)
+        assert next((each for each in Scope if within(each, now) != within(each, before)), None) is scope, (
+            name
+        )
+        before = now
 
 
 @pytest.mark.skipif(not AVX512_FEATURES, reason="NumPy uses no AVX-512 here")
@@ -185,7 +122,7 @@ def test_numpys_register_width_changes_neither_the_fingerprint_nor_a_reading():
 
 
 def test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit(tmp_path):
-    """The hash follows names in the text, so this holds it to the calls that are really made."""
+    """A plain run's result is put together from its points whenever it is fetched, so results/ may be."""
     chain = "".join(f"rx(0.{q + 1}) q[{q}]; rzz(0.7) q[{q}],q[{q + 1}];" for q in range(39)) * 4
     symmetric = "h q; " + "".join(f"rzz(0.7) q[{q}],q[{q + 1}]; rx(0.4) q[{q}];" for q in range(39)) * 9
     request = Request(("X0 Y9 Z30",), ("XY 0-9",), amplitudes=("0" * 40,), shots=3, seed=1, every_layers=39)
@@ -200,16 +137,9 @@ def test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit(tmp_path):
     called = set()
 
     def note(frame, event, _):
-        module, function = frame.f_globals.get("__name__", ""), frame.f_code.co_qualname.partition(".<")[0]
-        name = f"{module.removeprefix('bondchain.')}.{function}"
-        if frame.f_code.co_name == "__annotate__":  # Since Python 3.14, annotations are read when first used.
-            return
-        if frame.f_back in excused or any(fnmatchcase(name, f"{each}*") for each in left_out):
-            excused.add(frame)
-        elif event == "call" and frame.f_code.co_filename.startswith(str(PACKAGE)):
-            called.add(name)
+        if event == "call" and frame.f_code.co_filename.startswith(str(PACKAGE)):
+            called.add(str(Path(frame.f_code.co_filename).relative_to(PACKAGE)))
 
-    left_out, excused = (*DECIDES_NO_BIT, *LEFT_OUT[Scope.GATES]), set()
     for text, request in jobs:
         (source := tmp_path / "c.qasm").write_text(
             f'OPENQASM 2.0; include "qelib1.inc"; qreg q[40]; creg c[1]; {text}'
@@ -223,6 +153,6 @@ def test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit(tmp_path):
         finally:
             sys.setprofile(None)
             gc.enable()
-    assert len(called) > 150
-    called -= {"readout.request._bits_per_shot", "mps.tensor.BlockTensor.nbytes"}  # As arguments of checks.
-    assert sorted(called - reached_code(Scope.GATES, own_sources()).numbers.keys()) == []
+    assert len(called) > 20
+    others = called.difference(hashed_files(Scope.GATES))
+    assert [name for name in others if not name.startswith(("errors.py", "system/", "results/"))] == []

@@ -11,6 +11,7 @@ from msgspec import DecodeError, msgpack
 from bondchain.protocol import migration
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, Level, ProgramPlace
 from bondchain.protocol.ledger import Ledger, run_key
+from bondchain.runtime.store.backup import open_backup
 from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.sqlite import SqliteStore, peek
 from bondchain.runtime.store.store import DamagedValue, StoreError, read_ledger
@@ -31,7 +32,7 @@ def take_over(store: SqliteStore) -> LedgerCache:
     store.resign()
     term, cache = store.lead("c0"), LedgerCache(store)
     cache.catch_up()
-    cache.commit_migration(term)
+    cache.commit_migration(term, store._path.parent)
     return cache
 
 
@@ -57,6 +58,33 @@ def test_readers_see_the_ledger_that_the_leader_will_commit_and_change_nothing(s
     assert store.read("history/") == {
         key: value for key, value in before.items() if key.startswith("history/")
     }
+
+
+def test_the_first_leader_leaves_one_backup_of_the_store_as_it_was(store, tmp_path):
+    store.lead("c0")  # A term drops a census that the last leader has not kept.
+    before = store.read("")
+    take_over(store)
+    take_over(store)
+    (path,) = (tmp_path / STORE).parent.glob("*.backup")
+    with open_backup(path) as backup:
+        assert backup.read("") == before != store.read("")
+    assert not path.stat().st_mode & 0o077
+
+
+def test_a_store_is_left_as_it_was_until_there_is_room_for_its_backup(store, tmp_path):
+    term, cache = store.lead("c0"), LedgerCache(store)
+    before = store.read("")
+    cache.catch_up()
+    with pytest.raises(StoreError, match="not upgraded until it has a backup"):
+        cache.commit_migration(term, tmp_path / "a disk that is gone")
+    assert store.read("") == before
+    assert take_over(store).ledger == as_stored(store)
+
+
+def test_a_blank_store_needs_no_backup(tmp_path):
+    with closing(SqliteStore(tmp_path / "store.sqlite", lease_s=60)) as store:
+        take_over(store)
+    assert not list(tmp_path.glob("*.backup"))
 
 
 def test_the_renamed_fields_keep_their_values(store):

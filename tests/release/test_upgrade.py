@@ -73,7 +73,7 @@ def test_a_cluster_of_the_first_release_is_taken_over(store: str, tmp_path: Path
         check_begun_runs(ada, facts["arithmetic"])
         if store == "sqlite":
             cluster.operate("verify")
-        assert len(folders_with_runs) >= 2
+        assert len(folders_with_runs) >= 2 and list(tmp_path.rglob("before-upgrade-*.backup"))
         assert all(any(each.glob("identity/formatted/*.mark")) for each in folders_with_runs)
 
 

@@ -15,3 +15,5 @@ ends the process whether or not it can be logged. A failed fork is tried again e
 **Tests.** `tests/system/test_supervisor.py`.
 
 **Cost.** One more thread in each process, which wakes once a second.
+
+**Since 0.4** `Thread.start` is no longer replaced. That rested on three private names of `threading`, for every library in the process. A thread that dies as it starts now ends its process after 10 s, and the supervisor starts that again.

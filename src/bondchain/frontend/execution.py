@@ -289,7 +289,7 @@ class Execution:
         if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and self._job.ladder and not host.new_arithmetic:
-            check_can_be_extended(host.folder, key, self._job.ladder, self._job.inherits_limit)
+            check_can_be_extended(host.folder, key, self._job.ladder)
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
             pool.start_ahead()

@@ -73,8 +73,7 @@ class JobDescription:
     keep_state: bool | None = False  # The result is to hold the final state. None: if there is just one.
     earlier: Result | None = None  # Of the run that this one gives more steps.
     earlier_name: str = ""  # Its file, or a name such as "run:r12", if it was given so.
-    past: Past | UnsetType = UNSET  # This and the next are as in `Submission`.
-    inherits_limit: bool = False
+    past: Past | UnsetType = UNSET  # As in `Submission`.
     may_be_stored: bool = False  # In a folder. Its cluster then decides whether it may follow `earlier`.
     bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
@@ -192,7 +191,7 @@ class JobDescription:
     def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
         keep_state = self.wants_state or self.keep_state
         fields = {"name": self.name, "keep_state": keep_state, "ladder": self.ladder, **overrides}
-        fields |= {"past": self.past, "inherits_limit": self.inherits_limit or UNSET}
+        fields |= {"past": self.past}
         if self.names_a_shot:
             fields["names_a_shot"] = True
         if any_seems_several(each.request for each in (self, *self.members)):  # As given, they did not.

@@ -180,7 +180,6 @@ def make_job(
     earlier, start = None, given.pop("start_state", None)
     bra = given.pop("bra", None)
     past: Past | UnsetType = UNSET
-    names_no_cap = max_bond is None
     if (after := given.pop("after", None)) is not None:
         earlier, start, past = going_on.earlier_run(after, start, connect)
         observables = list(observables) or earlier.settings.request.observables
@@ -219,7 +218,7 @@ def make_job(
     if bra is not None:
         others["bra"] = state_named(start if is_echo else bra, connect)
     if earlier:
-        others |= {"past": past, "inherits_limit": names_no_cap and values["tolerance"] is not None}
+        others |= {"past": past}
         others["earlier_name"] = os.fspath(after) if isinstance(after, str | os.PathLike) else ""
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
 

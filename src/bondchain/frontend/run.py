@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.client import Client
-from bondchain.errors import BadInput, Conflict
+from bondchain.errors import BadInput
 from bondchain.frontend.circuit_files import one_by_one
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
@@ -110,13 +110,7 @@ def run(
         return answer is True or answer is np.True_
 
     with Display(quiet=not progress) as display:
-        try:
-            result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
-        except Conflict:
-            if not dir or job.values is None or job.wants_state or job.earlier:
-                raise
-            # The folder may hold one point of a file as a sweep, which is how release 0.3 ran it.
-            result = Execution(job.of_list([job]), display).by(runner)[0]
+        result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
     for warning in result.warnings:
         warnings.warn(with_keywords(warning), stacklevel=3)  # One frame is the decorator's.
     return result

@@ -15,21 +15,18 @@ from bondchain.client import Client
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host
-from bondchain.launch.kinship import are_strangers, is_of_another_store, knows_more
+from bondchain.launch.kinship import is_of_another_store, may_know_more
 from bondchain.launch.this_host import (
     coordinators_here,
     has_had_jobs,
     is_listening,
     last_job_here,
-    may_have_readings,
     own_folder,
-    runs_here,
     store_marks,
 )
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
-from bondchain.protocol.ledger import Changes, Ledger, gone_key, id_in, run_key
-from bondchain.protocol.names import job_number, tag_of
+from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.runtime.store import folder as folders
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.backup import (
@@ -46,13 +43,12 @@ from bondchain.runtime.store.etcd.origin import OriginNote
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import survey
-from bondchain.runtime.store.restored import SKIPPED_NUMBERS, Findings, last_job_in, restoring_changes
+from bondchain.runtime.store.restored import last_job_in, restoring_changes
 from bondchain.runtime.store.store import Store, StoreError
 from bondchain.runtime.store.writers import is_open
 from bondchain.system import files
 
 PATIENCE_S = 10.0  # With a coordinator that does not answer.
-UNSEEN_JOBS = 1000  # So many may have come after the last that this host knows of.
 
 
 class RestoreOutcome(NamedTuple):
@@ -101,14 +97,14 @@ def _check_may_replace(config: Config, path: Path, backup: Backup) -> None:
     """If the coordinator's disk is lost and another store serves, the earlier backup is all that is left."""
     try:
         with open_backup(path) as earlier:
-            earlier_keys = earlier.ledger_keys
+            pass  # Its head and its ledger stay in memory.
     except BadInput:
         return
-    if is_of_another_store(earlier_keys, backup.ledger_keys):
+    if is_of_another_store(earlier, backup):
         raise BadInput(f"{path} is the backup of another store, and is left as it is.", "name a new file.")
-    if knows_more(earlier, backup, partial(may_have_readings, config)):
+    if may_know_more(earlier, backup):
         raise BadInput(
-            f"{path} has work that this store lacks, as if it had been put back. The file is left as it is.",
+            f"{path} may have work that this store lacks, as if that had been put back. It is left as it is.",
             "name a new file. If you miss that work, restore that backup.",
         )
 
@@ -184,8 +180,7 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
         store_id = _check_is_of_this_cluster(config, backup, replaced, last_job)
         draft, first_job = None, None
         if founder in here:
-            found = Findings(last_job, {last_job, *_given_numbers(config, backup, replaced)}, store_id)
-            changes, first_job = restoring_changes(backup, found, keep_tokens)
+            changes, first_job = restoring_changes(backup, last_job, store_id, keep_tokens)
             stack.callback(folders.drop_draft, founder.data_dir)
             _build(config, draft := folders.new_draft(founder.data_dir), backup, changes)
         for each in here:
@@ -235,17 +230,6 @@ def _keys_of_replaced_store(config: Config) -> dict[str, bytes]:
     return {}
 
 
-def _given_numbers(config: Config, backup: Backup, replaced: dict[str, bytes]) -> set[int]:
-    """With some slack, unless this host has all the disks, or a store that has forgotten nothing."""
-    stored = [id_in(key) for key in replaced if key.startswith(run_key(""))]
-    deleted = [id_in(key) for key in replaced if key.startswith(gone_key(""))]
-    numbers = set(map(job_number, [*stored, *deleted, *runs_here(config)]))
-    last_job = last_job_in(backup.ledger_keys)
-    if own_folder(config) or (stored and last_job <= last_job_in(replaced) < last_job + SKIPPED_NUMBERS):
-        return numbers
-    return numbers | {number + UNSEEN_JOBS for number in (last_job, *numbers)}
-
-
 def _check_is_of_this_cluster(
     config: Config, backup: Backup, replaced: dict[str, bytes], last_job: int
 ) -> str:
@@ -254,14 +238,12 @@ def _check_is_of_this_cluster(
     Returns the cluster's id, if this host knows it.
     """
     known = store_marks(config)
-    if not known and last_job_in(replaced) and Ledger.STORE_KEY in replaced:
-        known = {store_mark_folder(replaced[Ledger.STORE_KEY].decode())}
+    if not known and last_job_in(replaced):
+        known = set(map(store_mark_folder, migration.possible_ids(replaced)))
     ids = migration.possible_ids(backup.ledger_keys)
     if store_id := next((each for each in ids if store_mark_folder(each) in known), ""):
         return store_id
-    if len(known) == 1 and _has_outlived_all_jobs_of(config, backup, replaced):
-        return known.pop().removeprefix(store_mark_folder(""))
-    if ids and (known or (last_job_in(replaced) and are_strangers(backup.ledger_keys, replaced))):
+    if ids and known:
         raise BadInput(
             "this is the backup of another cluster: the runs on this host belong to a different store. "
             "Nothing was changed.",
@@ -273,16 +255,6 @@ def _check_is_of_this_cluster(
             "name a backup that has them.",
         )
     return ""
-
-
-def _has_outlived_all_jobs_of(config: Config, backup: Backup, replaced: dict[str, bytes]) -> bool:
-    """Is the backup from before 0.2, and has the cluster only later jobs, and no tombstone of its own?"""
-    if Ledger.STORE_KEY in backup.ledger_keys:
-        return False
-    stored = [id_in(key) for key in replaced if key.startswith((run_key(""), gone_key("")))]
-    runs = [*stored, *runs_here(config)]
-    may_be_as_old = bool(stored) or not all(map(tag_of, runs))
-    return may_be_as_old and min(map(job_number, runs)) > last_job_in(backup.ledger_keys) > 0
 
 
 def _build(config: Config, draft: Path, backup: Backup, changes: Changes) -> None:

@@ -196,7 +196,7 @@ def _refuse_foreign_files(folder: Path, further_names: tuple[str, ...]) -> None:
         )
 
 
-def check_can_be_extended(folder: Path, key: str, ladder: Ladder, inherits_limit: bool = False) -> None:
+def check_can_be_extended(folder: Path, key: str, ladder: Ladder) -> None:
     """Refuse to extend a finished ladder whose arithmetic this host lacks.
 
     The extension would only pause, and the folder would give no result until that was cancelled.
@@ -207,12 +207,6 @@ def check_can_be_extended(folder: Path, key: str, ladder: Ladder, inherits_limit
         return
     job = ledger.job(name) if (name := ledger.find(OPERATOR_NAME, key)) else None
     if job is None or job.phase != "done" or job.spec.ladder in (None, ladder):
-        return
-    if (
-        inherits_limit
-        and (own := job.spec.ladder)
-        and own == Ladder(max(own.caps, ladder.caps), ladder.tolerance, ladder.trust)
-    ):
         return
     if not those_with_equal_bits(job, ledger.runs[job.id], [own_arithmetic(Scope.COMPILER)]):
         raise BadInput(

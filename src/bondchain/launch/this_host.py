@@ -7,7 +7,7 @@ from pathlib import Path
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.launch import one_host
-from bondchain.protocol.files import points_folder, store_mark_folder
+from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.names import job_number
 from bondchain.runtime.store.counter import Counter
 from bondchain.runtime.store.founded import flag_path
@@ -65,13 +65,6 @@ def runs_here(config: Config) -> list[str]:
     return [
         path.name for folder in _data_folders(config) for path in folder.glob("r*") if job_number(path.name)
     ]
-
-
-def may_have_readings(config: Config, run: str) -> bool:
-    """Only a cluster in a folder of its own has all its disks in sight."""
-    return not own_folder(config) or any(
-        any(folder.glob(f"{points_folder(run)}/*")) for folder in _data_folders(config)
-    )
 
 
 def has_had_jobs(config: Config) -> bool:

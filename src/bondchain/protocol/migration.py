@@ -1,7 +1,8 @@
 """The migration, which brings the store of an earlier release to today's form. No other code knows old forms.
 
-Whoever reads keys of the ledger passes them through `upgraded`, which changes nothing in the store. A new
-leader also commits those changes, a portion at a time, before anything else. The last one raises the version.
+Whoever reads keys of the ledger passes them through `upgraded`, which changes nothing in the store. The
+first leader makes a backup, and commits those changes a portion at a time, before anything else. The last one
+raises the version. A restore makes them as it builds its store.
 
 A leader may die between two portions, and a reader may have only a few keys. So each step must leave an entry
 of today's form as it is, and must do without the keys that it is not given.
@@ -44,8 +45,9 @@ PORTION_BYTES, PORTION_KEYS = 2**20, 1000  # Of one commit. Both are far below e
 MOST_START_FILES = 1000  # Of a job that is not confirmed yet. The leader looks at each in every tick.
 _OLD_DELETIONS_PREFIX = "ledger/deleted/"  # Bits that nothing reads any more.
 _NO_SUCH_KEY = "migration"
-_CHOSEN_ID_KEY = note_key("store-id")
-_NOBODY = "(restore)"  # The owner of placeholders. No user can have this name.
+# When release 0.3 restored a store from before 0.2, it left a note of its id, and *placeholders*: cancelled
+# runs of this owner, for the numbers of forgotten jobs.
+_CHOSEN_ID_KEY, _NOBODY = note_key("store-id"), "(restore)"
 
 Keys = Mapping[str, bytes | None]
 Read = Callable[[str], Mapping[str, bytes]]  # Gives all keys of the store with a prefix, in order.
@@ -76,8 +78,11 @@ def upgraded(keys: Keys, read: Read) -> Changes:
     return {**keys, **changes_for(keys, read)}
 
 
-def changes_for(keys: Keys, read: Read) -> Changes:
-    """What `upgraded` changes. It is empty only if the store has today's version."""
+def changes_for(keys: Keys, read: Read, is_known_id: Callable[[str], bool] = bool) -> Changes:
+    """What `upgraded` changes. It is empty only if the store has today's version.
+
+    A store that has no id gets the first of its `possible_ids` that is known, or else the very first.
+    """
     if (version := version_of(keys)) == VERSION:
         return {}
     changes: Changes = {}
@@ -88,7 +93,7 @@ def changes_for(keys: Keys, read: Read) -> Changes:
                 upgrade(fields := msgpack.decode(raw))
                 changes[key] = msgpack.encode(fields)
         changes |= _unmarked_jobs({**keys, **changes})  # Before the store's id, which would hide the need.
-        changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys)
+        changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys, is_known_id)
         changes |= _skipped_numbers({**keys, **changes})
         changes |= {key: None for key in keys if key.startswith(_OLD_DELETIONS_PREFIX)}
     if version < 2:
@@ -128,9 +133,10 @@ def _unmarked_jobs(keys: Keys) -> Changes:
     return {Ledger.CLUSTER_KEY: msgpack.encode(cluster | {"last_unmarked_job": cluster.get("last_run", 0)})}
 
 
-def _store_id(keys: Keys) -> Changes:
+def _store_id(keys: Keys, is_known_id: Callable[[str], bool]) -> Changes:
     """A store from before 0.2 has none. Its backups must get the same one, or lose their folders."""
-    return {Ledger.STORE_KEY: ids[0].encode()} if (ids := possible_ids(keys)) else {}
+    ids = possible_ids(keys)
+    return {Ledger.STORE_KEY: next(filter(is_known_id, ids), ids[0]).encode()} if ids else {}
 
 
 def possible_ids(keys: Keys) -> list[str]:
@@ -140,27 +146,6 @@ def possible_ids(keys: Keys) -> list[str]:
     runs = (run for run in _runs_in(keys) if run["spec"]["owner"] != _NOBODY)
     facts = ((run["submitted_at"], run["id"], run["spec"]["owner"], run["spec"]["key"]) for run in runs)
     return [blake3(repr(each).encode()).hexdigest(16) for each in sorted(facts)]
-
-
-def choosing_id(store_id: str) -> Changes:
-    """By this a restore settles which of the `possible_ids` a store from before 0.2 is to get."""
-    return {_CHOSEN_ID_KEY: store_id.encode()}
-
-
-def placeholders(numbers: range, wall_s: float) -> Changes:
-    """Cancelled runs that have saved nothing, for a store from before 0.2.
-
-    Those releases erase the folder of each number that they have passed and have no run for. So only these
-    can keep them from both giving a forgotten job's number again and erasing its files.
-    """
-    changes: Changes = {}
-    inputs = {"program": "", "request": "", "truncation": {"max_bond": 1}}
-    for name in (f"r{number}" for number in numbers):
-        spec = {"owner": _NOBODY, "key": name, "name": "forgotten by a restore", "inputs": inputs}
-        run = {"id": name, "phase": "cancelled", "submitted_at": wall_s, "ended_at": wall_s}
-        changes[run_key(name)] = msgpack.encode(run | {"spec": spec | {"site_count": 1, "gate_count": 1}})
-        changes[saved_key(name)] = msgpack.encode({})
-    return changes
 
 
 def _without_placeholders(keys: Keys) -> Changes:
@@ -173,7 +158,7 @@ def _runs_in(keys: Keys) -> Iterator[Fields]:
 
 
 def _skipped_numbers(keys: Keys) -> Changes:
-    """A restore leaves that to us if the store is from before 0.2: see runtime/store/restored.py."""
+    """A restore by release 0.3 left that to us if the store is from before 0.2."""
     note, raw = keys.get(note_key(restoration.NOTE)), keys.get(Ledger.CLUSTER_KEY)
     if not (note and raw):
         return {}

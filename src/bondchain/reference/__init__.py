@@ -17,7 +17,6 @@
     fingerprint.py  a hash of all that the bits depend on
     code_digest.py  the part of that hash that covers our C
     same_program.py  whether two programs are equal
-    python_digest.py  and the part that covers our Python
 
 It may import results/, readout/, mps/ and system/.
 """

@@ -1,6 +1,6 @@
 """A hash of what C files do. Comments, messages and line breaks are left out.
 
-It is part of the arithmetic fingerprint, so better wording must not strand the runs that are under way.
+It is part of the arithmetic fingerprint, and is compiled into the kernel. Better wording needs no new build.
 A *message* is whatever an error is raised with, and any other string that has three words in a row.
 setup.py uses this file before the package is built, so it may import only the standard library.
 """

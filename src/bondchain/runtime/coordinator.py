@@ -516,7 +516,7 @@ class CoordinatorProcess:
             return
         try:
             self._cache.catch_up()
-            self._cache.commit_migration(term)
+            self._cache.commit_migration(term, self.settings.data_dir)
             ledger, timelines = self._cache.ledger, dict[str, bytes]()
             begun = [run.id for run in ledger.runs.values() if run.phase == "active" and run.attempt]
             with ThreadPoolExecutor(PARALLEL_READS, "timeline") as readers:

@@ -215,9 +215,6 @@ def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
 def _summary_of(name: str, disk: Disk) -> tuple[int, ...]:
     """As in `Inventory`. It is empty for a file that fits its name, and yet is not what its suffix says."""
     with disk.open(name) as file, suppress(ValueError, KeyError, zipfile.BadZipFile, msgspec.DecodeError):
-        if name.endswith(".point"):
-            *_, point = decode_points(file.read())
-            return point.layer, int(point.final)
         if label := Label.parse(name):
             return _summary_of_batch(label, file.read())
         return read_layer_and_indices(file)

@@ -69,9 +69,6 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # If the key's job is unfinished, it goes on with the program that it has, whatever this circuit
     # is. Off by default. `KeepProgram` in cli/options.py says why, and when to turn it on.
     keep_program: bool | UnsetType = UNSET
-    inherits_limit: bool | UnsetType = (
-        UNSET  # Its user named no limit for its tolerance, so it has that run's.
-    )
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)

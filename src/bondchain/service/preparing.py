@@ -64,17 +64,6 @@ class Preparation:
     limits: options.CompileLimits
     stored: Spec | None  # Of the job that has the submission's key. No new job can then come of it.
 
-    def __post_init__(self) -> None:
-        """A job that was stored without a past got the default limit, and not the earlier run's."""
-        asked, stored = self.submission, self.stored
-        if asked.inherits_limit and asked.ladder and stored and stored.ladder and not stored.past:
-            limit = max(stored.ladder.max_bond, asked.ladder.max_bond)
-            self.submission = replace(
-                asked,
-                ladder=replace(asked.ladder, caps=(limit,)),
-                truncation=replace(asked.truncation, max_bond=limit),
-            )
-
     def spec(self) -> Spec:
         began_s, parts = time.monotonic(), self.upload.parts
         if self._checks_observables:

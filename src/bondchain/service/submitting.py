@@ -13,7 +13,6 @@ from pathlib import Path
 
 import msgspec
 from blake3 import blake3
-from msgspec import UNSET
 from msgspec.structs import replace
 from starlette.requests import Request
 
@@ -335,7 +334,4 @@ def _decode_submission(raw: bytes) -> Submission:
     if raw.count(b",") - noise.count(b",") > MOST_VALUES:
         raise BadInput(f"the submission has more than {MOST_VALUES:,} values.", "ask for fewer quantities.")
     submission: Submission = decode(raw, Submission, "the submission")
-    if submission.has_separate_names is UNSET and b'"freshly_compiled":' in raw:
-        # Our clients spell out that field. Earlier ones have made their own check, but cannot say so.
-        submission = replace(submission, has_separate_names=True)
     return submission

@@ -239,9 +239,11 @@ def test_work_of_another_arithmetic_is_neither_adopted_nor_a_reason_to_erase():
         assert [each.gate_index for each in told.cluster.run.earlier] == [before[0].gate_index]
 
 
-@contextmanager
-def restored_and_upgraded(job, has_finished, has_full_ids):
-    """An earlier release has saved `work` since the backup, and the owner lets the arithmetic change."""
+@pytest.mark.parametrize("job", ["a plain run", "a series"])
+@pytest.mark.parametrize("has_finished", [False, True])
+@pytest.mark.parametrize("has_full_ids", [False, True])
+def test_work_whose_names_have_no_lineage_is_never_adopted(job, has_finished, has_full_ids):
+    """Nothing says which arithmetic computed it, and under an id without a tag not even for which job."""
     with (
         patch("bondchain.protocol.run.chain.lineage_of", lambda run: lineage_of(run) * bool(run.earlier)),
         swaps(job, keep_state=True, has_full_ids=has_full_ids) as told,
@@ -256,44 +258,9 @@ def restored_and_upgraded(job, has_finished, has_full_ids):
         work = work_of(told.ledger)
         told.put_back(backup)
         upgrade(told.cluster, "new")
-        attempts = told.attempts()
         command(told.cluster, Retune(told.id, new_arithmetic=True))
-        yield told, work, attempts
-
-
-@pytest.mark.parametrize("job", ["a plain run", "a series"])
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change(job, has_finished):
-    with restored_and_upgraded(job, has_finished, has_full_ids=True) as (told, work, attempts):
-        told.cluster.until(lambda: told.has(work))
-        assert told.attempts() == attempts
-        assert told.ledger.runs[told.id].earlier[-1].fingerprint == "unrecorded"
-        if not has_finished:
-            told.finish()
-
-
-@pytest.mark.parametrize("job", ["a plain run", "a series"])
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_but_not_under_an_id_without_a_tag_which_another_job_may_have_had(job, has_finished):
-    with restored_and_upgraded(job, has_finished, has_full_ids=False) as (told, _, _):
         told.cluster.world.run_for(20)
-        assert "unrecorded" not in [each.fingerprint for each in told.cluster.run.earlier]
-
-
-@pytest.mark.xfail(reason="an open bug", raises=AssertionError)
-def test_so_are_its_batches(monkeypatch):
-    monkeypatch.setattr("bondchain.protocol.run.batches.lineage_of", lambda run: "")
-    with swaps("a list") as told:
-        told.save_more(1)
-        told.suspend()
-        backup = told.back_up()
-        told.finish()
-        work = work_of(told.ledger)
-        told.put_back(backup)
-        upgrade(told.cluster, "new")
-        command(told.cluster, Retune("r1", new_arithmetic=True))
-        told.cluster.world.run_for(20)
-        assert told.has(work)
+        assert not told.has(work)
 
 
 @pytest.mark.parametrize("lacking", ["a shard", "a reading"])

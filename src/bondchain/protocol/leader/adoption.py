@@ -7,10 +7,6 @@ Names say which leftovers have the run's lineage, and what each holds (cluster/l
 must be read: the sites in each shard, by a file keeper that has it, and the run's program, which says whether
 a reading is missing. The rest goes as when files that were given up are taken back (cluster/giving_up.py).
 A batch is read in that way only if it may leave out shots (adopted_shots.py).
-
-The names that earlier releases gave have no lineage, so nothing says which arithmetic computed that work. A
-run adopts it once its owner has let it change its arithmetic, and then calls that of the work "unrecorded".
-Only the tag in its id shows that such work is its own, so a run without a tag adopts none.
 """
 
 import math
@@ -37,7 +33,6 @@ from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.ledger import (
     Batch,
     Copies,
-    EarlierArithmetic,
     GivenUp,
     Manifest,
     Run,
@@ -45,7 +40,6 @@ from bondchain.protocol.ledger import (
     SavedPoint,
     files_of,
 )
-from bondchain.protocol.names import tag_of
 from bondchain.protocol.restoration import SignsOfNewerStore
 from bondchain.protocol.run.checkpoints import restart_point
 from bondchain.protocol.tasks import OpenProgram, Task
@@ -54,8 +48,6 @@ from bondchain.results.members import MOST_LARGE_MEMBERS, ListOutline, MemberLis
 from bondchain.schemas.shards import Shard
 
 LOOK_EVERY_S, HURRY_EVERY_S = 0.5, 0.05  # The second while files are being read or copied.
-UNRECORDED = "unrecorded"
-OLD_WORK_WITHIN_S = 60.0  # A run that could compute waits no longer for such work to be read.
 
 
 class Adoptions:
@@ -81,12 +73,6 @@ class Adoptions:
             if adoption.pursue(draft, files):
                 self.busy[name] = adoption.replicator
 
-    def holds_up(self, run: Run) -> bool:
-        """Once a new attempt has saved anything, an earlier release's work no longer follows on."""
-        if run.plan or run.id not in self.busy:
-            return False
-        return self._roster.clock.now_s < (self._by_run[run.id].holds_up_until_s or -math.inf)
-
     def finish_read(self, task: Task, result: tuple[Program, Request] | MemberList) -> None:
         if adoption := self._by_run.get(task.run):
             adoption.finish_read(task, result)
@@ -101,7 +87,6 @@ class _Adoption:
         self._roster, self._signs = roster, signs
         self.replicator, self.looked_s = Replicator(roster), -math.inf
         self.arithmetic: str | None = None  # The run's, at the last look.
-        self.holds_up_until_s: float | None = None
         self._reading = BackgroundRead(roster.clock, emit)
         self._readings: Sequence[int] = ()  # These two are empty until the program has been read.
         self._layer_starts: Sequence[int] = ()
@@ -127,32 +112,11 @@ class _Adoption:
             found = self._of_list(draft, run.spec.outline, files, lineage)
         else:
             found = self._of_chain(draft, work_in(files, lineage).points, files, lineage)
-            if found and not found.has_work and (old := self._without_lineage(draft, files)):
-                self.holds_up_until_s = self.holds_up_until_s or self.looked_s + OLD_WORK_WITHIN_S
-                found, lineage = self._of_chain(draft, self._points_among(old), old, ""), ""
         if found is None:
             return True
         if found.has_work and self._is_wanted(run, found) and (copies := self._secure(found)):
-            if not lineage:
-                layer = max([each.layer for each in found.manifests] + [each.layer for each in found.points])
-                draft.update(earlier=(*run.earlier, EarlierArithmetic(UNRECORDED, self._layer_starts[layer])))
             self._adopt(draft, found, copies)
         return bool(self.replicator.transfers)
-
-    def _without_lineage(self, draft: Draft, files: set[str]) -> set[str]:
-        """Those that may follow on from all that the run had saved when it left its earlier arithmetic."""
-        run, own = draft.run, restart_point(draft.saved)
-        has_just_moved = run.earlier and run.earlier[-1].gate_index == own.gate_index
-        has_own_id = tag_of(run.id)  # Releases up to 0.2 gave no tags, and may have given one id to two jobs.
-        if not (has_just_moved and has_own_id and draft.saved.read_through <= own.layer):
-            return set()
-        old = {name for name in files if not lineage_in(name)}
-        may_follow = own.shards and not any(lineage_in(each.file) for each in own.shards)
-        return old if may_follow and any(map(self._signs.point_to, old)) else set()
-
-    def _points_among(self, files: set[str]) -> list[SavedPoint]:
-        summaries = ((name, self._summary_of(name)) for name in sorted(files) if name.endswith(".point"))
-        return [SavedPoint(each[0], name, bool(each[1])) for name, each in summaries if len(each) == 2]
 
     def _is_wanted(self, run: Run, found: GivenUp) -> bool:
         """Adopting ends the attempt. The little that any crash leaves unconfirmed is not worth that."""
@@ -216,8 +180,6 @@ class _Adoption:
             if each.layer <= min(first_unread, len(self._layer_starts) - 1)
         )
         best = tuple(usable)[:1]
-        if not (lineage or is_read):  # Today's arithmetic is to read all that lies beyond the checkpoint.
-            following = [each for each in following if best and each.layer <= best[0].layer]
         return GivenUp(best, tuple(following))
 
     def _points_in_file_of(self, last: SavedPoint) -> Iterator[SavedPoint]:
@@ -231,16 +193,15 @@ class _Adoption:
         by_folder = defaultdict[tuple[int, str], list[str]](list)
         for name in sorted(files):
             folder = CheckpointName.parse(folder_of(name))
-            if folder and folder.lineage == lineage and (folder.layer is None or folder.layer > own.layer):
-                by_folder[folder.layer or 0, folder_of(name)].append(name)
-        for (named_layer, _), names in sorted(by_folder.items(), reverse=True):
+            if folder and folder.lineage == lineage and folder.layer and folder.layer > own.layer:
+                by_folder[folder.layer, folder_of(name)].append(name)
+        for (layer, _), names in sorted(by_folder.items(), reverse=True):
             summaries = {name: each for name in names if len(each := self._summary_of(name)) > 1}
             shards = sorted(
                 (Shard(name, each[1:]) for name, each in summaries.items()), key=lambda each: each.sites
             )
-            layer = named_layer or max((each[0] for each in summaries.values()), default=0)
             sites = sorted(site for shard in shards for site in shard.sites)
-            if layer > own.layer and sites == list(range(run.spec.site_count)):
+            if sites == list(range(run.spec.site_count)):
                 # The serial in the folder's name is the other store's, and may be that of one of ours.
                 whole.append(
                     replace(own, serial=run.checkpoint_serial + 1, layer=layer, shards=tuple(shards))

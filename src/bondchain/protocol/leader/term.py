@@ -403,8 +403,6 @@ class Term:
         if draft.run.phase == "active":
             self.tidier.thinning.thin_out(draft)
             self._adoptions.look_at(draft)
-            if self._adoptions.holds_up(draft.run):
-                return
         # One that has taken back a fork has its earlier arithmetic, until its job moves it again.
         if draft.run.phase == "active" and draft.run.arithmetic == run.arithmetic:
             self._runs.decide(draft, workers)

@@ -84,7 +84,7 @@ class Ledger(Struct):
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
     store_id: str = ""  # Empty until the first leader has given it one.
     full_ids: dict[str, str] = {}  # Of the jobs, by short id.
-    gone: dict[str, bytes] = {}  # The tombstones, by job: see cluster/tombstones.py.
+    gone: dict[str, bytes] = {}  # The tombstones, by job. Only their keys count.
     progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
     recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
     old_terms: dict[str, int] = {}  # and the same for all terms before those.

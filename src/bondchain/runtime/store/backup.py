@@ -107,6 +107,10 @@ class Backup:
         for record in records:
             yield from self._decode(record, dict[str, bytes]).items()
 
+    def read(self, prefix: str) -> dict[str, bytes]:
+        """As `Store.read`. It goes through the whole file."""
+        return dict(sorted(each for each in self.entries() if each[0].startswith(prefix)))
+
     def _check_frame(self) -> tuple[int, int]:
         """Returns where the records begin and end. Every format has this first line and checksum."""
         file = self._file

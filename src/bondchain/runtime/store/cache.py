@@ -4,16 +4,22 @@ Reading and decoding the records of 40,000 runs takes seconds. A follower does t
 asks the store every few seconds for what has changed. When it is elected it asks once more, after its term
 has shut out all earlier leaders, so it leads with exactly what the store holds.
 
-The copy is always in today's form, even if the store is still in that of an earlier release.
+The copy is always in today's form. The first leader converts the store itself: see protocol/migration.py.
 """
 
+import logging
 import os
 import time
 from pathlib import Path
+from zlib import crc32
 
+from msgspec import msgpack
+
+from bondchain.errors import BadInput
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Changes, Ledger, id_in, run_key, saved_key
+from bondchain.runtime.store.backup import new_backup_file, write_backup
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     DamagedValue,
@@ -22,6 +28,8 @@ from bondchain.runtime.store.store import (
     check_census,
     sparing_damage,
 )
+
+log = logging.getLogger(__name__)
 
 CATCH_UP_EVERY_S = 5.0
 # A store that an operator has restored from an older disk gives out its revisions a second time. That takes
@@ -57,28 +65,38 @@ class LedgerCache:
         try:
             self._note_version(keys)
             self._check_no_key_is_missing(changes)
-            self._migration = migration.changes_for(
-                keys | self._marked_id(keys), sparing_damage(self._store.read)
-            )
+            self._migration = migration.changes_for(keys, sparing_damage(self._store.read), self._is_marked)
         except StoreError:
             self._revision = 0  # The next reading is a whole one, perhaps of a sound member.
             raise
         self.ledger.apply(changes | self._migration)
         self.note_applied(revision, changes)
 
-    def _marked_id(self, keys: Changes) -> Changes:
-        if self._data_dir and not migration.version_of(keys):
-            for each in migration.possible_ids(keys):
-                if os.path.exists(self._data_dir / store_mark_folder(each)):  # noqa: PTH110 - it never raises
-                    return migration.choosing_id(each)
-        return {}
+    def _is_marked(self, store_id: str) -> bool:
+        return bool(self._data_dir and os.path.exists(self._data_dir / store_mark_folder(store_id)))  # noqa: PTH110
 
-    def commit_migration(self, term: int) -> None:
-        """For a new leader that has just caught up. Raises StoreError, and the next leader then goes on."""
+    def commit_migration(self, term: int, own_folder: Path) -> None:
+        """For a new leader that has just caught up. Raises StoreError, and the next leader then goes on.
+
+        It first leaves a backup in the coordinator's `own_folder`, unless the store is blank.
+        """
+        if self._migration and self._keys:
+            self._back_up(own_folder)
         for portion in migration.portions(self._migration, self._version or 0):
             counted = self.with_census(portion)
             self.note_applied(self._store.commit(term, counted), counted)
         self._migration = {}
+
+    def _back_up(self, folder: Path) -> None:
+        """The name follows from the changes, so a leader that tries again finds the one that it has made."""
+        name = f"before-upgrade-{crc32(msgpack.encode(self._migration, order='sorted')):08x}.backup"
+        try:
+            if not (path := folder / name).exists():
+                with new_backup_file(path) as file, self._store.snapshot() as snapshot:
+                    write_backup(file, snapshot, folder)
+        except (BadInput, OSError) as error:
+            raise StoreError(f"the store is not upgraded until it has a backup: {error}") from None
+        log.info("upgrading the store. Its backup is %s", path)
 
     def check_is_not_newer(self) -> None:
         """Raises StoreError. Ask on any thread, before taking the lease, which changes the store too."""
