@@ -68,18 +68,16 @@ def test_nor_while_a_part_of_the_checkpoint_is_out_of_sight():
         assert not cluster.files("checkpoint-")
 
 
-def test_nor_before_the_owner_has_allowed_an_earlier_releases_work(monkeypatch):
+def test_pruning_leaves_work_without_a_lineage_on_the_disks_for_the_newer_store(monkeypatch):
     monkeypatch.setattr(
         "bondchain.protocol.run.chain.lineage_of", lambda run: lineage_of(run) * bool(run.earlier)
     )
     with swaps("a series", has_full_ids=True) as told:
-        work, _ = go_on_and_restore(told)
+        _, shards = go_on_and_restore(told)
         upgrade(told.cluster, "new")
+        before = [told.cluster.files(name) for name in shards]
         prune_at_once(told.cluster)
-        attempts = told.attempts()
-        command(told.cluster, Retune(told.id, new_arithmetic=True))
-        told.cluster.until(lambda: told.has(work))
-        assert told.attempts() == attempts
+        assert all(before) and [told.cluster.files(name) for name in shards] == before
 
 
 @pytest.mark.parametrize("has_finished", [True, False])
