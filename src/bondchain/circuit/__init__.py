@@ -16,6 +16,7 @@ a conserved charge (symmetry/), lower measurements and noise (dynamic/), and do 
     sweep.py        a parametrised circuit and its values become the members of a list
     shape.py        what the points of a sweep have in common
     precompiled.py  accepting a program that is already compiled
+    qiskit_private.py  all that we use of Qiskit's private names
     refusals.py     why a circuit is refused
     loops.py        the inner loops, whose C is in _loops.c
 

@@ -21,6 +21,7 @@ from qiskit.circuit.library import PauliEvolutionGate
 from qiskit.primitives import BasePrimitiveJob, PrimitiveResult
 from qiskit.providers import JobStatus, JobV1
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers.calls import initial_layout
 from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.client import Client
@@ -82,9 +83,11 @@ def _copy_shared_parts(part: Any, copies: dict[int, Any], seen: dict[int, object
     elif isinstance(part, Instruction) and part.mutable:
         if isinstance(part, PauliEvolutionGate):
             part.operator, part.synthesis = copy.deepcopy(part.operator, copies), copy.copy(part.synthesis)
-        if (body := part._definition) is not None and (not body.data or body.has_control_flow_op()):
-            part._definition = own_copy(body)
-        inner = [part._definition, getattr(part, "base_gate", None)]
+        if (body := private.kept_definition(part)) is not None and (
+            not body.data or body.has_control_flow_op()
+        ):
+            private.keep_definition(part, own_copy(body))
+        inner = [private.kept_definition(part), getattr(part, "base_gate", None)]
     for each in inner:
         _copy_shared_parts(each, copies, seen)
 

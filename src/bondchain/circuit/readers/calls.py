@@ -12,9 +12,9 @@ from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
 from qiskit.circuit.classical import expr
 from qiskit.circuit.library import MCPhaseGate, MCXGate, UnitaryGate
-from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 
 from bondchain.circuit import library, operations, refusals
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Repeat
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.gates import deviations, kinds
@@ -154,7 +154,7 @@ class CallCollector:
                 self._measure(qubits, bits)
             case qk.Instruction(name="measure") if bits and operation.definition is None:
                 self._measure(qubits, bits)  # Aer's way to measure many qubits. The name is all that it has.
-            case qk.Delay() | _U0Gate():
+            case qk.Delay() | private.U0Gate():
                 self._note_opening(False)
             case qk.BoxOp():
                 self.add(blocks_of(operation)[0], qubits, bits, repeats)
@@ -296,8 +296,8 @@ class GateConverter:
             kind = operation.base_class, getattr(operation, "ctrl_state", None)
         elif isinstance(operation, kinds.FileGate):
             kind = kinds.FileGate, operation.read_body
-        elif self._is_one_file and isinstance(operation, _DefinedGate):
-            kind = _DefinedGate, operation.name  # It stands for the definition: a file has one of each name.
+        elif self._is_one_file and isinstance(operation, private.DefinedGate):
+            kind = private.DefinedGate, operation.name  # A file has one definition of each name.
         else:
             return id(operation)
         return (*kind, operation.num_qubits, *kinds.angles(operation.name, operation.params))
@@ -361,7 +361,7 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     in_order = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
     register_sizes = [register.size for register in circuit.cregs] if in_order else []
     layout = []
-    if _was_transpiled(circuit) and options.keep_layout:
+    if private.was_transpiled(circuit) and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     places = initial_layout(circuit) if options.keep_layout else ()  # A program may get its start later.
     if layout == list(range(circuit.num_qubits)) and not has_moved(places):
@@ -376,14 +376,9 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     return with_phase_noted(replace(wiring, needs_zero_start=calls.needs_zero_start), circuit, options)
 
 
-def _was_transpiled(circuit: QuantumCircuit) -> bool:
-    """The OpenQASM 3 loader gives a layout to a circuit on qubits $0, $1, ..., but not what it came from."""
-    return getattr(circuit.layout, "_input_qubit_count", None) is not None
-
-
 def initial_layout(circuit: QuantumCircuit) -> tuple[int, ...]:
     """Where a transpiler has put each original qubit at the start. Empty if the circuit has no layout."""
-    if not _was_transpiled(circuit):
+    if not private.was_transpiled(circuit):
         return ()
     fix = "transpile the circuit again."
     return tuple(guarded(lambda: circuit.layout.initial_index_layout(filter_ancillas=True), fix))
@@ -421,7 +416,8 @@ def _acted_on(body: QuantumCircuit, wires: Sequence[int]) -> Iterator[int]:
 def is_channel(operation: Any) -> bool:
     """One of Aer's errors, or an instruction of Qiskit's or Aer's that has only its name and its numbers."""
     is_bare = type(operation) is qk.Instruction and operation.params and operation.definition is None
-    return hasattr(operation, "_quantum_error") or bool(is_bare and operation.name in ("kraus", "roerror"))
+    is_aers = private.aer_error(operation) is not None
+    return is_aers or bool(is_bare and operation.name in ("kraus", "roerror"))
 
 
 def _has_foreign_subclass(kind: type) -> bool:

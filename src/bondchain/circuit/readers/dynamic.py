@@ -20,6 +20,7 @@ from qiskit import circuit as qk
 from qiskit.circuit.classical import expr
 
 from bondchain.circuit import library, operations, refusals
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.dynamic import noise
 from bondchain.circuit.dynamic.events import (
     MEASURE,
@@ -373,7 +374,7 @@ class _EventCollector(CallCollector):
                 "also depend on the error's own operators, which are not in the file.",
                 "pass the QuantumCircuit itself, append a `Kraus` in its place, or give a noise model.",
             )
-        error = getattr(operation, "_quantum_error", None)
+        error = private.aer_error(operation)
         numbers = (np.asarray(each).tobytes() for each in operation.params)
         key = id(error) if error is not None else (are_arbitrary, *numbers)
         if key not in self._known_channels:

@@ -10,6 +10,7 @@ from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
 from qiskit.circuit.library import Initialize, StatePreparation
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number, power_of_numbers
 from bondchain.circuit.readers.gates import choices
 from bondchain.circuit.readers.gates.formulas import IS_QISKIT_OLD, QISKIT_VERSION
@@ -95,7 +96,8 @@ def _parts(circuits: list[QuantumCircuit]) -> Iterator[Any]:
         else:
             yield part
             waiting += getattr(part, "blocks", ())
-            waiting += [getattr(part, name, None) for name in ("base_op", "base_gate", "_definition")]
+            waiting += [getattr(part, name, None) for name in ("base_op", "base_gate")]
+            waiting.append(private.kept_definition(part))
 
 
 def with_annotated_parameters(circuit: QuantumCircuit) -> QuantumCircuit:
@@ -103,8 +105,9 @@ def with_annotated_parameters(circuit: QuantumCircuit) -> QuantumCircuit:
     mended = circuit.copy_empty_like()
     for item in circuit.data:
         is_sound = item.is_standard_gate()
-        mended._append(
-            item if is_sound else qk.CircuitInstruction(_mended(item.operation), item.qubits, item.clbits)
+        private.append(
+            mended,
+            item if is_sound else qk.CircuitInstruction(_mended(item.operation), item.qubits, item.clbits),
         )
     return mended
 
@@ -202,7 +205,7 @@ def with_whole_measurements(circuit: QuantumCircuit, text: str) -> QuantumCircui
     for item in items:
         is_under_if = item.is_control_flow() and item.operation.blocks[0].data
         if not (is_under_if and isinstance(item.operation.blocks[0].data[0].operation, qk.Measure)):
-            mended._append(item)
+            private.append(mended, item)
             continue
         with mended.if_test(item.operation.condition):
             for each in [item, *(next(items) for _ in range(next(count_of_next) - 1))]:

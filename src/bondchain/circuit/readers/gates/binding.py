@@ -12,6 +12,7 @@ from typing import Any
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers.gates.draws import share_draws
 from bondchain.circuit.readers.gates.formulas import worked_out
 from bondchain.circuit.readers.gates.shared import blocks_of, with_own_parameters
@@ -41,11 +42,12 @@ def _own_circuit(
     own.global_phase = worked_out(circuit.global_phase, values)
     for item in with_own_parameters(circuit).copy().data:
         if not item.is_standard_gate():
-            own._append(item.replace(operation=_own_operation(item.operation, values, bases)))
+            private.append(own, item.replace(operation=_own_operation(item.operation, values, bases)))
         elif item.is_parameterized() and _changes(given := item.params, angles := _angles(given, values)):
-            own._append(item.replace(operation=_own_operation(item.operation, values, bases), params=angles))
+            operation = _own_operation(item.operation, values, bases)
+            private.append(own, item.replace(operation=operation, params=angles))
         else:
-            own._append(item)
+            private.append(own, item)
     return own
 
 
@@ -62,15 +64,15 @@ def _own_operation(operation: Any, values: dict[qk.Parameter, Any], bases: list[
     if not any(getattr(each, "parameters", None) for each in getattr(operation, "params", ())):
         return operation
     own = copy.copy(operation)
-    own._params = _angles(operation._params, values)
-    if operation._definition is not None:
-        own._definition = _own_circuit(operation._definition, values, bases)
+    private.keep_parameters(own, _angles(private.kept_parameters(operation), values))
+    if private.kept_definition(operation) is not None:
+        private.keep_definition(own, _own_circuit(private.kept_definition(operation), values, bases))
         if _changes(given := list(operation.params), _angles(given, values)):
-            bases.append(own._definition)
+            bases.append(private.kept_definition(own))
     if getattr(operation, "base_gate", None) is not None:
         own.base_gate = _own_operation(operation.base_gate, values, bases)
-        if own.base_gate is not operation.base_gate and own.base_gate._definition is not None:
-            bases.append(own.base_gate._definition)
+        if own.base_gate is not operation.base_gate and private.kept_definition(own.base_gate) is not None:
+            bases.append(private.kept_definition(own.base_gate))
     return own
 
 

@@ -19,6 +19,7 @@ from qiskit.circuit import library as gates
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter, SuzukiTrotter, synth_permutation_basic
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates import algebra, choices, deviations, kinds, modifiers, synthesis
 from bondchain.circuit.readers.gates.binding import with_values
@@ -75,7 +76,7 @@ def _as_wide_as(operation: Any, body: QuantumCircuit) -> QuantumCircuit:
     wide = body.copy_empty_like()
     wide.add_bits([qk.Qubit() for _ in range(operation.num_qubits - body.num_qubits)])
     for item in body.data:
-        wide._append(item)
+        private.append(wide, item)
     return wide
 
 
@@ -122,7 +123,11 @@ def qubits_taken_for_zero(operation: Any) -> range | None:
     if type(operation) is gates.Isometry:
         count, inputs = (size.bit_length() - 1 for size in np.shape(operation.params[0]))
         return range(inputs, count) or None
-    is_state = type(operation) is gates.StatePreparation and has_vector(operation) and not operation._inverse
+    is_state = (
+        type(operation) is gates.StatePreparation
+        and has_vector(operation)
+        and not private.is_inverted(operation)
+    )
     return range(operation.num_qubits) if is_state else None
 
 
@@ -152,8 +157,8 @@ def _definition(operation: Any, keeps_parts: bool) -> QuantumCircuit:
         state = own_isometry(operation)
         circuit.append(SynthesisedGate(count, state), range(count), copy=False)
         return circuit
-    is_integer = kind is gates.StatePreparation and isinstance(operation._params_arg, int)
-    if is_integer and operation._params_arg != int(operation.params[0].real):
+    is_integer = kind is gates.StatePreparation and isinstance(private.given_state(operation), int)
+    if is_integer and private.given_state(operation) != int(operation.params[0].real):
         problem = "Qiskit keeps only the first 53 bits of an integer that stands for a state."
         raise Refusal(problem, 'give the state by a label, such as "1000".')
     if count == 0 and _is_a_matrix(operation):  # Its synthesis would be the same gate again.
@@ -191,7 +196,7 @@ def _by_qiskit(operation: Any) -> QuantumCircuit | None:
     if type(own) is _PAULI_ROTATION:
         own = gates.PauliProductRotationGate(own.pauli(), *own.params)
     elif kinds.is_standard(own) and hasattr(own, "__array__") and own.mutable:
-        own._definition = None
+        private.keep_definition(own, None)
     elif type(own) is gates.PauliEvolutionGate and type(own.synthesis) in (LieTrotter, SuzukiTrotter):
         is_list = isinstance(own.operator, list)
         own.operator = list(map(_sparse, own.operator)) if is_list else _sparse(own.operator)
@@ -242,7 +247,7 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
         # An inverse must undo the very gate that prepares the state, on whatever input.
         forward = gates.StatePreparation(_columns(operation).ravel())
         factors = _isometry(forward)
-        return synthesis.inverted(factors) if operation._inverse else factors
+        return synthesis.inverted(factors) if private.is_inverted(operation) else factors
     if kind is gates.Isometry:
         return _isometry(operation)
     if kind is gates.UCGate:
@@ -255,9 +260,9 @@ def is_reversed(operation: Any) -> bool:
 
     Qiskit adds to the name each time that it does so.
     """
-    if getattr(operation, "_definition", None) is None:
+    if private.kept_definition(operation) is None:
         return False
-    suffixes = re.search(r"(?:_reverse)+$", operation._name)  # That lacks the state of open controls.
+    suffixes = re.search(r"(?:_reverse)+$", private.kept_name(operation))
     return bool(suffixes and suffixes[0].count("_") % 2)
 
 
@@ -345,9 +350,9 @@ def as_annotated(gate: Any) -> QuantumCircuit | None:
     """A controlled gate as its base under a modifier. None if the base does not say what the gate does."""
     base, controls = gate.base_gate, range(gate.num_ctrl_qubits)
     if _has_unbound_base(gate):
-        if base._definition.num_parameters != len(base.params):
+        if private.kept_definition(base).num_parameters != len(base.params):
             return None
-        (base := base.copy()).definition = with_values(gate.base_gate._definition, gate.params)
+        (base := base.copy()).definition = with_values(private.kept_definition(gate.base_gate), gate.params)
     if _has_ancillas(gate):
         return None
     is_bound_later = base is not gate.base_gate and _is_built_from(gate.base_gate, gate)
@@ -371,7 +376,7 @@ def _has_ancillas(gate: Any) -> bool:
 
 def _has_unbound_base(gate: Any) -> bool:
     """Qiskit binds a controlled gate, but not its base."""
-    return bool(getattr(gate.base_gate._definition, "num_parameters", 0))
+    return bool(getattr(private.kept_definition(gate.base_gate), "num_parameters", 0))
 
 
 def _is_defined_by(base: Any, gate: Any) -> bool:
@@ -382,7 +387,8 @@ def _is_defined_by(base: Any, gate: Any) -> bool:
         return False
     # Its controls may have been added on another processor.
     exact = circuit_of(qk.AnnotatedOperation(base, qk.ControlModifier(gate.num_ctrl_qubits)))
-    found, others = _probe_after(gate._definition), chain([exact], islice(_rebuilt(base, gate), 1))
+    found = _probe_after(private.kept_definition(gate))
+    others = chain([exact], islice(_rebuilt(base, gate), 1))
     return any(
         synthesis.is_close(found, _probe_after(each)) for each in others if each.num_qubits == gate.num_qubits
     )
@@ -390,20 +396,20 @@ def _is_defined_by(base: Any, gate: Any) -> bool:
 
 def _is_built_from(base: Any, gate: Any) -> bool:
     """Gate by gate. An unbound base gets its controls first and its values then, as the gate's did."""
-    return gate._definition is None or any(
+    return private.kept_definition(gate) is None or any(
         (with_values(each, gate.params) if 0 < each.num_parameters == len(gate.params) else each)
-        == gate._definition
+        == private.kept_definition(gate)
         for each in islice(_rebuilt(base, gate), _MOST_REBUILDS)
     )
 
 
 def _rebuilt(base: Any, gate: Any) -> Iterator[QuantumCircuit]:
     """The definitions, with closed controls, that Qiskit may have given the gate if this is its base."""
-    count, definition = gate.num_ctrl_qubits, gate._definition
+    count, definition = gate.num_ctrl_qubits, private.kept_definition(gate)
     if isinstance(gate, gates.MCMTGate):
         anew = gates.MCMTGate(base, count, gate.num_target_qubits, ctrl_state=gate.ctrl_state)
-        anew._define()
-        yield anew._definition or anew.definition
+        private.define(anew)
+        yield private.kept_definition(anew) or anew.definition
         return
     # Controls may be added in several steps. Those of the last step are the definition's first register.
     has_steps = bool(definition.qregs) and len(definition.qregs[0]) != count
@@ -411,10 +417,10 @@ def _rebuilt(base: Any, gate: Any) -> Iterator[QuantumCircuit]:
     while waiting:
         inner, missing = waiting.popleft()
         anew = inner.copy().control(missing, annotated=False)
-        yield anew._definition or anew.definition
+        yield private.kept_definition(anew) or anew.definition
         for step in range(1, missing if has_steps else 0):
             partly = inner.copy().control(step, annotated=False)
-            if len(partly._definition or ()) <= len(definition):  # Each step makes it longer.
+            if len(private.kept_definition(partly) or ()) <= len(definition):  # Each step makes it longer.
                 waiting.append((partly, missing - step))
 
 

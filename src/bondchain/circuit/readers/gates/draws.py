@@ -18,6 +18,7 @@ from numpy.random import Generator
 from qiskit import QuantumCircuit
 from qiskit.synthesis import QDrift
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.refusals import Refusal
 
 Returned = TypeVar("Returned")
@@ -101,7 +102,7 @@ def own_copy(circuit: QuantumCircuit) -> QuantumCircuit:
     own = circuit.copy_empty_like()
     for item in circuit.copy().data:
         blocks = list(map(own_copy, item.operation.blocks)) if item.is_control_flow() else None
-        own._append(item.replace(operation=item.operation.replace_blocks(blocks)) if blocks else item)
+        private.append(own, item.replace(operation=item.operation.replace_blocks(blocks)) if blocks else item)
     return share_draws(own, circuit)
 
 

@@ -20,6 +20,7 @@ import qiskit
 from qiskit.circuit import Parameter, ParameterExpression, ParameterVectorElement
 from qiskit.circuit.parameterexpression import op_code_to_method
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers import functions
 from bondchain.circuit.refusals import Refusal
 
@@ -56,7 +57,9 @@ def worked_out(angle: Any, values: Mapping[Parameter, Any]) -> Any:
     if not (numbers := {each: float(value) for each, value in given.items() if isinstance(value, Real)}):
         return angle
     has_steps = _has_true_steps(angle)
-    is_ours = has_steps and not _INEXACT.isdisjoint(op_code_to_method(step.op) for step in angle._qpy_replay)
+    is_ours = has_steps and not _INEXACT.isdisjoint(
+        op_code_to_method(step.op) for step in private.steps_of(angle)
+    )
     plain = _plain(angle, numbers) if len(numbers) == len(given) else None
     if plain is not None and IS_QISKIT_OLD and _INEXACT_TEXT.search(str(angle)):
         return plain
@@ -192,7 +195,7 @@ def _value(operand: Any, numbers: Mapping[Parameter, float], constant: Constant)
     if not isinstance(operand, ParameterExpression):
         return constant(float(operand))
     stack = []
-    for step in operand._qpy_replay:
+    for step in private.steps_of(operand):
         stack += [_value(each, numbers, constant) for each in (step.lhs, step.rhs) if each is not None]
         name = op_code_to_method(step.op)
         operands = [stack.pop() for _ in range(1 if name in _FUNCTIONS else 2)][::-1]

@@ -11,6 +11,7 @@ from typing import Any
 from qiskit import circuit as qk
 from qiskit.circuit import library as gates
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers.gates import kinds
 from bondchain.circuit.readers.gates.definitions import parts_of
 from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
@@ -68,7 +69,7 @@ def is_from_library(operation: Any) -> bool | None:
     if body.name in (name, f"{name}_dg"):
         return False
     # Qiskit's synthesis of `qft` is given no name, which tells it from a renamed gate too.
-    if name != "qft" or body.name != body._base_name:
+    if name != "qft" or body.name != private.base_name(body):
         return True
     # The loader of Qiskit 2.3 gives it one. It also sets this attribute, which `inverse()` does not.
     return None if QISKIT_VERSION < (2, 4) and "condition" in vars(operation) else False

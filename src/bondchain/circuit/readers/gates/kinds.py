@@ -23,10 +23,10 @@ from qiskit.circuit.library import (
     UnitaryGate,
     get_standard_gate_name_mapping,
 )
-from qiskit.qasm2.parse import _DefinedGate
 from qiskit.quantum_info import Clifford
 
 from bondchain.circuit import operations, refusals
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers.gates import algebra, matrices, synthesis
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.native import single_threaded
@@ -126,7 +126,7 @@ def is_standard(operation: Any) -> bool:
 
 
 def is_from_file(operation: Any) -> bool:
-    return isinstance(operation, _DefinedGate | FileGate)
+    return isinstance(operation, private.DefinedGate | FileGate)
 
 
 def has_users_matrix(operation: Any) -> bool:

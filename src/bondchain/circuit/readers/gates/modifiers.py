@@ -13,6 +13,7 @@ from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 from qiskit.circuit import library as gates
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit import refusals
 from bondchain.circuit.library import turn
 from bondchain.circuit.operations import adjoint
@@ -71,7 +72,7 @@ def as_standard(gate: Any, modifier: Any) -> Any:
         case qk.ControlModifier(count, state) if count and gate.num_qubits:
             found = _standard_with_controls(gate, count, state)
         case qk.PowerModifier(power) if kinds.STANDARD_NAMES[gate.base_class] in _ROTATIONS:
-            if _is_whole(power) and not getattr(gate, "_open_ctrl", False):
+            if _is_whole(power) and not private.has_open_controls(gate):
                 found = gate.base_class(gate.params[0] * power)
     if not (kinds.is_standard(found) or type(found) in _WITH_MANY_CONTROLS.values()):
         return None
@@ -225,5 +226,5 @@ def _block(qubit_count: int, parts: Iterable[Part]) -> Any:
     block = qk.Gate("modified block", qubit_count, [])
     block.definition = body = QuantumCircuit(qubit_count)
     for part, qubits in parts:
-        body._append(qk.CircuitInstruction(part, [body.qubits[qubit] for qubit in qubits]))
+        private.append(body, qk.CircuitInstruction(part, [body.qubits[qubit] for qubit in qubits]))
     return block

@@ -10,6 +10,7 @@ from typing import Any
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers.gates import definitions, kinds
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
 
@@ -48,7 +49,7 @@ def _without_controls(operation: Any) -> tuple[Any, list[qk.ControlModifier]]:
 
 def _is_block(operation: Any) -> bool:
     """As `to_gate` and `to_instruction` make it."""
-    return type(operation) in (qk.Gate, qk.Instruction) and operation._definition is not None
+    return type(operation) in (qk.Gate, qk.Instruction) and private.kept_definition(operation) is not None
 
 
 def _holds_one(operation: Any, seen: dict[int, object]) -> bool:
@@ -58,5 +59,6 @@ def _holds_one(operation: Any, seen: dict[int, object]) -> bool:
     if id(operation) in seen:
         return False
     seen[id(operation)] = operation
-    parts = (item.operation for item in operation._definition.data if not item.is_standard_gate())
+    items = private.kept_definition(operation).data
+    parts = (item.operation for item in items if not item.is_standard_gate())
     return any(_holds_one(part, seen) for part in parts)

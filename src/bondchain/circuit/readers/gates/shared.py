@@ -16,6 +16,7 @@ from qiskit import circuit as qk
 from qiskit.circuit.library import CUGate, DiagonalGate, StatePreparation, UGate
 from qiskit.synthesis import QDrift
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.refusals import Refusal
 
 _NEVER_BOUND = DiagonalGate, StatePreparation  # They take only numbers, and are slow to define.
@@ -47,7 +48,7 @@ def with_own_parameters(circuit: QuantumCircuit, is_in_control_flow: bool = Fals
         return circuit
     own = circuit.copy_empty_like()
     for at, item in enumerate(circuit.data):
-        own._append(remade.get(at, item))
+        private.append(own, remade.get(at, item))
     return own
 
 
@@ -61,7 +62,7 @@ def _differ(own: Sequence[Any], shared: Sequence[Any]) -> bool:
 def _remade(operation: Any, parameters: Sequence[Any]) -> Any:
     if isinstance(operation, qk.AnnotatedOperation):
         return qk.AnnotatedOperation(_remade(operation.base_op, parameters), operation.modifiers)
-    if operation._name.endswith("_reverse"):  # Only its definition says what `reverse_ops` has done.
+    if private.kept_name(operation).endswith("_reverse"):  # Only its definition says what was reversed.
         raise _overwritten(operation)
     if type(operation) is qk.ControlledGate:
         count, state = operation.num_ctrl_qubits, operation.ctrl_state
@@ -72,10 +73,11 @@ def _remade(operation: Any, parameters: Sequence[Any]) -> Any:
         else:
             base = _remade(operation.base_gate, parameters)
         return base.control(count, operation.label, state, annotated=False)
-    if operation._definition is not None and type(operation)._define is qk.Instruction._define:
+    if private.kept_definition(operation) is not None and not private.can_define_itself(operation):
         raise _overwritten(operation)
     own = copy.copy(operation)
-    own._params, own._definition = list(parameters), None
+    private.keep_parameters(own, list(parameters))
+    private.keep_definition(own, None)
     if getattr(operation, "base_gate", None) is not None:
         own.base_gate = _remade(operation.base_gate, parameters)
     return own
@@ -89,7 +91,7 @@ def _with_fresh_definition(operation: Any) -> Any:
     )
     if (
         not is_qiskits
-        or operation._definition is None
+        or private.kept_definition(operation) is None
         or isinstance(getattr(inner, "synthesis", None), QDrift)
     ):
         return None
@@ -101,9 +103,10 @@ def _with_fresh_definition(operation: Any) -> Any:
         fresh = _remade(operation, inner.params)
     except Refusal:
         return None
-    if fresh.definition is None or fresh._definition == operation._definition:
+    if fresh.definition is None:
         return None
-    return fresh if _outline(fresh._definition) == _outline(operation._definition) else None
+    now, before = private.kept_definition(fresh), private.kept_definition(operation)
+    return fresh if now != before and _outline(now) == _outline(before) else None
 
 
 def _outline(circuit: QuantumCircuit) -> list[tuple[str, list[int]]]:
@@ -118,7 +121,7 @@ def _has_bound_definition(operation: Any, is_in_control_flow: bool) -> bool:
     """
     if type(operation) not in (qk.Gate, qk.Instruction, qk.ControlledGate):
         return False
-    if (body := operation._definition) is None or body.num_parameters:
+    if (body := private.kept_definition(operation)) is None or body.num_parameters:
         return False
     has_numbers = body.global_phase != 0 or any(item.params for item in body.data)
     return has_numbers and ((is_in_control_flow and body.name == "unnamed") or not body.data)

@@ -15,6 +15,7 @@ from qiskit.circuit.classical import expr
 from qiskit.circuit.library import GlobalPhaseGate, get_standard_gate_name_mapping
 
 from bondchain.circuit import library, refusals
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers.gates import kinds, modifiers
 from bondchain.circuit.readers.qasm3 import arguments, arithmetic, phases, pragmas, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
@@ -396,7 +397,7 @@ class _CircuitBuilder:
 
     def _append(self, calls: Iterable[tuple[qk.CircuitInstruction, list[qk.Qubit]]]) -> None:
         """Qiskit's `append` would check each again. It must copy a gate that it may later bind in place."""
-        unchecked = self.circuit._current_scope().append
+        unchecked = private.appender_in_scope(self.circuit)
         for item, qubits in calls:
             (self.circuit.append if item.is_parameterized() else unchecked)(item.replace(qubits=qubits))
 

@@ -7,6 +7,7 @@ from openqasm3 import ast
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates.kinds import LOCAL_BITS
 from bondchain.circuit.readers.qasm3 import syntax
@@ -62,5 +63,5 @@ class LocalBits:
         for variable in old.iter_declared_vars():
             new.add_uninitialized_var(variable)
         for item in old.data:
-            new._append(item)
+            private.append(new, item)
         return new
