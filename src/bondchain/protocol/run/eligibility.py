@@ -8,6 +8,7 @@ Memory has the last word. A sick disk's work is saved on others, but nodes that 
 So a run computes on machines with sick disks, if it needs their memory. If it needs that of a machine that is
 leaving, it gets no nodes, and so is suspended to a checkpoint while that machine is still there. A sick disk
 could not load that checkpoint, so then the sites move to the machines that stay, if they fit there at all.
+A run also stays on a node that is put aside, if it needs its memory. It begins there only if it has run out.
 """
 
 from collections import Counter, defaultdict
@@ -53,13 +54,16 @@ def with_enough_memory(
     """Amend the usable workers. What the run needs of them all is worked out only if that is in doubt."""
     if not workers:
         return []
+    steady = [each for each in workers if not roster.outages.is_aside(each.name)]
+    if 0 < len(steady) < len(workers) and needed_bytes() <= usable_bytes(steady):
+        workers = steady
     owners, names = roster.as_workers(run.plan.layout.range_of if run.plan else ()), _names(workers)
     dropped = [each for each in owners if each.name not in names and roster.responsive(each.name)]
     if dropped and (room_bytes := usable_bytes(workers)) < usable_bytes(owners):
         may_need_more_than_we_think = run.failure_history.has_run_out_of_memory
         if may_need_more_than_we_think or needed_bytes() > PLANNED_SHARE * room_bytes:
             able = _names(roster.workers_with_any_disk())
-            kept = [each for each in dropped if each.name in able and _is_withheld(each.machine, roster)]
+            kept = [each for each in dropped if each.name in able and _is_withheld(each, roster)]
             workers = workers + kept
             is_one_leaving = any(roster.is_leaving(roster.nodes[each.name]) for each in dropped)
             do_sites_fit = held_bytes <= PLANNED_SHARE * usable_bytes(workers)
@@ -97,8 +101,9 @@ def _has_sick_disk(workers: Iterable[Worker], roster: Roster) -> bool:
     return any(is_sick(roster, worker.machine) for worker in workers)
 
 
-def _is_withheld(machine: str, roster: Roster) -> bool:
-    return roster.is_excluded(machine) or roster.is_slow(machine)
+def _is_withheld(worker: Worker, roster: Roster) -> bool:
+    machine = worker.machine
+    return roster.is_excluded(machine) or roster.is_slow(machine) or roster.outages.is_aside(worker.name)
 
 
 def _with_sick_disks(run: Run, workers: list[Worker], roster: Roster) -> list[Worker]:
