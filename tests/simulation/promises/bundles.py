@@ -33,7 +33,10 @@ class BundleCensus:
             self._spreads.pop(site.index, None)
             return site
         self._spreads[site.index], names = spread, {each.name for each in spread.bundles}
-        is_first = self._names.setdefault((site.index, site.clock), names) == names
+        is_of_no_try = names == {
+            BundleName(site.index, site.clock)
+        }  # A member has kept a whole site's entries.
+        is_first = is_of_no_try or self._names.setdefault((site.index, site.clock), names) == names
         require(is_first, "exactly once", f"two tries have given site {site.index} a header")
         for each in spread.bundles:
             self._require_held(each.name, each.holder, "a header")

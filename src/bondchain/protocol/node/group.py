@@ -15,6 +15,7 @@ from functools import partial
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
+from bondchain.mps.spread.header import spread_out
 from bondchain.protocol import groups
 from bondchain.protocol.groups import Gather, GroupPayload, Standing
 from bondchain.protocol.messages import Assignment, TrackedSite
@@ -33,6 +34,7 @@ from bondchain.protocol.tasks import NEARLY_DONE_S, PlaceBlocks, RunStep
 TELL_EVERY_S, TELL_IDLE_EVERY_S = 0.1, 2.0  # A member's standing: while it has work, and otherwise.
 # Parts are dealt only while they leave a node's memory no fuller than this.
 PARTS_UP_TO_SHARE = 0.8
+LEAST_KEPT_BYTES = 2**22  # The gates of a smaller site are likely to run whole.
 UNMEASURED_BYTES_PER_S = 1.25e9  # Links are measured within seconds of a node's start, unless it is busy.
 
 
@@ -69,13 +71,16 @@ class GroupWork:
             self._links.send(self._gatherer_of(tracked, is_read=bool(layers)), order)
 
     def _gatherer_of(self, tracked: TrackedSite, is_read: bool) -> str:
-        """The node that reads it. For checkpoints alone, the holders of its group take turns."""
-        assert tracked.spread is not None
-        plan, index = self._attempt.plan, tracked.site.index
-        reader = self._readings.layout.owner(index)
-        able = [name for name in plan.layout.range_of[reader].group if name in tracked.spread.holders]
-        chosen = reader if is_read or not able else able[index % len(able)]
+        plan = self._attempt.plan
+        chosen = (self._readings.layout if is_read else plan.layout.shared_out).owner(tracked.site.index)
         return self._node.name if plan.participants[chosen].guest else chosen
+
+    def keep_entries(self, tracked: TrackedSite, destination: str) -> None:
+        """A member that has a large site whole, as after a load, sends a group only the header."""
+        layout, is_large = self._attempt.plan.layout, tracked.site.tensor.nbytes >= LEAST_KEPT_BYTES
+        if is_large and self._node.name in layout.members and layout.members_of(destination):
+            (tracked.site, tracked.spread), entries = spread_out(tracked.site, self._node.name)
+            self.bundles.hold(tracked.spread.bundles[0].name, entries, None)
 
     def holds_back(self, tracked: TrackedSite, destination: str) -> bool:
         """Whether a spread site must first be made whole, or have bundles moved. If so, that begins."""

@@ -122,6 +122,8 @@ class NodeSites:
                 self.group.send_to_be_gathered(tracked)
                 if self.group.holds_back(tracked, node):
                     continue
+            elif node != self._node.name:
+                self.group.keep_entries(tracked, node)
             if node != self._node.name:
                 leaving[node].append(tracked)
             elif tracked.layer >= horizon:

@@ -432,8 +432,9 @@ class RunController(Controller):
                 self.replicator.bring(self._name_on(machine, shard), machine)
 
     def _load_ranges(self, run: Run, layout: Layout, start: Manifest) -> dict[str, range]:
-        """A bra is loaded with the same sites, and must be where they belong."""
-        return participants.load_ranges(layout, () if run.bra_shards else start.shards, self._roster)
+        """A bra is loaded with the same sites, and must be where they belong. Members load their shares."""
+        shards = () if run.bra_shards else start.shards
+        return participants.load_ranges(layout.shared_out if shards else layout, shards, self._roster)
 
     def _steer(
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool

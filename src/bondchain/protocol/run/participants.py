@@ -96,9 +96,9 @@ def load_ranges(layout: Layout, shards: Sequence[Shard], roster: Roster) -> dict
 
 
 def at_start(layout: Layout, loads: dict[str, range], version: int, roster: Roster) -> dict[str, Participant]:
-    """The first participants of an attempt. Members load no sites."""
-    owners = {name: joining(name, version, roster, (own.start, own.stop)) for name, own in loads.items()}
-    return owners | {name: joining(name, version, roster) for name in layout.members}
+    """The first participants of an attempt. Some members may load no sites."""
+    loads = dict.fromkeys(layout.range_of, range(0)) | loads
+    return {name: joining(name, version, roster, (own.start, own.stop)) for name, own in loads.items()}
 
 
 def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
