@@ -15,6 +15,7 @@
 All are payloads of an attempt's links (node/link.py), so each comes exactly once. They come in any order.
 """
 
+import math
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -30,13 +31,17 @@ from bondchain.mps.tensor import Array
 # `Gather`s.
 Lane = Literal["sites", "parts", "blocks", "gathers"]
 CARGO_LANES: tuple[Lane, ...] = ("blocks", "gathers")
+UNHURRIED = -math.inf  # The urgency of a cargo that nobody waits for.
 
 
 class Cargo:
-    """Arrays that are sent from where they lie. They may be strided, and arrive with the same shapes."""
+    """Arrays that are sent from where they lie. They may be strided, and arrive with the same shapes.
 
-    def __init__(self, pieces: list[Array]) -> None:
-        self.pieces = pieces
+    Of all cargoes that wait for a node's link, the most urgent goes first: see runtime/net/precedence.py.
+    """
+
+    def __init__(self, pieces: list[Array], urgency: float = 0.0) -> None:
+        self.pieces, self.urgency = pieces, urgency
         self.size_bytes = sum(piece.nbytes for piece in pieces)
 
 
@@ -94,7 +99,7 @@ class Drop(_Payload, frozen=True):
 class FetchBlocks(_Payload, frozen=True):
     token: int  # The reader's.
     excerpts: tuple[Excerpt, ...]
-    urgency: float  # Of all cargoes that wait for a node's link, the most urgent goes first.
+    urgencies: tuple[float, ...]  # One for each: see `Cargo`.
     # For a `Gather`: all the site's bundles that the holder has. Each was kept for this.
     gathered: tuple[BundleName, ...] = ()
 
@@ -103,13 +108,11 @@ class Blocks(_Payload, frozen=True):
     token: int
     piece_counts: tuple[tuple[int, int], ...]  # For each excerpt in the cargo: its number, and its pieces.
     cargo: Cargo
-    urgency: float
 
 
 class SliceRows(_Payload, frozen=True):
     rows: SharedRows  # But for its numbers, which are the cargo.
     cargo: Cargo
-    urgency: float
 
 
 class Release(_Payload, frozen=True):

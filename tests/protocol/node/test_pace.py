@@ -16,10 +16,11 @@ def test_tasks_side_by_side_add_up_to_the_nodes_speed():
     assert pace.speed == pytest.approx(1.0, rel=0.1)
 
 
-def test_only_a_clear_difference_between_two_nodes_cores_counts():
-    assert comparable_speed(3.9, 4, 3.0, 4) == pytest.approx(3.0)
-    assert comparable_speed(1.4, 4, 3.0, 4) == 1.4
-    assert 5.5 < comparable_speed(5.0, 8, 3.0, 4) < 6.0
+def test_a_small_difference_between_two_nodes_cores_counts_only_for_long_gates():
+    assert comparable_speed(3.9, 4, 3.0, 4, gate_s=0.1) == pytest.approx(3.0, rel=0.02)
+    assert comparable_speed(3.9, 4, 3.0, 4, gate_s=30.0) == pytest.approx(3.9, rel=0.02)
+    assert comparable_speed(1.4, 4, 3.0, 4, gate_s=0.1) == 1.4
+    assert 5.5 < comparable_speed(5.0, 8, 3.0, 4, gate_s=0.1) < 6.0
 
 
 def test_a_slow_spell_is_forgotten():

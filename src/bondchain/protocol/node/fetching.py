@@ -40,14 +40,23 @@ class BlockFetcher:
         self._refused: list[FindRoomForBlocks] = []  # They are tried again at the next tick.
 
     def fetch(
-        self, excerpts: Sequence[Excerpt], urgency: float, take: TakeBlocks, gathered: tuple[Bundle, ...] = ()
+        self,
+        excerpts: Sequence[Excerpt],
+        urgencies: Sequence[float],
+        take: TakeBlocks,
+        gathered: tuple[Bundle, ...] = (),
     ) -> int:
         """Gives a token. For a `Gather`, each holder of `gathered` is told, even if it is to send nothing."""
         token, names, by_holder = next(self._tokens), names_by_holder(gathered), defaultdict(list)
         for excerpt in excerpts:
             by_holder[excerpt.holder].append(excerpt)
         fetches = {
-            holder: FetchBlocks(token, tuple(by_holder[holder]), urgency, names.get(holder, ()))
+            holder: FetchBlocks(
+                token,
+                tuple(by_holder[holder]),
+                tuple(urgencies[each.number] for each in by_holder[holder]),
+                names.get(holder, ()),
+            )
             for holder in (*by_holder, *names)
         }
         size_bytes = sum(each.size_bytes for each in excerpts if each.holder != self._node.name)

@@ -20,7 +20,7 @@ from bondchain.mps.spread.bundles import Gathering, excerpt_of_all
 from bondchain.mps.spread.header import Bundle, SiteHeader
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.groups import Gather
+from bondchain.protocol.groups import UNHURRIED, Gather
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
@@ -48,15 +48,20 @@ class Gathers:
         self.waiting: dict[int, TrackedSite] = {}  # The sites that are made whole in place, or moved.
         self.done: list[TrackedSite] = []  # Those that wait no more. The caller takes them.
 
-    def gather(self, order: Gather, take: TakeSite | None) -> None:
+    def gather(self, order: Gather, take: TakeSite | None, is_awaited: bool) -> None:
         """With no `take`, the value is no longer wanted, and its holders are only told so."""
         same = self._under_way_for(order.site)
         if take and not same:
-            self._begin(SiteHeader(order.site, order.spread), take, -order.site.layer, order.spread.bundles)
+            self._begin(
+                SiteHeader(order.site, order.spread),
+                take,
+                -order.site.layer - 1 if is_awaited else UNHURRIED,
+                order.spread.bundles,
+            )
             return
         if take and same:
             same.takers.append(take)
-        self._fetching.fetch((), 0.0, lambda *_: None, order.spread.bundles)
+        self._fetching.fetch((), (), lambda *_: None, order.spread.bundles)
 
     def make_whole(self, tracked: TrackedSite, is_urgent: bool) -> None:
         """If a gate waits for it, it does not join a `Gather`, which gives way to other cargoes."""
@@ -72,7 +77,7 @@ class Gathers:
     def move_here(self, tracked: TrackedSite, bundles: list[Bundle]) -> None:
         self.waiting[tracked.site.index], lacking = tracked, dict(enumerate(bundles))
         excerpts = [replace(excerpt_of_all(bundle), number=number) for number, bundle in lacking.items()]
-        self._fetching.fetch(excerpts, math.inf, partial(self._see_moved, tracked, lacking))
+        self._fetching.fetch(excerpts, [math.inf] * len(excerpts), partial(self._see_moved, tracked, lacking))
 
     @property
     def ready_count(self) -> int:
@@ -107,7 +112,12 @@ class Gathers:
         )
         gather = _Underway(gathering, place, len(gathering.excerpts), [take])
         self.under_way[gather] = site.index, site.clock
-        self._fetching.fetch(gathering.excerpts, urgency, partial(self._take_blocks, gather), gathered)
+        self._fetching.fetch(
+            gathering.excerpts,
+            [urgency] * len(gathering.excerpts),
+            partial(self._take_blocks, gather),
+            gathered,
+        )
 
     def _take_blocks(self, gather: _Underway, number: int, blocks: list[Array]) -> None:
         task = PlaceBlocks(gather.gathering, number, blocks, run=self._attempt.run, place=gather.place)

@@ -55,7 +55,7 @@ class GroupWork:
         self.gathers = Gathers(attempt, self.bundles, self.fetching)
         self.spread_gates = SpreadGates(attempt, program, gates, links, self.bundles)
         self._hurried: tuple[str, ...] = ()
-        self._must_rest = False
+        self._must_rest = self._is_checkpoint_awaited = False
         # Of its last standing.
         self._serial, self._told_s, self._was_idle = 0, -math.inf, False
         self._told: tuple[str, int] | None = None
@@ -146,9 +146,8 @@ class GroupWork:
                 self.member.drop(name)
             case groups.Gather(checkpoint_serials=serials, reading_layers=layers):
                 snapshots = self._saver.expect(serials)
-                self.gathers.gather(
-                    payload, partial(self._give, snapshots, layers) if snapshots or layers else None
-                )
+                take = partial(self._give, snapshots, layers) if snapshots or layers else None
+                self.gathers.gather(payload, take, is_awaited=bool(layers) or self._is_checkpoint_awaited)
 
     def _give(self, snapshots: list[Snapshot], layers: tuple[int, ...], site: Site) -> None:
         self._saver.give_expected(snapshots, site)
@@ -157,6 +156,7 @@ class GroupWork:
 
     def follow(self, assignment: Assignment) -> None:
         self._hurried, self._must_rest = assignment.hurried, assignment.must_rest
+        self._is_checkpoint_awaited = assignment.is_checkpoint_awaited
 
     def tick(self) -> None:
         self.fetching.tick()

@@ -15,7 +15,7 @@ from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
 
 TICK_EVERY_S = 0.1  # Nothing waits for an acknowledgement here, so several payloads can share one.
-KNOCK_EVERY_S = 0.5
+KNOCK_EVERY_S = 0.5  # Cargoes are acknowledged, and asked about, only so often too.
 
 
 class GroupLinks:
@@ -46,13 +46,14 @@ class GroupLinks:
         if now_s < self._tick_s:
             return
         self._tick_s = now_s + TICK_EVERY_S
+        parts.tick()
         if now_s >= self._knock_s:
             self._knock_s = now_s + KNOCK_EVERY_S
             for peer in self._awaiting_cargoes():
                 if peer not in parts.by_peer or parts.by_peer[peer].settled:
                     parts.send(peer[0], Knock())
-        for links in self.lanes.values():
-            links.tick()
+            for lane in CARGO_LANES:
+                self.lanes[lane].tick()
 
     def hold(self, are_held: bool) -> None:
         for lane in CARGO_LANES:

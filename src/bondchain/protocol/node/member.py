@@ -71,10 +71,11 @@ class Parts:
             begun = self.parts[order.name] = _Begun(Part(order), order, owner, replace(compute, orders=()))
             for rows in self._early_rows.pop(order.name, ()):
                 begun.part.take_rows(rows)
-            urgency = order.weighing_s / (1 + order.weighing_s) - compute.layer
             begun.total_s = compute.scale * (order.weighing_s + order.writing_s)
             begun.lacking_count = len(order.excerpts)
-            begun.token = self._fetching.fetch(order.excerpts, urgency, partial(self._take_blocks, begun))
+            begun.token = self._fetching.fetch(
+                order.excerpts, _urgencies(order, compute.layer), partial(self._take_blocks, begun)
+            )
             self._go_on(begun)
         self._forget_rows_up_to(name)
 
@@ -121,7 +122,7 @@ class Parts:
             self._bundles.hold(name, entries, TryName.of(task.name))
         for rows in made.rows:
             message = SliceRows(
-                replace(rows, numbers=_NO_NUMBERS), Cargo([rows.numbers]), 1 - begun.compute.layer
+                replace(rows, numbers=_NO_NUMBERS), Cargo([rows.numbers], 1 - begun.compute.layer)
             )
             self._links.send(rows.node, message, "blocks")
         if made.report:
@@ -176,3 +177,13 @@ class Parts:
             name for name in self._early_rows if name.bond == last.bond and TryName.of(name) <= last
         ]:
             del self._early_rows[name]
+
+
+def _urgencies(order: PartOrder, layer: int) -> list[float]:
+    """For each excerpt. The lowest layer goes first, and in it whatever the most work waits for."""
+    waiting_s, left_s = list[float](), order.weighing_s
+    for wave in order.waves:
+        waiting_s += [left_s] * wave.excerpt_count
+        left_s -= wave.cost_s
+    waiting_s += [max(0.0, left_s)] * (len(order.excerpts) - len(waiting_s))
+    return [each_s / (1 + each_s) - layer for each_s in waiting_s]

@@ -12,8 +12,9 @@ from bondchain.protocol.tasks import ComputeTask, RunGate, RunStep
 
 PRIOR_S = 0.2  # A node is credited with so much work at the typical speed, so that a few ticks prove little.
 # Measurements fade over so much work, and over so much time. So a node that was slow gets another try.
-FADING_WORK_S, FADING_S = 10.0, 60.0
-CLEAR_DIFFERENCE = 1.7  # Equal machines have measured speeds that far apart.
+FADING_WORK_S, FADING_S = 30.0, 60.0
+CLEAR_DIFFERENCE = 1.7  # Equal machines have measured speeds that far apart, if their parts were short.
+HALF_TRUSTED_S = 2.0  # Where a gate takes one node so long, half of a lesser difference is believed.
 
 
 class Pace:
@@ -44,13 +45,15 @@ class Pace:
         self._wall_s *= math.exp(-exponent)
 
 
-def comparable_speed(speed: float, threads: int, own_speed: float, own_threads: int) -> float:
-    """Another node's speed, to plan by. Its cores are taken to be like our own unless they clearly differ.
+def comparable_speed(speed: float, threads: int, own_speed: float, own_threads: int, gate_s: float) -> float:
+    """Another node's speed, to deal a gate by. The shorter that is, the more it is taken to be like our own.
 
     Small parts take longer than their cost says. So whoever got them would seem slow, and get them again.
     """
     like_ours = own_speed * _typical_speed(threads) / _typical_speed(own_threads)
-    return like_ours if 1 / CLEAR_DIFFERENCE < speed / like_ours < CLEAR_DIFFERENCE else speed
+    if not 1 / CLEAR_DIFFERENCE < speed / like_ours < CLEAR_DIFFERENCE:
+        return speed
+    return float(like_ours * (speed / like_ours) ** (gate_s / (gate_s + HALF_TRUSTED_S)))
 
 
 def _typical_speed(threads: int) -> float:

@@ -191,7 +191,7 @@ class SpreadGates:
         if len(standings) <= len(self._attempt.members) and not has_waited:
             return False
         hands, try_number, share = (
-            self._hands(standings, gate.scale),
+            self._hands(standings, gate),
             left.try_count + 1,
             self._share_of(gate),
         )
@@ -222,12 +222,13 @@ class SpreadGates:
         found = ((name, self._standings.get((name, participants[name].joined))) for name in names)
         return {name: standing for name, standing in found if standing}
 
-    def _hands(self, standings: dict[str, Standing], scale: float) -> list[Hand]:
+    def _hands(self, standings: dict[str, Standing], gate: _GroupGate) -> list[Hand]:
         """In the units of one gate's steps. A link's readings scatter widely, so all get the middle one."""
         bytes_per_s = median_high(each.link_bytes_per_s for each in standings.values())
         node, participants = self._node, self._attempt.plan.participants
+        scale, own = gate.scale, (node.pace.speed, node.threads, gate.pair.cost_s / node.pace.speed)
         loads_s, booked_bytes = defaultdict[str, float](float), Counter[str]()
-        for part in (part for gate in self.dealt.values() for part in gate.parts.values()):
+        for part in (part for other in self.dealt.values() for part in other.parts.values()):
             loads_s[part.order.node] += part.left_s
             booked_bytes[part.order.node] += part.order.memory_bytes
         loads_s[node.name] += (
@@ -236,8 +237,7 @@ class SpreadGates:
         return [
             Hand(
                 name,
-                comparable_speed(each.speed, participants[name].threads, node.pace.speed, node.threads)
-                / scale,
+                comparable_speed(each.speed, participants[name].threads, *own) / scale,
                 participants[name].threads,
                 (loads_s[name] + each.other_work_s) / scale,
                 each.room_bytes - booked_bytes[name],

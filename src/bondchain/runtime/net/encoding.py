@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from bondchain.protocol.groups import Cargo
+from bondchain.protocol.groups import UNHURRIED, Cargo
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.precedence import INWARD
 from bondchain.runtime.net.stream import Charge, Stream, frame
@@ -75,13 +75,12 @@ class FrameWriter:
 
     def __init__(self) -> None:
         self._arrays: list[memoryview] = []
-        self._is_packet = self._gives_way = False
+        self._is_packet = False
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self._set_aside)
 
     def pieces(self, message: Message) -> list[memoryview]:
         """What to write to a stream, one after another. The portions of any cargo must follow."""
         self._is_packet, self._arrays = isinstance(message, Envelope), []  # The last call may have raised.
-        self._gives_way = isinstance(message, Envelope) and message.lane == "gathers"
         head = frame(packed(message, self._encoder))
         arrays, self._arrays = self._arrays, []
         return [head, *arrays]
@@ -89,7 +88,7 @@ class FrameWriter:
     def _set_aside(self, array: np.ndarray | Cargo) -> tuple[object, ...]:
         """What stands for an array in the msgpack: its type, its shape, and its bytes unless they follow."""
         if isinstance(array, Cargo):
-            return self._gives_way, [(piece.dtype.str, piece.shape) for piece in array.pieces]
+            return array.urgency == UNHURRIED, [(piece.dtype.str, piece.shape) for piece in array.pieces]
         data = _bytes_of(np.ascontiguousarray(array))
         if array.nbytes <= INLINE_BYTES or not self._is_packet:
             return array.dtype.str, array.shape, data
