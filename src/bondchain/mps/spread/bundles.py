@@ -3,14 +3,13 @@
 Cutting gives views. Putting together is the one copy that an entry needs on its way (kernel/placing.c).
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate, groupby
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 from numpy.lib.stride_tricks import as_strided
 
 from bondchain.mps.native import kernel, raise_if_refused
@@ -103,10 +102,15 @@ class Catalogue:
         self.pattern, self.entry_bytes = header.site.tensor.pattern, header.site.tensor.data.itemsize
         self._first_states = list(accumulate(self.pattern.left_sizes, initial=0))
         self._blocks = [(own, blocks_in_bundle(self.pattern, own)) for own in header.spread.bundles]
-        self.bytes_by_holder: dict[Place, dict[str, int]] = defaultdict(lambda: defaultdict(int))
-        for bundle, blocks in self._blocks:
+        heights, widths, places = self.pattern
+        self._block_bytes = {own: heights[own[0]] * widths[own[2]] * self.entry_bytes for own in places}
+
+    def bytes_lacking_at(self, node: str) -> dict[Place, int]:
+        lacking = dict(self._block_bytes)
+        for blocks in (blocks for bundle, blocks in self._blocks if bundle.holder == node):
             for place, block in blocks.items():
-                self.bytes_by_holder[place][bundle.holder] += block.rows * block.columns * self.entry_bytes
+                lacking[place] -= block.rows * block.columns * self.entry_bytes
+        return lacking
 
     def excerpts(
         self, wanted: Mapping[Place, range], targets: Mapping[Place, Located], first_number: int = 0
@@ -118,7 +122,9 @@ class Catalogue:
             slices, spans = (whole, own) if bundle.kind == BundleKind.LEFT else (own, whole), []
             for place in sorted(wanted.keys() & blocks.keys()):
                 (start, down, _, columns), rows = blocks[place], wanted[place]
-                top, bottom = (count_in_slice(edge, *slices[0]) for edge in (rows.start, rows.stop))
+                top, bottom = rows.start, rows.stop
+                if slices[0] != whole:
+                    top, bottom = count_in_slice(top, *own), count_in_slice(bottom, *own)
                 target = *targets[place][:2], self._first_states[place[0]]
                 spans.append(Span(start + top * down, down, bottom - top, columns, top, *target))
             for some in _portions(
@@ -149,6 +155,10 @@ def _portions(spans: Iterable[Span], most_entries: int) -> Iterator[list[Span]]:
     portion: list[Span] = []
     room = most_entries
     for span in spans:
+        if 0 < span.rows * span.columns <= room:
+            portion.append(span)
+            room -= span.rows * span.columns
+            continue
         top = 0
         while top < span.rows:
             if portion and room < span.columns:
@@ -156,7 +166,7 @@ def _portions(spans: Iterable[Span], most_entries: int) -> Iterator[list[Span]]:
                 portion, room = [], most_entries
             rows = min(span.rows - top, max(1, room // span.columns))
             start, first_row = span.start + top * span.down, span.first_row + top
-            portion.append(Span(start, span.down, rows, span.columns, first_row, *astuple(span)[5:]))
+            portion.append(replace(span, start=start, rows=rows, first_row=first_row))
             top, room = top + rows, room - rows * span.columns
     if portion:
         yield portion

@@ -154,6 +154,10 @@ class GatePart:
     # A *wave* is some components that are weighed as soon as their blocks have come. The last is not listed.
     waves: Sequence[list[PairComponent]] = ()
 
+    @cached_property
+    def all_terms(self) -> float:
+        return sum(own.all_terms for own in self.components)
+
     def cost_s(self, action: PartAction) -> float:
         is_shared = action >= self.first_shared and action != PartAction.WEIGH
         terms = sum(own.terms[action] for own in self.components)

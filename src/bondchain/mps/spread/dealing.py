@@ -16,6 +16,7 @@ from bondchain.mps.spread.components import FIRST_SHARED, GatePart, GateTry, Pai
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.tensor import Place
 
+LUMP_SHARE = 0.003  # Of a gate's cost. Smaller components are dealt together until they have that much.
 MOST_SLICES = 8  # With so many, two thirds of what is left of a component is its reduction.
 LEAST_GAIN = 1.04  # Of each further slice, whose cores and bytes others could use.
 UNHIDDEN_SHARE = 0.5  # Of the time that fetching takes.
@@ -51,16 +52,31 @@ def deal_parts(
     fits: Fits | None,
 ) -> list[GatePart] | None:
     """Each slice is a part, and so are all other components of one node. Memory counts if `fits` is given."""
-    whole = [GatePart(attempt, [own]) for own in sorted(components, key=lambda own: -own.all_terms)]
+    whole = sorted(_lumped(attempt, components), key=lambda part: -part.all_terms)
     typical = sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2]
     sliced = _cut_into_slices(whole, typical, min(len(hands), max(1, int(share * len(hands) + 0.25))))
     return _place(sliced, catalogues, hands, fits) or _place(whole, catalogues, hands, fits)
 
 
+def _lumped(attempt: GateTry, components: Sequence[PairComponent]) -> list[GatePart]:
+    """Most components are tiny, and would take longer to deal than to compute. Neighbours share blocks."""
+    least_terms, parts, lump = LUMP_SHARE * sum(own.all_terms for own in components), [], []
+    lump_terms = 0.0
+    for own in components:
+        if own.all_terms >= least_terms:
+            parts.append(GatePart(attempt, [own]))
+            continue
+        lump.append(own)
+        if (lump_terms := lump_terms + own.all_terms) >= least_terms:
+            parts.append(GatePart(attempt, lump))
+            lump, lump_terms = [], 0.0
+    return parts + [GatePart(attempt, lump)] * bool(lump)
+
+
 def _time_s(part: GatePart, hand: Hand) -> float:
     """With the rows that it exchanges, but not the blocks that it fetches."""
     if part.slice_count == 1:
-        return part.components[0].all_terms * part.attempt.s_per_term / hand.speed
+        return part.all_terms * part.attempt.s_per_term / hand.speed
     shared_bytes = part.shared_bytes(PartAction.MERGE) + part.shared_bytes(PartAction.SQUARE)
     exchanging_s = UNHIDDEN_SHARE * hand.fetching_s(shared_bytes * (1 - 1 / part.slice_count))
     return (part.weighing_s + part.writing_s) / hand.speed + exchanging_s
@@ -70,7 +86,7 @@ def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list
     """Cut the slowest component further and further, and keep the best. A first slice stands for all."""
 
     def time_s(part: GatePart) -> float:
-        (own,) = part.components
+        own = part.components[0]
         rows = own.rows / (part.slice_count if part.first_shared == PartAction.MERGE else 1)
         read_count = own.merge_terms / (own.rows * own.columns) * (rows + own.columns)
         return _time_s(part, hand) + UNHIDDEN_SHARE * hand.fetching_s(read_count * part.attempt.entry_bytes)
@@ -87,7 +103,8 @@ def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list
     for _ in range(2 * node_count):
         slowest = max(times, key=times.__getitem__)
         count, route = slowest.slice_count + 1, slowest.attempt.route
-        if count > min(MOST_SLICES, node_count) or not slowest.components[0].can_be_sliced(route):
+        can_be_sliced = len(slowest.components) == 1 and slowest.components[0].can_be_sliced(route)
+        if count > min(MOST_SLICES, node_count) or not can_be_sliced:
             break
         finer = min(
             (replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=time_s
@@ -103,10 +120,10 @@ class _Workload:
     """What one node has been dealt."""
 
     def __init__(self, hand: Hand, catalogues: Sequence[Catalogue]) -> None:
-        self.hand, self._catalogues = hand, catalogues
+        self.hand, self._lacking = hand, [own.bytes_lacking_at(hand.node) for own in catalogues]
         self._end_s = hand.load_s / hand.speed
         self.slices: list[GatePart] = []
-        self._whole: dict[PairComponent, _Blocks] = {}
+        self._whole: dict[GatePart, _Blocks] = {}
         self._fetched: _Blocks = {}  # For its whole components, which share their blocks.
 
     def end_with_s(self, part: GatePart, blocks: _Blocks) -> float:
@@ -116,23 +133,25 @@ class _Workload:
     def parts_with(self, part: GatePart, blocks: _Blocks) -> list[GatePart]:
         if part.slice_count > 1:
             return [*self.slices, part, *self.rest(part.attempt, {})]
-        return [*self.slices, *self.rest(part.attempt, {part.components[0]: blocks})]
+        return [*self.slices, *self.rest(part.attempt, {part: blocks})]
 
     def add(self, part: GatePart, blocks: _Blocks) -> None:
         self._end_s = self.end_with_s(part, blocks)
         if part.slice_count > 1:
             self.slices.append(replace(part, node=self.hand.node))
         else:
-            self._whole[part.components[0]] = blocks
+            self._whole[part] = blocks
             self._fetched |= blocks
 
-    def rest(self, attempt: GateTry, more: dict[PairComponent, _Blocks]) -> list[GatePart]:
+    def rest(self, attempt: GateTry, more: dict[GatePart, _Blocks]) -> list[GatePart]:
         """Its whole components as one part, if it has any."""
         whole = self._whole | more
-        part = GatePart(attempt, sorted(whole, key=lambda own: own.number), self.hand.node)
-        return [replace(part, waves=self._waves(attempt, whole))] if whole else []
+        components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
+        return [GatePart(attempt, components, self.hand.node, waves=self._waves(attempt, whole))] * bool(
+            whole
+        )
 
-    def _waves(self, attempt: GateTry, whole: dict[PairComponent, _Blocks]) -> list[list[PairComponent]]:
+    def _waves(self, attempt: GateTry, whole: dict[GatePart, _Blocks]) -> list[list[PairComponent]]:
         """What needs the fewest bytes for its work goes first."""
         total_bytes = self._lacking_bytes({key: 1 for blocks in whole.values() for key in blocks}, {})
         computing_s = attempt.s_per_term * sum(own.all_terms for own in whole) / self.hand.speed
@@ -144,18 +163,14 @@ class _Workload:
             ends_local_wave = waves[-1] and not wave_bytes and lacking_bytes
             if ends_local_wave or wave_bytes > max(LEAST_WAVE_BYTES, WAVE_SHARE * total_bytes):
                 waves, wave_bytes = [*waves, []], 0.0
-            waves[-1].append(own)
+            waves[-1] += own.components
             wave_bytes += lacking_bytes
             fetched |= whole[own]
         return waves[:-1]
 
     def _lacking_bytes(self, blocks: _Blocks, fetched: _Blocks) -> float:
-        size_bytes = 0.0
-        for key, share in blocks.items():
-            if key not in fetched:
-                by_holder = self._catalogues[key[0]].bytes_by_holder[key[1]]
-                size_bytes += share * (sum(by_holder.values()) - by_holder.get(self.hand.node, 0))
-        return size_bytes
+        lacking = self._lacking
+        return sum(share * lacking[key[0]][key[1]] for key, share in blocks.items() if key not in fetched)
 
 
 def _place(

@@ -1,0 +1,76 @@
+"""A part keeps within the memory of its order, and can be stopped."""
+
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.native import watching
+from bondchain.mps.spread.orders import PartAction
+from bondchain.mps.spread.part import Part
+from bondchain.mps.spread.plan import plan_gate
+from bondchain.mps.watch import Stopped, Watch
+from tests.mps.pairs import random_gate
+from tests.mps.spread.dealt import Group, as_program, hands_of
+from tests.mps.symmetries import charged_gate
+from tests.peaks import ROUNDING_BYTES, UNCOUNTED_BYTES, measuring, peak_of
+
+U1 = (9, 80, 290, 470, 520, 380, 170, 30)
+GATES = {
+    "a slice": (partial(random_gate, 600, 600, 600), 3),
+    "a component of Z2": (partial(charged_gate, (560, 550), modulus=2, decay=0.999), 2),
+    "waves": (partial(charged_gate, U1, decay=0.999), 2),
+}
+
+
+def recorded(make, node_count, precision):
+    """The order of a part on a node that holds nothing, and the rows and the choice that it is sent."""
+    group, (program, *sites) = Group(1), as_program(make())
+    gate = plan_gate(
+        program, *map(group.spread, sites), Truncation(len(sites[1].schmidt), precision=precision)
+    )
+    orders = gate.deal(hands_of(1 + node_count, 1e9)[1:], 0).orders
+    with (
+        patch.object(Part, "take_rows", autospec=True, side_effect=Part.take_rows) as rows,
+        patch.object(Part, "take_choice", autospec=True, side_effect=Part.take_choice) as choices,
+    ):
+        group.run_try(gate, orders)
+    own = [
+        [c.args[1] for c in mock.call_args_list if c.args[0].order == orders[0]] for mock in (rows, choices)
+    ]
+    return group, orders[0], own[0], own[1][0]
+
+
+def replay(group, order, all_rows, choice):
+    """Each input comes as early as it can, and what the part sends stays until it next has to wait."""
+    part, made = Part(order), []
+    for excerpt in order.excerpts:
+        part.take_blocks(excerpt.number, group.fetched(excerpt))
+    part.take_choice(choice)
+    for action in PartAction.MERGE, PartAction.SQUARE, PartAction.FIND:
+        for rows in (rows for rows in all_rows if rows.action == action):
+            part.take_rows(replace(rows, numbers=rows.numbers.copy()))
+        made = made[-1:]
+        while step := part.next_step():
+            made.append(step.run(1))
+    return made[-1]
+
+
+@pytest.mark.parametrize("precision", ["double", "auto"])
+@pytest.mark.parametrize("name", GATES)
+@measuring
+def test_a_part_touches_no_more_memory_than_its_order_says_and_about_half_at_least(name, precision):
+    group, order, *inputs = recorded(*GATES[name], precision)
+    peak = peak_of(partial(replay, group, order, *inputs))
+    assert len(peak.result.bundles) == 2 and bool(order.waves) == (name == "waves")
+    assert peak.touched_bytes <= order.memory_bytes + UNCOUNTED_BYTES
+    assert order.memory_bytes <= 2.2 * peak.touched_bytes + ROUNDING_BYTES
+
+
+def test_a_step_ends_when_its_watch_is_stopped():
+    group, order, *inputs = recorded(partial(random_gate, 300, 300, 300), 2, "double")
+    (watch := Watch()).stop()
+    with watching(watch), pytest.raises(Stopped):
+        replay(group, order, *inputs)
