@@ -18,9 +18,9 @@ PHASES = {
     "as its parts come": "hears Compute",
     "as its blocks come": "hears Blocks",
     "as it is asked for blocks": "hears FetchBlocks",
-    "before it reports its weights": "has made Weighed",
+    "before it reports its weights": "has made PartWeighed",
     "as it is told to write": "hears WriteParts",
-    "before it reports its bundles": "has made Written",
+    "before it reports its bundles": "has made PartWritten",
     "as it is told to gather": "hears Gather",
 }
 
