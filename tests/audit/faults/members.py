@@ -46,7 +46,7 @@ _trap("begin", "as its parts come"), _trap("_take_blocks", "as its blocks come")
 _trap("next_task", "in a step", 0.005), _trap("write", "as it is told to write")
 def _finish(self, task, made, finish=Parts.finish):
     if made.report:
-        what = "weights" if isinstance(made.report, Weighed) else "bundles"
+        what = "weights" if isinstance(made.report, PartWeighed) else "bundles"
         _reach(self, "before it reports its " + what)
         _reach(self, "as a report leaves", 0.001)
     finish(self, task, made)
