@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Only one apt-get can run at a time.
 APT := flock $(CURDIR)/Makefile apt-get
 # A C file is compiled only once for all checkouts and environments: see setup.py. The folder may be deleted.
-.venv/.setup .venv/.dev oldest newest: export BONDCHAIN_OBJECTS ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/bondchain
+.venv/.setup .venv/.dev oldest newest dist: export BONDCHAIN_OBJECTS ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/bondchain
 # A test waits for free cores, whatever the number of processes: see tests/scheduling.py.
 TEST_PROCESSES ?= $(shell nproc)
 PYTEST_ARGUMENTS = -p tests.scheduling --dist worksteal --numprocesses $(TEST_PROCESSES)
@@ -122,12 +122,18 @@ suite: dev etcd browser firewall slurm pennylane
 durations: suite  ## Run every test, and list the long ones in tests/durations.txt, so that they start first.
 durations: override PYTEST += --record-durations
 
-# The wheel is built from the sdist, and gets the newest dependencies that it allows, as a user's would.
-dist: $(BIN)/uv  ## Build an sdist and a wheel in dist/, and follow the README with the wheel in a clean environment.
-	rm -rf dist src/*.egg-info/SOURCES.txt
-	$(BIN)/uv build --quiet --python $(BIN)/python
+# The wheels are built from the sdist. auditwheel checks that they need only glibc, and notes its oldest version.
+# One is tried with the newest dependencies that it allows, as a user's would get.
+WHEEL_PYTHONS ?=  # Others than that of .venv, such as "3.12 3.13". They need micromamba.
+dist: $(BIN)/uv $(WHEEL_PYTHONS:%=build/python-%/.installed)  ## Build an sdist and portable wheels in dist/, and follow the README with one.
+	rm -rf dist build/wheels src/*.egg-info/SOURCES.txt
+	$(BIN)/uv build --quiet --python $(BIN)/python --sdist
+	for python in $(BIN)/python $(WHEEL_PYTHONS:%=build/python-%/bin/python); do \
+		LDSHARED='$(CC) -shared' $(BIN)/uv build --quiet --python $$python --wheel --out-dir build/wheels dist/*.tar.gz || exit; done
+	$(BIN)/uv tool run --quiet --python $(BIN)/python --with patchelf auditwheel repair --wheel-dir dist build/wheels/*.whl
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python build/clean
-	$(BIN)/uv pip install --quiet --python build/clean/bin/python --compile-bytecode dist/*.whl
+	$(BIN)/uv pip install --quiet --python build/clean/bin/python --compile-bytecode \
+		dist/*-$$($(BIN)/python -c 'import sys; print("cp%d%d" % sys.version_info[:2])')-*.whl
 	build/clean/bin/python tests/release/try_installation.py
 
 FIRST ?= 0
@@ -157,7 +163,7 @@ ifndef FAULTS  # The whole campaign goes on with the cluster's own swings and ti
 	done
 endif
 
-audit: dev etcd firewall  ## Check docs/promises.md from outside, with each kind of fault once: about 90 minutes. Try AUDIT=--help.
+audit: dev etcd firewall  ## Check tests/promises.md from outside, with each kind of fault once: about 90 minutes. Try AUDIT=--help.
 	$(BIN)/python -m tests.audit $(AUDIT)
 
 # A copy of the package with its own native modules, so that the ordinary build stays as it is.

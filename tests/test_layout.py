@@ -34,7 +34,7 @@ def test_the_architecture_names_only_files_that_exist():
 
 
 def test_the_promises_name_only_checks_of_the_campaign_that_exist():
-    named = re.findall(r"`faults\.([a-z_]+)`", (ROOT / "docs" / "promises.md").read_text())
+    named = re.findall(r"`faults\.([a-z_]+)`", (ROOT / "tests" / "promises.md").read_text())
     source = "".join(path.read_text() for path in (ROOT / "tests" / "faults" / "promises").glob("*.py"))
     assert len(named) > 20
     assert [name for name in named if f"def {name}(" not in source] == []
@@ -50,6 +50,6 @@ def test_each_script_of_an_open_bug_has_its_line_in_the_known_issues():
 
 
 def test_the_known_issues_and_the_promises_agree_on_what_is_broken():
-    promises, issues = (ROOT / "docs" / "promises.md").read_text(), known_issues()
+    promises, issues = (ROOT / "tests" / "promises.md").read_text(), known_issues()
     marked = re.findall(r"^\| (P\w+) .*\[known issue\]", promises, re.MULTILINE)
     assert set(marked) == set(re.findall(r"\bP\d+[a-z]?\b", issues))

@@ -1,6 +1,6 @@
 # What the audits counted
 
-[The audit](../../tests/audit/README.md) holds a real cluster against [the promises](../../docs/promises.md).
+[The audit](../../tests/audit/README.md) holds a real cluster against [the promises](../../tests/promises.md).
 
 ## Commit b0c0a14
 

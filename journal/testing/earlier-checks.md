@@ -1,7 +1,7 @@
 # The checks of the promises up to release 0.2
 
 What the campaign, the simulator and other drivers counted, what each kind of fault cost, and the trials on separate machines.
-[docs/promises.md](../../docs/promises.md) has the promises, and says what each kind of check does.
+[tests/promises.md](../../tests/promises.md) has the promises, and says what each kind of check does.
 
 ## For release 0.2
 

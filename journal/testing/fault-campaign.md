@@ -1,7 +1,7 @@
 # Checking the promises on real processes
 
 The simulator runs the protocol, but not sockets, etcd, HTTP, the file system or the kernel's signals. Faults on
-real processes cover those. [docs/promises.md](../../docs/promises.md) says which check guards which promise.
+real processes cover those. [tests/promises.md](../../tests/promises.md) says which check guards which promise.
 
 ## Choices
 

@@ -388,6 +388,6 @@ Most of this is the price of the fixes. The times are against `b0c0a14`, and [th
 - One driver, `python -m benchmarks`, times a table of cases. The tables and plots of docs/performance.md are made from its figures.
 - `BONDCHAIN_TRACE=FOLDER` makes nodes record what every core and link does, and `bondchain trace FOLDER` shows it.
 - `make dist` builds an sdist and a wheel, and runs the README's examples with the wheel in a clean environment.
-- `make audit` checks [every promise](../../docs/promises.md) from outside, on real processes under faults.
+- `make audit` checks [every promise](../../tests/promises.md) from outside, on real processes under faults.
 - `make fuzz` fuzzes the front end against Qiskit, and the kernel against an SVD, under sanitisers. A short run is in `make test`.
 - The native code leaves its bookkeeping to Python.

@@ -11,7 +11,7 @@ The campaign and the audit ran on commit 922bf3cf, led by a model that wrote non
 
 No run lost a saved file without cause, and none gave a wrong answer. None was repeated.
 
-**Checked,** by the audit's 57 checks and the campaign's: P1 to P14, P16, P18, P20, P22, P23, P31 to P37, P51 to P57, P61, P66, P73, P73a, P84, P85, P87, P89, P100, P107, P119 and P122, as far as [the list](../../docs/promises.md) names a check of theirs.
+**Checked,** by the audit's 57 checks and the campaign's: P1 to P14, P16, P18, P20, P22, P23, P31 to P37, P51 to P57, P61, P66, P73, P73a, P84, P85, P87, P89, P100, P107, P119 and P122, as far as [the list](../../tests/promises.md) names a check of theirs.
 **Not checked:** the limits of P6b and the cuts of P6c, sites that really have over 32 MiB, a missing fsync, P29c and P29d, tokens after a coordinator's host is put back (P61),
 the refusal to drain an unformatted disk (P87), the trash's 30 days and its order, and upgrades (P71). One lender answered wrongly, which says little of P119a and P120.
 

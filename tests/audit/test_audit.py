@@ -10,7 +10,7 @@ import pytest
 from tests.audit import check, doctor, jobs
 
 AUDIT = Path(__file__).parent
-PAGE = (AUDIT.parents[1] / "docs" / "promises.md").read_text()
+PAGE = (AUDIT.parent / "promises.md").read_text()
 
 
 def test_it_imports_nothing_that_it_judges():

@@ -1,4 +1,4 @@
-"""The checker: it holds a record against the promises of docs/promises.md.
+"""The checker: it holds a record against the promises of tests/promises.md.
 
     python -m tests.faults.check RECORD_FOLDER [--skew SECONDS]
 

@@ -26,7 +26,7 @@ class Profile(NamedTuple):
     has_drawn_sizes: bool = True  # Traps draw the swings and the tiles, in place of the cluster's own choice.
     calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
     cores: int = 2  # For one cluster with its load and its checker.
-    # The limits of promises/status.py, which docs/promises.md states.
+    # The limits of promises/status.py, which tests/promises.md states.
     resume_within_s: float = 30.0
     running_idle_s: float = 15.0
     must_see: tuple[str, ...] = ()  # Counts of the checker that show that the profile did its work.

@@ -14,7 +14,7 @@
 | Corrected | The page was wrong or unclear |
 | Open | The promise stands, and is broken. It has a line in [the known issues](../../../README.md#known-issues) |
 | Limit | It takes a loss, a lie or an order that no promise covers, and [the list says so](../../../docs/promises.md#what-is-not-promised) |
-| Unchecked | Nothing is known to break it, but [no test holds it](../../../docs/promises.md#what-has-no-check) |
+| Unchecked | Nothing is known to break it, but [no test holds it](../../../tests/promises.md#what-has-no-check) |
 
 | The place | Verdict | Why |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""One function for each promise of docs/promises.md. Each yields its breaches, from the record alone.
+"""One function for each promise of tests/promises.md. Each yields its breaches, from the record alone.
 
 saving.py     checkpoints, restarts, layouts, batches and histories
 answers.py    results, whole and partial, against the reference

@@ -10,7 +10,7 @@ from tests.audit.promises import Breaches, promise
 from tests.audit.record import Line
 from tests.audit.trial import ENDED, Trial
 
-# From docs/promises.md, for a grace period of 3 s.
+# From tests/promises.md, for a grace period of 3 s.
 RESUMES_WITHIN_S, IDLE_RUNNING_S, MISSED_WITHIN_S = 30, 15, 3.5
 TAKE_THE_QUORUM = "kill two coordinators", "kill everything"
 
