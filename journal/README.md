@@ -154,6 +154,7 @@ Release 0.3 added these:
 | [copies-by-room.md](saving/copies-by-room.md) | A second copy avoids a disk that is short of room |
 | [third-copies.md](saving/third-copies.md) | Circuits and results get a third copy, and `verify` asks what can be fetched |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
+| [few-leftovers.md](saving/few-leftovers.md) | An old leftover goes only for a later one that stays in its place |
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 | [formatted-disks.md](saving/formatted-disks.md) | A disk is formatted once, and after every start the tokens wait for such disks |

@@ -78,7 +78,7 @@ The regret from those layers then paid for one move to 23 machines, which the fo
 - **Letting copies give way to other copies too** was not built. One slow download would then hold every checkpoint at the floor.
 - **The spare's copy as the repair** (5e6a04be) shortened four restarts at 2 Gbit/s from 62 s to 53 on average. But a repair that is ordered a tick earlier still runs beside it, so it was taken back.
 - **At most four leftovers that a run has made up for** (72e69654) met the aim of six, where six changes of leader leave 18 in release 0.3. It was taken back. No leader can tell an earlier leader's checkpoint from one that a shelved
-  store still names, and the simulator's observer lets those go only after a day or on a full disk. Any limit needs that promise to be changed. Meanwhile a change of leader may leave four checkpoints of large sites, for three.
+  store still names, and the simulator's observer lets those go only after a day or on a full disk. [A later design](few-leftovers.md) has a limit.
 
 ## A try at breaking it
 A model that did not write the code read it for a torn or falsely saved checkpoint, and found none. It then ran a random brickwork of 24 qubits on real processes, with `--nodes 4 --machines 4 --grace 3` and `BONDCHAIN_LINK`.

@@ -15,7 +15,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_new_arithmetic import upgrade
-from tests.simulation.files.test_restored_store import move_aside, saved_copies, without_adoption
+from tests.simulation.files.test_restored_store import folders, move_aside, saved_copies, without_adoption
 from tests.simulation.files.test_taking_back import SERIES
 from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
@@ -28,6 +28,7 @@ DAY_S = 20.0
 JOBS = {
     "a plain run": lambda: Workload(8, brickwork(8, 300), Request()),
     "a series": lambda: Workload(8, brickwork(8, 300), SERIES),
+    "a long series": lambda: Workload(8, brickwork(8, 1500), Request(every_layers=50)),
     "a ladder": lambda: LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 300), Request()),
     "a tolerance": lambda: LadderWorkload(Ladder((16,), 1e-9), 8, brickwork(8, 300), Request()),
     "a list": lambda: ListWorkload([Workload(6, brickwork(6, 400), Request(), seed=n) for n in range(6)]),
@@ -432,3 +433,36 @@ def test_what_an_operator_has_pruned_is_not_adopted_while_it_is_being_erased():
         prune(cluster)
         cluster.world.run_for(20)
         assert cluster.world.tally["prunes"] and cluster.saved.manifests == own
+
+
+def change_leaders(told, count):
+    """Each saves a few checkpoints. Returns the most that were ever left over."""
+    cluster, most = told.cluster, 0
+    for _ in range(count):
+        for _ in range(4):
+            told.save_more(1)
+            own_tag = cluster.leader().core.roster.tag
+            needed = {folder for each in told.ledger.saved[told.id].manifests for folder in each.folders}
+            most = max(most, sum(own_tag not in each for each in folders(cluster, "/checkpoint-") - needed))
+        cluster.crash(cluster.leader())
+    return most
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_a_run_has_at_most_six_checkpoints_left_over_however_often_leaders_change(coordinator_count):
+    with swaps("a long series", coordinator_count=coordinator_count, grace_s=10.0) as told:
+        assert 3 <= change_leaders(told, 8) <= 6
+
+
+def test_a_shelved_store_goes_on_from_a_later_leftover_though_the_serving_one_has_cancelled_the_run():
+    with swaps("a long series", grace_s=10.0) as told:
+        told.save_more(2)
+        told.suspend()
+        work, shelved = work_of(told.ledger), told.put_back(told.back_up(), is_restored=False)
+        change_leaders(told, 5)
+        command(told.cluster, Cancel(told.id))
+        told.settle()
+        assert any("a later checkpoint stays" in each for each in +told.cluster.world.tally)
+        told.put_back(shelved, is_restored=False)
+        told.cluster.until(lambda: told.has(work) and not told.missing())
+        assert told.ledger.saved[told.id].newest_layer > work[told.id, "checkpoint"]

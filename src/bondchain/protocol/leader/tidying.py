@@ -8,7 +8,9 @@ it goes only if it is a checkpoint that this store has made up for, with work th
 the other store could adopt (cluster/leftovers.py). Even then it stays until
 
     - this leader has seen its job done or cancelled for a day;
-    - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py).
+    - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py);
+    - or a later leftover stays in its place. That is the checkpoint which this term has *inherited* as the
+      run's newest, and so knows to be whole. See journal/saving/few-leftovers.md.
 
 Strays go only at `store prune --strays`. A deleted job's files become strays if the disks show just then that
 another store has got further with it: its owner has not seen that work, and a full disk keeps no trash.
@@ -25,7 +27,7 @@ from functools import cache
 
 from msgspec import Struct
 
-from bondchain.protocol.cluster.leftovers import is_made_up_for, may_be_further_on
+from bondchain.protocol.cluster.leftovers import is_made_up_for, lineage_in, may_be_further_on
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.thinning import Thinning
@@ -38,6 +40,7 @@ from bondchain.protocol.restoration import SignsOfNewerStore
 
 LEFTOVERS_STAY_S = 24 * 3600.0
 SWEEP_EVERY_S = 2.0
+LATEST_LEFTOVERS = 3  # So many checkpoints of a run stay, even if a later one could stand for them.
 
 
 class _Kept(Struct):
@@ -57,6 +60,11 @@ class Tidier:
         self._ever_condemned: set[str] = set()  # An order to erase one of these may still be on its way.
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
+        self._inherited = {
+            name: ledger.saved[name].manifests[0]
+            for name, run in ledger.runs.items()
+            if run.phase == "active" and ledger.saved[name].manifests
+        }
         self.signs = SignsOfNewerStore(ledger)
         roster.strays, roster.machines.kept_runs = Strays(), ledger.runs
         self.thinning = Thinning(roster, ledger)
@@ -215,10 +223,11 @@ class Tidier:
         nodes = self._roster.nodes.values()
         short_of_room = {node.identity.machine for node in nodes if node.report.is_short_of_room}
         short_of_room |= self.thinning.find_tight_disks(under_way)
+        surplus = {path for run in self._inherited for path in self._surplus(run)}
         chosen = {
             name: paths
             for name, kept in self._listed()
-            if (paths := tuple(self._due(kept, expired, name in short_of_room)))
+            if (paths := tuple(self._due(kept, expired, surplus, name in short_of_room)))
         }
         self._is_sweeping = bool(chosen)
         return Ask(Prune(chosen), self._end_sweep) if chosen else None
@@ -234,11 +243,30 @@ class Tidier:
         self._over_since_s = {job: self._over_since_s.get(job, now_s) for job in over}
         return {job for job, since_s in self._over_since_s.items() if now_s - since_s >= LEFTOVERS_STAY_S}
 
-    def _due(self, kept: _Kept, expired: Collection[str], is_short_of_room: bool) -> Iterator[str]:
+    def _surplus(self, run: str) -> list[str]:
+        """The run's older leftovers, for which the inherited checkpoint stays. None under a known backup."""
+        paths = {path for _, kept in self._listed() for path in kept.leftovers.get(run, ())}
+        folders = ((CheckpointName.parse(path), path) for path in paths)
+        ranked = sorted((each.layer, path, each.lineage) for each, path in folders if each and each.layer)
+        if len(ranked) <= LATEST_LEFTOVERS or any(self.signs.point_to(path) for _, path, _ in ranked):
+            return []
+        files, inherited_layer = files_of([self._inherited[run]]), self._inherited[run].layer
+        if not all(self._roster.machines.places(name) for name in files):
+            return []
+        return [
+            path
+            for layer, path, lineage in ranked[:-LATEST_LEFTOVERS]
+            if layer < inherited_layer and lineage == lineage_in(files[0])
+        ]
+
+    def _due(
+        self, kept: _Kept, expired: Collection[str], surplus: set[str], is_short_of_room: bool
+    ) -> Iterator[str]:
         for run, paths in kept.leftovers.items():
-            has_expired = job_of(run) in expired
-            if run in self._ledger.runs and (is_short_of_room or has_expired):
-                standing = sorted(set(paths).difference(kept.condemned.get(run, ())))
+            may_all_go = is_short_of_room or job_of(run) in expired
+            in_question = set(paths) if may_all_go else surplus.intersection(paths)
+            if run in self._ledger.runs and in_question:
+                standing = sorted(in_question.difference(kept.condemned.get(run, ())))
                 due = [path for path in standing if is_made_up_for(self._ledger, path)]
                 if due and self._is_on_the_disks(run):
                     yield from due
