@@ -76,3 +76,6 @@ The timelines of all suspended runs are read at a failover. A running run of 1,5
 A checkpoint's event at the full size is 260 KB, so 10,000 events were no bound at all. A history now also keeps at most 64 MiB, and
 drops its oldest events 4 MiB at a time. Abridging old events instead would have kept more of the story, but two readers of one history
 would then have seen different events.
+
+Dropping the oldest events lost a long run's submission, first layouts and first checkpoints after some hours. A history now keeps its first block, and drops from there on.
+Keeping everything is not possible: 50 hours at the full size are about a gigabyte. Dropping only checkpoints and layouts would need a list of the serials that are left, to delete the job by.

@@ -19,18 +19,37 @@ from bondchain.protocol.leader.upkeep import OLD_AFTER_S, OLD_HISTORY_LENGTH, WR
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, SavedPoint, Spec, saved_key
 from bondchain.protocol.ledger.blocks import POINTS_PER_BLOCK
 from bondchain.runtime.store.opening import open_store
-from bondchain.runtime.store.store import read_ledger
+from bondchain.runtime.store.store import read_history, read_ledger
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually
+
+LONGEST_HISTORY = HISTORY_LENGTH * 6 // 5
+
+
+def with_events(draft: Draft, count: int, event: str = "resumed", **fields) -> Draft:
+    """Each in a commit of its own. The draft that is returned has the keys of them all."""
+    keys = dict(draft.extra)
+    for _ in range(count):
+        (draft := Draft(draft.run, draft.saved, 0.0)).record(event, **fields)
+        keys |= draft.extra
+    draft.extra = keys
+    return draft
+
+
+def new_run() -> Draft:
+    spec = Spec("ada", "k", "long", Inputs("a-1.p", "b-1.r", Truncation(4)), 2, 1)
+    return Draft(Run("r1", spec, 0.0), Saved(), 0.0)
 
 
 def long_run() -> Draft:
-    draft = Draft(
-        Run("r1", Spec("ada", "k", "long", Inputs("a-1.p", "b-1.r", Truncation(4)), 2, 1), 0.0), Saved(), 0.0
-    )
-    for _ in range(HISTORY_LENGTH + 5):
-        draft.record("resumed")
+    draft = with_events(with_events(new_run(), 1, "submitted"), LONGEST_HISTORY + 5)
     draft.end("cancelled")
     return draft
+
+
+def kept_serials(draft: Draft) -> list[int]:
+    serials = sorted(int(key.rpartition("/")[2]) for key, value in draft.extra.items() if value)
+    assert serials == [serial for own in draft.run.kept_events for serial in own]
+    return serials
 
 
 def history_after(*dates: tuple[float, float]) -> list[bytes]:
@@ -48,23 +67,38 @@ def history_after(*dates: tuple[float, float]) -> list[bytes]:
 
 
 def test_the_history_of_a_run_is_shortened_only_long_after_its_end():
-    assert len(history_after((OLD_AFTER_S - 1, WRONG_DATE_LASTS_S + 1))) == HISTORY_LENGTH
+    assert len(history_after((OLD_AFTER_S - 1, WRONG_DATE_LASTS_S + 1))) == LONGEST_HISTORY
     history = history_after((OLD_AFTER_S + 1, WRONG_DATE_LASTS_S + 1))
-    assert len(history) == OLD_HISTORY_LENGTH and b"cancelled" in history[-1]
+    assert len(history) == 10 + OLD_HISTORY_LENGTH
+    assert b"submitted" in history[0] and b"cancelled" in history[-1]
 
 
 def test_a_history_of_large_events_is_bounded_in_bytes():
-    draft = Draft(long_run().run, Saved(), 0.0)
-    for _ in range(400):
-        draft.record("checkpoint", shards="x" * 260_000)
-    kept = {key: len(value) for key, value in draft.extra.items() if value}
-    assert 2**26 - 2**23 < sum(kept.values()) <= 2**26
-    assert len(kept) == draft.run.event - draft.run.forgotten
+    draft = with_events(new_run(), 400, "checkpoint", shards="x" * 260_000)
+    assert 2**26 - 2**22 < sum(len(value or b"") for value in draft.extra.values()) <= 2**26 + 2**22
+    assert kept_serials(draft)[:16] == list(range(1, 17))
+
+
+def test_a_long_history_keeps_its_first_events_and_its_last_and_says_how_many_are_left_out():
+    draft = long_run()
+    assert kept_serials(draft) == [*range(1, 2001), *range(2008, 12008)]
+    keys = {key: value for key, value in sorted(draft.extra.items()) if value}
+    lines = read_history(lambda _: keys, "r1").splitlines()
+    assert len(lines) == LONGEST_HISTORY + 1
+    assert lines[2000] == b'{"time":0.0,"event":"left_out","count":7}'
+    assert erase(draft.run).keys() >= keys.keys()
+
+
+def test_a_history_whose_beginning_an_earlier_release_has_dropped_goes_on_dropping_from_there():
+    old = replace(new_run().run, event=HISTORY_LENGTH + 5, forgotten=5)
+    draft = with_events(Draft(old, Saved(), 0.0), 2)
+    assert [int(key[-3:]) for key, value in draft.extra.items() if value is None] == [6, 7]
+    assert draft.run.kept_events == (range(0), range(8, HISTORY_LENGTH + 8))
 
 
 def test_a_wrong_date_on_the_leader_costs_no_history():
     wrong, right = (30 * OLD_AFTER_S, 60.0), (1.0, WRONG_DATE_LASTS_S)
-    assert len(history_after(wrong, right, wrong)) == HISTORY_LENGTH
+    assert len(history_after(wrong, right, wrong)) == LONGEST_HISTORY
 
 
 @pytest.mark.needs(Path(shutil.which("etcd") or Path(sys.executable).with_name("etcd")), "etcd")
@@ -76,7 +110,7 @@ def test_a_run_with_the_longest_history_leaves_etcd_in_one_commit(tmp_path):
         store = open_store(cluster.config, "c0")
         term = eventually(lambda: store.lead("c0"))
         eventually(lambda: store.commit(term, draft.changes(Ledger())))
-        assert len(store.read("history/")) == HISTORY_LENGTH
+        assert len(store.read("history/")) == LONGEST_HISTORY
         eventually(lambda: store.commit(term, erase(draft.run)))  # A busy etcd may not answer in time.
         assert store.read("") == {}
     finally:
@@ -88,7 +122,7 @@ class Series:
 
     def __init__(self) -> None:
         self.keys, self.ledger, self.written_bytes = {}, Ledger(), 0
-        self.commit(Draft(replace(long_run().run, event=0, forgotten=0), Saved(), 0.0).changes(self.ledger))
+        self.commit(Draft(replace(new_run().run, phase="cancelled"), Saved(), 0.0).changes(self.ledger))
 
     def commit(self, changes) -> None:
         self.ledger.apply(changes)

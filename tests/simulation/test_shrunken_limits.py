@@ -1,10 +1,11 @@
 """Two cases that seeds meet when the limits are tiny. The real limits put them nearly out of reach."""
 
 import msgspec
-import pytest
 
+from bondchain.launch.verify import check_history, stretches_of
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.messages import Report
+from bondchain.runtime.store.store import read_history
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 
@@ -29,7 +30,6 @@ def test_more_than_a_page_of_unexpected_files_is_listed_without_all_the_others()
         assert listed == new
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/store/a-commit-can-drop-its-own-events.md")
 def test_a_commit_keeps_all_of_its_own_events():
     with scene(machine_count=1) as cluster:
         cluster.submit(depth=4)
@@ -40,3 +40,18 @@ def test_a_commit_keeps_all_of_its_own_events():
             draft.record("retired", gate_index=gate_index)
     kept = [msgspec.json.decode(line)["gate_index"] for line in draft.extra.values() if line]
     assert kept == [0, 1, 2]
+
+
+def test_verify_finds_no_breach_on_either_side_of_the_gap_in_a_history():
+    with constants_set_to({"HISTORY_LENGTH": 20}), scene() as cluster:
+        cluster.submit(depth=1000, checkpoint_every_s=0.2)
+        cluster.until(lambda: cluster.run and cluster.run.checkpoint_count > 10)
+        cluster.crash(cluster.processes["n1"])
+        restart = cluster.until(lambda: cluster.run.restart_count and cluster.run.event)
+        cluster.until(lambda: cluster.run.forgotten > restart)
+        keys = {key: value for key, value in sorted(cluster.store.keys.items()) if key.startswith("history/")}
+    events = [msgspec.json.decode(line) for line in read_history(lambda _: keys, "r1").splitlines()]
+    assert [each["event"] for each in events[:2]] == ["submitted", "layout"]
+    assert events[4] == {"time": events[5]["time"], "event": "left_out", "count": cluster.run.forgotten}
+    assert [list(check_history(each, 8)) for each in stretches_of(events)] == [[], []]
+    assert list(check_history(events, 8)), "the restart lies in the gap"

@@ -1,6 +1,6 @@
 # A commit can drop its own events
 
-It is open. No file is lost, and no answer is wrong.
+No file was lost, and no answer was wrong.
 
 **How it shows.** The observer finds a checkpoint "retired in silence". It was rightly retired, but the commit has no event that says so.
 
@@ -9,7 +9,6 @@ It is open. No file is lost, and no answer is wrong.
 **Cause.** A job's history is bounded, and the simulator shrinks those bounds to as little as 20 events or 1,600 bytes. One commit then recorded more than that, and its last events pushed out its first.
 Both seeds pass if no history is shortened.
 
-**Why it was left.** The real bounds are 10,000 events and about 60 MiB, which one commit would have to exceed for a single job. The check was not loosened, so such seeds still fail.
-The likely fix is to drop only events that an earlier commit has made.
+**Fix.** A draft drops only events that an earlier commit has made.
 
-**Test.** `test_a_commit_keeps_all_of_its_own_events` in `tests/simulation/test_shrunken_limits.py` is expected to fail.
+**Test.** `test_a_commit_keeps_all_of_its_own_events` in `tests/simulation/test_shrunken_limits.py`.

@@ -27,7 +27,7 @@ from bondchain.readout.point import decode_points
 from bondchain.reference.state import ChainCheck
 from bondchain.results.members import ListOutline, decode_list
 from bondchain.runtime.store.opening import open_store
-from bondchain.runtime.store.store import Read, StoreError, read_history, read_ledger
+from bondchain.runtime.store.store import LEFT_OUT, Read, StoreError, read_history, read_ledger
 from bondchain.schemas.shards import fits_name
 
 HistoryEntry = dict[str, Any]
@@ -60,15 +60,17 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
     check_copies = partial(_check_copies, config, read, _copy_count(config, ledger))
     for job in map(ledger.job, ledger.job_ids()):
         events = [msgspec.json.decode(line) for line in read_history(read, job.id).splitlines()]
-        check_result = CheckResult(short_id(job.id), len(events))
-        missing_count = job.event - job.forgotten - len(events)
+        stretches = stretches_of(events)
+        check_result = CheckResult(short_id(job.id), event_count := sum(map(len, stretches)))
+        missing_count = job.event - job.forgotten - event_count
         if missing_count > 0 and job.id in read_ledger(read, job.id).runs:
             check_result.breaches.append(f"the history lacks {missing_count} events")
         sound: dict[str, Path] = {}  # A copy of each file. The first run finds the program for the others.
         for run in ledger.runs_in(job.id):
-            own, spec = _events_of(run, job, events), run.spec
+            spec = run.spec
             keep_state = spec.keep_state or job.spec.keep_state  # A rung's own changes over time.
-            check_result.breaches += check_history(own, spec.site_count, keep_state, bool(spec.outline))
+            for own in (_events_of(run, job, stretch) for stretch in stretches):
+                check_result.breaches += check_history(own, spec.site_count, keep_state, bool(spec.outline))
             sound |= check_copies(job, run, ledger.saved[run.id], check_result, is_spread)
             _check_files(run, ledger.saved[run.id], sound, check_result)
         check_results.append(check_result)
@@ -121,6 +123,13 @@ def reading_from_outside(config: Config) -> Iterator[Read]:
         raise Unreachable(f"cannot read the store: {error}") from None
 
 
+def stretches_of(events: list[HistoryEntry]) -> list[list[HistoryEntry]]:
+    """Those between the gaps of a history."""
+    return [
+        list(own) for is_gap, own in groupby(events, lambda each: each["event"] == LEFT_OUT) if not is_gap
+    ]
+
+
 def _events_of(run: Run, job: Job | Run, events: list[HistoryEntry]) -> list[HistoryEntry]:
     """An event that names no member may be from when the job was only its first run."""
     if isinstance(job, Run):
@@ -137,7 +146,7 @@ def _events_of(run: Run, job: Job | Run, events: list[HistoryEntry]) -> list[His
 def check_history(
     events: Sequence[HistoryEntry], site_count: int, keep_state: bool = False, is_in_batches: bool = False
 ) -> Iterator[str]:
-    """A long history has lost its beginning, so each rule holds from the first event that it can know of.
+    """A long history has lost its middle, so each rule holds from the first event that it can know of.
 
     A run in batches has no manifests. Its restarts count the gates that are saved of all its members.
     """

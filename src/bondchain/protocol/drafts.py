@@ -36,8 +36,9 @@ from bondchain.protocol.ledger import (
 from bondchain.results.policies import Decision
 from bondchain.system.shortage import as_json, packed
 
-HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
-HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
+# A history keeps its first events and its last. Those between are dropped.
+HISTORY_LENGTH = 10_000  # Of the last events. The first are a fifth as many, within the first block.
+HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Of the last, too. A checkpoint's event may have 260 KB.
 
 # The entries of a job's runs are rewritten about so many bytes at a time, as the store limits a commit.
 PORTION_BYTES, ENDED_AT_ONCE_BYTES = 2**21, 2**24
@@ -54,6 +55,7 @@ class _EntryDraft(Generic[AnyEntry]):
 
     def __init__(self, entry: AnyEntry, wall_s: float) -> None:
         self.entry, self.wall_s = entry, wall_s
+        self._committed_event = entry.event
         self.extra: Changes = {}  # Keys outside the ledger: of the history and the timeline.
 
     def update(self, **fields: Any) -> None:
@@ -74,15 +76,22 @@ class _EntryDraft(Generic[AnyEntry]):
         total_bytes, block_ends = entry.history_bytes + size_bytes, entry.block_ends
         if total_bytes // HISTORY_BLOCK_BYTES > entry.history_bytes // HISTORY_BLOCK_BYTES:
             block_ends = (*block_ends, entry.event)
-        if len(block_ends) >= HISTORY_BLOCKS:
-            self.shorten_history(entry.event - block_ends[0])
-            block_ends = block_ends[1:]
+        if len(block_ends) > HISTORY_BLOCKS:
+            self._drop_events(block_ends[1], HISTORY_LENGTH // 5)
+            block_ends = block_ends[:1] + block_ends[2:]
         self.update(history_bytes=total_bytes, block_ends=block_ends)
 
     def shorten_history(self, length: int) -> None:
-        if serials := range(self.entry.forgotten + 1, self.entry.event - length + 1):
-            self.extra |= dict.fromkeys(history_key(self.entry.id, serial) for serial in serials)
-            self.update(forgotten=serials[-1])
+        self._drop_events(self.entry.event - length, length // 5)
+
+    def _drop_events(self, last: int, most_first: int) -> None:
+        """All up to the serial `last`, but for the first few and for those of this very commit."""
+        entry, (before, after) = self.entry, self.entry.kept_events
+        kept_first = min(most_first, *([len(before)] if entry.forgotten else entry.block_ends[:1] or [last]))
+        last = max(min(last, self._committed_event), after.start - 1)
+        if dropped := [*before[kept_first:], *range(max(after.start, kept_first + 1), last + 1)]:
+            self.extra |= dict.fromkeys(history_key(entry.id, serial) for serial in dropped)
+            self.update(kept_first=kept_first, forgotten=entry.forgotten + len(dropped))
 
     def end(self, phase: Phase, reason: str = "") -> None:
         self.update(phase=phase, reason=reason, held=False, ended_at=self.wall_s)
@@ -463,7 +472,7 @@ def erase(job: Job | Run, block_keys: Iterable[str] = ()) -> Changes:
 
     For a job that has ever run, give its `Ledger.block_keys`.
     """
-    keys = [history_key(job.id, serial) for serial in range(job.forgotten + 1, job.event + 1)]
+    keys = [history_key(job.id, serial) for serials in job.kept_events for serial in serials]
     for run in job.runs.values() if isinstance(job, Job) else [job.id]:
         keys += [run_key(run), saved_key(run), timeline_key(run)]
     return dict.fromkeys([*keys, *block_keys, job_key(job.id)])

@@ -354,7 +354,8 @@ class Queries:
     def events(self, caller: Caller, job: str, after: int, stale: bool = False) -> Events:
         """The store is read only if there is something new, and little of it if little is."""
         entry = self._ledger_of(caller, job, stale).job(job)
-        if (first := max(after, entry.forgotten) + 1) > entry.event:
+        first = after + 1 if after < entry.kept_first else max(after + 1, entry.kept_events[1].start)
+        if first > entry.event:
             return Events([], more=False)
         read = partial(self._process.store.read, stale=stale)
         lines = read_history_page(read, job, first, digits=1 if entry.event - first < 10 else 2)

@@ -25,7 +25,7 @@ from bondchain.schemas.shards import content_of
 REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being repaired.
 UPLOAD_LASTS_S = 60.0  # And the time to copy it. By then the service has given up, and deleted it.
 STAGING_LIMIT_S = 1800.0  # An upload that is never confirmed is forgotten after this.
-OLD_AFTER_S = 14 * 24 * 3600.0  # A job that has been over for so long keeps only this many events:
+OLD_AFTER_S = 14 * 24 * 3600.0  # A job that has been over for so long has this for its HISTORY_LENGTH:
 OLD_HISTORY_LENGTH = 50
 WRONG_DATE_LASTS_S = 24 * 3600.0  # Nothing is dropped for its age until the date has said so for this long.
 
@@ -186,7 +186,7 @@ class Upkeep:
     def shorten_old_history(self, draft: Draft | JobDraft) -> None:
         job, now_s = draft.entry, self._clock.now_s
         is_old = job.ended_at is not None and draft.wall_s - job.ended_at > OLD_AFTER_S
-        if not is_old or job.event - job.forgotten <= OLD_HISTORY_LENGTH:
+        if not is_old or job.event - job.forgotten <= OLD_HISTORY_LENGTH * 6 // 5:
             self._old_since_s.pop(job.id, None)
         elif now_s - self._old_since_s.setdefault(job.id, now_s) > WRONG_DATE_LASTS_S:
             draft.shorten_history(OLD_HISTORY_LENGTH)

@@ -5,6 +5,8 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Set
 from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol
 
+import msgspec
+
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import (
     Ledger,
@@ -20,6 +22,7 @@ from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
 
 Read = Callable[[str], dict[str, bytes]]  # Gives all keys with a prefix, in order, and their values.
+LEFT_OUT = "left_out"  # Of a gap in a history.
 
 # The *census* is the number of the ledger's keys, itself included. No checksum shows that a key is missing,
 # as one is that damage has moved out of a range. Its own key sorts first, so a range that ends early has it.
@@ -158,8 +161,15 @@ def sparing_damage(read: Read) -> Read:
 
 
 def read_history(read: Read, run: str) -> bytes:
-    """JSON lines, oldest first."""
-    return b"".join(line + b"\n" for line in read(history_prefix(run)).values())
+    """JSON lines, oldest first. A line `left_out` stands for the events that were dropped between others."""
+    lines, last = list[bytes](), 0
+    for key, line in read(history_prefix(run)).items():
+        if (serial := int(key.rpartition("/")[2])) > last + 1 > 1:
+            gap = {"time": msgspec.json.decode(line)["time"], "event": LEFT_OUT, "count": serial - last - 1}
+            lines.append(msgspec.json.encode(gap))
+        lines.append(line)
+        last = serial
+    return b"".join(line + b"\n" for line in lines)
 
 
 def read_history_page(read: Read, run: str, first: int, digits: int) -> dict[int, bytes]:
