@@ -49,9 +49,11 @@ def test_verify_finds_no_breach_on_either_side_of_the_gap_in_a_history():
         cluster.crash(cluster.processes["n1"])
         restart = cluster.until(lambda: cluster.run.restart_count and cluster.run.event)
         cluster.until(lambda: cluster.run.forgotten > restart)
+        cluster.crash(cluster.processes["n1"])
+        cluster.until(lambda: cluster.run.restart_count == 2)
         keys = {key: value for key, value in sorted(cluster.store.keys.items()) if key.startswith("history/")}
     events = [msgspec.json.decode(line) for line in read_history(lambda _: keys, "r1").splitlines()]
     assert [each["event"] for each in events[:2]] == ["submitted", "layout"]
     assert events[4] == {"time": events[5]["time"], "event": "left_out", "count": cluster.run.forgotten}
     assert [list(check_history(each, 8)) for each in stretches_of(events)] == [[], []]
-    assert list(check_history(events, 8)), "the restart lies in the gap"
+    assert list(check_history(events, 8)), "the first restart lies in the gap"

@@ -26,12 +26,24 @@ from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series, load
+from bondchain.results.weighted_sums import WeightedSum, weighted_sum
 from bondchain.system.memory import parse_size
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
-__all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "describe_job", "load", "run"]
+__all__ = [
+    "Result",
+    "Series",
+    "State",
+    "WeightedSum",
+    "as_ladder",
+    "choose_runner",
+    "describe_job",
+    "load",
+    "run",
+    "weighted_sum",
+]
 
 PathLike = str | os.PathLike[str]
 
@@ -86,7 +98,7 @@ def run(
         memory: The most that those nodes may hold together, in bytes or as in "32G".
         dir: Keep the run in this folder on this host. The same call then resumes it.
         new_arithmetic: Let the run in `dir` go on from a checkpoint that another release computed.
-        keep_program: Let the run in `dir` go on with an outdated compiler's program. The result will warn.
+        keep_program: Let the run in `dir` go on with its stored program, unchecked. The result will warn.
         server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
             none of `nodes`, `threads`, `memory` and `dir` is.
         token: For the server. By default BONDCHAIN_TOKEN.
