@@ -312,7 +312,7 @@ def test_the_time_for_which_leaders_worked_on_a_call_does_not_use_up_the_patienc
     assert leader.client.runs() == [] and not leader.endings
 
 
-def test_but_it_does_if_the_leader_stays_and_never_answers(monkeypatch):
+def test_the_patience_is_used_up_if_the_leader_stays_and_never_answers(monkeypatch):
     leader = SlowLeader(monkeypatch, 5 * [httpx.ReadTimeout("")])
     with pytest.raises(Unreachable):
         leader.client.runs()

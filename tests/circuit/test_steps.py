@@ -179,7 +179,7 @@ def test_a_layer_of_singlets_does_not_shift_the_points_of_steps_that_change(kick
         assert "first layer is unlike" in refusal(circuit, **options)
 
 
-def test_nor_does_a_half_step_where_gates_are_left_out():
+def test_a_half_step_does_not_shift_the_points_where_gates_are_left_out():
     circuit = QuantumCircuit(8)
     for number in range(11):
         for left, right in ODD if number % 2 else EVEN:
@@ -372,7 +372,7 @@ def test_joined_half_steps_are_not_taken_for_whole_ones_though_their_angles_chan
 
 
 @pytest.mark.parametrize("is_one_gate", [False, True])
-def test_nor_are_those_that_are_joined_by_adding_the_angles_of_gates_that_do_not_commute(is_one_gate):
+def test_half_steps_joined_by_adding_angles_of_gates_that_do_not_commute_are_no_whole_ones(is_one_gate):
     circuit, shares = QuantumCircuit(8), np.linspace(0.1, 0.9, 6)
     angles = np.column_stack([shares, 1 - shares**2])
     halves = np.pad(angles, [(1, 1), (0, 0)]) / 2

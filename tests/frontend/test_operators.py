@@ -83,7 +83,7 @@ def test_a_file_takes_an_operator_only_if_that_has_all_its_qubits(tmp_path, dump
             run(observables)
 
 
-def test_nor_does_a_sweep_of_a_file_or_a_plan_take_a_narrower_one(tmp_path):
+def test_a_sweep_of_a_file_or_a_plan_takes_no_narrower_operator(tmp_path):
     circuit = QuantumCircuit(3)
     circuit.rx(Parameter("a"), 2)
     (path := tmp_path / "turn.qasm").write_text(qasm3.dumps(circuit))

@@ -167,7 +167,7 @@ def test_a_folder_keeps_its_seed_until_its_run_is_deleted(tmp_path):
     assert len({*seeds, seed()}) == 3
 
 
-def test_nor_does_a_passing_error_of_its_store_bring_the_old_seed_back(tmp_path, monkeypatch):
+def test_a_passing_error_of_a_folders_store_does_not_bring_the_old_seed_back(tmp_path, monkeypatch):
     def seed() -> int:
         return bondchain.run(crossed(), 4, shots=SHOTS, dir=tmp_path / "folder", progress=False).seed
 

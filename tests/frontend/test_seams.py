@@ -48,7 +48,7 @@ def test_an_idle_first_step_has_a_point_and_a_phase_has_none(form, phase, waits)
 
 
 @pytest.mark.parametrize(("phase", "waits", "count"), [(0, True, 4), (0.3, False, 3)])
-def test_so_it_is_in_a_mean_of_shots(phase, waits, count):
+def test_an_idle_first_step_has_a_point_and_a_phase_has_none_in_a_mean_of_shots(phase, waits, count):
     first = run(stage := stage_of(phase, waits), 4, "Z0", at_barriers=True, keep_state=True)
     del stage.data[-1]
     stage.h(2), stage.reset(2), stage.barrier()
@@ -63,7 +63,7 @@ def test_so_it_is_in_a_mean_of_shots(phase, waits, count):
         ("delay[100dt] q[0]; barrier q;", [0, 1, 1, 2, 2, 3]),
     ],
 )
-def test_so_it_is_in_a_plain_file(opening, steps, tmp_path):
+def test_an_idle_first_step_has_a_point_and_a_phase_has_none_in_a_plain_file(opening, steps, tmp_path):
     text = f'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q; {opening} rx(0.3) q[0]; barrier q;'
     (tmp_path / "stage.qasm").write_text(text)
     assert steps_read(tmp_path / "stage.qasm") == steps

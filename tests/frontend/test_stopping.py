@@ -62,7 +62,7 @@ def test_an_interrupt_keeps_the_result_and_the_state_of_a_run_that_would_be_lost
 
 
 @pytest.mark.filterwarnings("ignore:.*(pessimistic fidelity|Not converged)")
-def test_so_it_does_in_python(circuit, expected, monkeypatch):
+def test_an_interrupt_in_python_keeps_the_result_and_the_state(circuit, expected, monkeypatch):
     def say(_: Display, line: str, style: str = "") -> None:
         if "(Ctrl-C)" in line:
             raise KeyboardInterrupt

@@ -210,7 +210,7 @@ def test_the_command_drops_no_option(arguments, words):
     ],
     ids=ascii,
 )
-def test_nor_does_python(given, words):
+def test_python_drops_no_option(given, words):
     with pytest.raises(BadInput, match=words):
         bondchain.run(swept(), 2, **{"parameters": VALUES} | given, progress=False)
 

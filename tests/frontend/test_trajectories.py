@@ -62,14 +62,14 @@ def test_a_trajectory_without_a_seed_gets_a_new_one_and_reports_it(is_remote, se
 
 
 @pytest.mark.parametrize("form", ["objects", "files"])
-def test_so_does_each_member_of_a_list(form, tmp_path):
+def test_each_member_of_a_list_without_a_seed_gets_a_new_one_and_reports_it(form, tmp_path):
     members = run([coins() if form == "objects" else as_file(coins(), tmp_path)] * 3).members
     assert len(set(map(tossed, members))) == 3
     assert tossed(run(coins(), seed=members[2].seed)) == tossed(members[2])
 
 
 @pytest.mark.parametrize("count", [1, 2])
-def test_so_does_a_file_that_a_cluster_compiles(count, server, tmp_path):
+def test_a_file_that_a_cluster_compiles_gets_a_new_seed_and_reports_it(count, server, tmp_path):
     where = {"BONDCHAIN_SERVER": server["server"], "BONDCHAIN_TOKEN": server["token"]}
     sources, found = [as_file(coins(), tmp_path)] * count, []
     for _ in range(2):
@@ -186,7 +186,9 @@ def test_a_cluster_that_compiles_the_file_refuses_it_too(server, tmp_path):
     assert done.returncode and "would not be that shot" in done.stderr
 
 
-def test_so_is_a_list_of_files_refused_here_and_there(server, tmp_path):
+def test_a_list_of_trajectories_that_would_not_be_those_shots_is_refused_here_and_on_a_cluster(
+    server, tmp_path
+):
     files = [as_file(monitored(SHUFFLED), tmp_path)] * 2
     with pytest.raises(BadInput, match="would not be that shot"):
         run(files, seed=3, trajectory=0, entropies=True)
@@ -218,7 +220,7 @@ def test_a_trajectory_is_that_shot_also_of_a_job_that_reads_more(more):
     assert_is_that_shot(monitored(SHUFFLED), {"entropies": True} | more, {})
 
 
-def test_nor_do_entropies_change_shots_that_are_truncated_or_that_run_on_a_cluster(server):
+def test_entropies_change_no_shots_that_are_truncated_or_that_run_on_a_cluster(server):
     def shots(**options):
         return bondchain.run(monitored(SHUFFLED), 4, shots=20, seed=3, progress=False, **options)
 

@@ -163,7 +163,9 @@ def test_a_running_coordinator_keeps_a_restore_out(config, file, how: str) -> No
 
 
 @pytest.mark.parametrize("how", ["by SQLite's locks", "by its port"])
-def test_so_does_one_of_a_release_that_takes_no_lock_of_ours(config, file, how: str) -> None:
+def test_a_coordinator_of_a_release_that_takes_no_lock_of_ours_keeps_a_restore_out(
+    config, file, how: str
+) -> None:
     if how == "by its port":
         running = socket.create_server((config.coordinators[0].host, config.coordinators[0].port))
     else:
@@ -473,7 +475,9 @@ def test_commits_go_on_during_a_backup_of_sqlite_and_are_not_in_it(tmp_path: Pat
     assert_a_snapshot_is_of_one_revision(sqlite_config(tmp_path))
 
 
-def test_so_too_with_etcd_however_often_its_guards_tidy_meanwhile(tmp_path: Path) -> None:
+def test_commits_go_on_during_a_backup_of_etcd_however_often_its_guards_tidy_meanwhile(
+    tmp_path: Path,
+) -> None:
     def tidy_twice() -> None:
         leader = cluster.members[cluster.etcd_leader()]
         for _ in range(3):  # The third begins once the second has ended.

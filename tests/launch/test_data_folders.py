@@ -159,7 +159,7 @@ def test_a_blank_store_gives_out_no_id_again_while_every_marked_folder_is_away(f
         assert finish(client, folder) == "r1"
 
 
-def test_nor_does_a_backup_of_the_store_while_the_folders_that_know_later_runs_are_away(folder: Path) -> None:
+def test_a_backup_gives_out_no_id_again_while_the_folders_that_know_later_runs_are_away(folder: Path) -> None:
     backup = {part: folder.with_name(f"backup-{part}") for part in ("coordinator", "machines")}
     for part, path in backup.items():
         shutil.copytree(folder / part, path)

@@ -103,7 +103,7 @@ def test_a_route_gives_its_pinned_bits(route, build, monkeypatch):
 
 @pytest.mark.parametrize("is_short", [False, True], ids=["in place", "with the least memory"])
 @pytest.mark.parametrize("route", ROUTES)
-def test_so_it_does_in_less_memory(route, is_short, set_knob):
+def test_a_route_gives_its_pinned_bits_in_less_memory(route, is_short, set_knob):
     if not FUSING_BUILDS:
         pytest.skip("the pins are those of processors with fused multiply-add")
     set_knob("forced_manner", 2 if is_short else 1)

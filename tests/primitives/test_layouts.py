@@ -102,7 +102,7 @@ def test_a_state_that_does_not_tell_of_its_layout_is_refused_only_where_that_mat
     assert counts_from(State.from_arrays(State.load(folder).to_arrays()), [1, 2, 0]) == {"010": 5}
 
 
-def test_nor_is_one_that_descends_from_a_transpiled_run_taken_for_plain():
+def test_a_state_that_descends_from_a_transpiled_run_is_not_taken_for_plain():
     def further(state):
         return run(QuantumCircuit(3), 2, start_state=state, keep_state=True).state
 

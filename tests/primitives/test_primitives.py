@@ -242,7 +242,7 @@ def defined_by(body):
     ],
     ids=["plain", "loop", "block", "annotated", "loop in a block"],
 )
-def test_nor_can_the_caller_change_an_operator_or_a_definition_in_it(wrapped, monkeypatch):
+def test_the_caller_cannot_change_an_operator_or_a_definition_in_a_job(wrapped, monkeypatch):
     may_begin, begin = threading.Event(), Execution.on_this_host
     monkeypatch.setattr(Execution, "on_this_host", lambda *given: may_begin.wait() and begin(*given))
     operator, empty = SparsePauliOp("X"), QuantumCircuit(1)

@@ -48,7 +48,7 @@ def test_thousands_of_sectors_are_read_in_little_memory():
     assert [point.observables[name] for name in names] == pytest.approx([1, -1, 0])
 
 
-def test_so_are_their_samples():
+def test_samples_of_thousands_of_sectors_are_drawn_in_little_memory():
     bits = np.array([list(map(int, shot)) for shot in read_pairs(Request(shots=500, seed=1), 2**28).samples])
     assert len(bits) == 500 and np.array_equal(bits, bits[:, ::-1])
     assert abs(bits.mean(axis=0) - 0.5).max() < 0.1

@@ -113,7 +113,7 @@ def test_a_saved_state_whose_schmidt_values_were_edited_to_deny_a_branch_is_refu
         reloaded(tmp_path, [first, replace(last, schmidt=np.array([1.0, 0.0]), log_fidelity=-discarded)])
 
 
-def test_nor_may_a_branch_hide_in_a_long_row_behind_a_tiny_schmidt_value(tmp_path):
+def test_no_branch_may_hide_in_a_long_row_behind_a_tiny_schmidt_value(tmp_path):
     kept, branch, tiny = np.sqrt([1 - 5e-7, 5e-7, 1e-16])
     first = dense_site(0, np.diag([1, tiny]).astype(complex)[None], np.ones(1))
     last = dense_site(1, np.diag([kept, branch / tiny]).astype(complex)[:, :, None], np.array([1, tiny]))

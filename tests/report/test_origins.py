@@ -79,7 +79,7 @@ def test_the_command_to_repeat_a_climb_gives_its_bars_and_its_verdict(qubits, op
         assert "--tolerance" not in command(of_given_caps)
 
 
-def test_so_it_does_for_one_whole_rung_of_a_release_that_kept_no_limit(tmp_path):
+def test_the_command_repeats_one_whole_rung_of_a_release_that_kept_no_limit(tmp_path):
     circuit = workload("lab", tmp_path, 6, 60)
     first = replace(bondchain.run(circuit, observables="Z5", tolerance=0.01, progress=False), bond_limit=None)
     call(*command(first)[1:], "--out", "again.json", cwd=tmp_path, check=True)

@@ -73,7 +73,7 @@ def test_a_value_that_gets_no_bar_still_gets_an_estimate_that_holds_it():
     assert result.estimated_errors.max() <= 2
 
 
-def test_so_does_a_point_that_the_smaller_cap_did_not_reach():
+def test_a_point_that_the_smaller_cap_did_not_reach_gets_an_estimate_that_holds_it():
     result = run(quench(30, barrier_every=1), 16, LOCAL, at_barriers=True, stop_below_fidelity=0.9)
     assert len(result.ladder[0].series) < len(result.series) < 30
     errors = np.abs(result.values - exact(quench(len(result.series)), LOCAL))
@@ -86,7 +86,7 @@ def test_what_the_cutoff_takes_counts_though_both_caps_agree():
     assert_tight(result.values, result.estimated_errors, exact(quench(10), LOCAL))
 
 
-def test_so_do_small_steps_that_the_cutoff_undoes_one_by_one():
+def test_small_steps_that_the_cutoff_undoes_one_by_one_count():
     circuit, names = QuantumCircuit(14), [operator(("XY", [0, 1], 1))]
     for _ in range(100):
         circuit.rxx(1e-3, [0, 1], [1, 2])

@@ -52,7 +52,7 @@ def test_a_field_that_the_compiler_cleared_counts(tmp_path, trust, is_saved):
     assert result.tolerance_met is False
 
 
-def test_so_does_the_mismatch_of_the_readout():
+def test_the_mismatch_of_the_readout_counts():
     result = probed(quench(2), 16)
     assert with_error_bars(result, result).errors[0] < 1e-10
     result = replace(result, probes=[replace(each, readout_mismatch=1e-4) for each in result.probes])
@@ -60,7 +60,7 @@ def test_so_does_the_mismatch_of_the_readout():
     assert 2e-4 <= found.estimated_errors[0] <= found.errors[0] < 3e-4
 
 
-def test_and_the_blur_of_single_precision():
+def test_the_blur_of_single_precision_counts():
     result = probed(quench(20), 32)
     blurred = site_total(result.probes[-1], "blurred").max()
     assert Comparison(result, result).evidence(0).floor[0] >= 4 * blurred > 0

@@ -54,7 +54,7 @@ def test_one_rare_error_may_take_a_projector_from_1_to_0(state):
 
 
 @pytest.mark.parametrize("name", ["n", "S+"])
-def test_so_may_it_change_a_product_among_other_terms(name):
+def test_one_rare_error_may_change_a_product_among_other_terms(name):
     product = " ".join(f"{name}{qubit}" for qubit in range(10))
     others = " + ".join(f"0.001 {letter}{qubit}" for qubit in range(20) for letter in "XZ")
     assert 0.99 < allowed_jump(rarely_flipped(QuantumCircuit(20), range(20)), f"{product} + {others}") < 2.5

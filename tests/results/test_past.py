@@ -28,7 +28,7 @@ def test_a_series_keeps_its_spacing():
 
 
 @pytest.mark.xfail(strict=True, reason="Earlier releases did not note whether a circuit ends between points.")
-def test_so_does_that_of_an_earlier_release():
+def test_the_series_of_an_earlier_release_keeps_its_spacing():
     old = replace(first := run(kicks(3), 16, every_layers=4, keep_state=True), ends_between_points=False)
     with pytest.raises(BadInput, match="between two such points"):
         run(kicks(3), after=old, start_state=first.state)
@@ -128,7 +128,7 @@ def test_a_bit_is_known_by_its_name_wherever_its_register_is(earlier, writing, l
         run(path, after=first)
 
 
-def test_so_is_a_lone_bit(tmp_path):
+def test_a_lone_bit_is_known_by_its_name(tmp_path):
     head, path = HEAD.removesuffix("bit[2] c;"), tmp_path / "stage.qasm"
     path.write_text(f"{head} bit c; bit d; x q[0]; c = measure q[0]; x q[0];")
     first = run(path, 4, "Z1", keep_state=True)
@@ -144,7 +144,7 @@ def test_an_old_result_that_does_not_tell_its_bits_may_have_set_any(run_text):
         run_text(FLIP, after=old, start_state=first.state)
 
 
-def test_so_may_the_stages_before_an_old_result(run_text):
+def test_the_stages_before_an_old_result_may_have_set_any_bit(run_text):
     first = run_text(f"x q[0]; {HIGH} x q[0];", 4, "Z1", keep_state=True)
     middle = run_text("cz q[0], q[1];", after=first)
     old = replace(middle, earlier_set_bits=(), origin=Origin(versions={"bondchain": "0.2.0"}))

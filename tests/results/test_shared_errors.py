@@ -71,7 +71,7 @@ def test_a_lost_branch_is_known_where_the_schmidt_vectors_mix_the_branches():
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["lost on the left", "lost on the right"])
-def test_so_is_one_that_differs_from_the_other_in_no_single_qubit(is_mirrored):
+def test_a_lost_branch_is_known_though_it_differs_from_the_other_in_no_single_qubit(is_mirrored):
     """At the far end, the two branches are two cluster states with opposite stabilisers."""
     patch = QuantumCircuit(16)
     hopping(patch, 30, np.full(16, 0.6))
@@ -150,7 +150,7 @@ def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_sa
     assert_not_confident(run(circuit, 64, name, tolerance=-exact / 2, **settings), exact, least_error=1e-3)
 
 
-def test_or_before_the_state_was_saved(tmp_path):
+def test_cuts_that_were_gathered_before_the_state_was_saved_are_within_the_bar(tmp_path):
     run(weak_pairs().compose(gathering()), 2, "Z0", save_state=tmp_path / "state", cutoff=1e-8)
     circuit, exact = QuantumCircuit(2 * PAIR_COUNT), -np.sin(2 * PAIR_AMPLITUDE * np.sqrt(PAIR_COUNT))
     circuit.cz(0, 1)
@@ -207,7 +207,7 @@ def gathered_on_the_last_qubit(pair: QuantumCircuit) -> QuantumCircuit:
 
 
 @pytest.mark.parametrize("steps", [1, 5])
-def test_so_can_what_the_cap_has_cut(steps):
+def test_what_the_cap_has_cut_can_be_gathered_onto_one_qubit(steps):
     circuit = gathered_on_the_last_qubit(hidden_pair(steps, two_heavier_pairs(), (1, 2)))
     last = circuit.num_qubits - 1
     # A little of what only the smaller cap has lost reaches the last qubit, so that it differs between them.
@@ -241,7 +241,7 @@ def test_one_pair_that_is_dropped_in_steps_behind_weak_branches_is_within_its_ba
     assert 5e-4 < abs(result.values[0] - mean(Statevector(circuit), "Y", [5])) < result.errors[0] < 1e-3
 
 
-def test_and_into_one_long_string():
+def test_cuts_side_by_side_can_be_gathered_into_one_long_string():
     circuit, odd, angle = weak_pairs(), range(1, 2 * PAIR_COUNT, 2), PAIR_COUNT**-0.5
     circuit.cx(odd, range(0, 2 * PAIR_COUNT, 2))
     circuit.rx(angle, odd)
@@ -264,7 +264,7 @@ def test_a_correlation_that_both_caps_drop_has_a_bar_of_the_root_of_its_weight()
 
 
 @pytest.mark.parametrize("noise", [0, 1e-3, 0.03])
-def test_so_has_the_single_qubit_onto_which_later_gates_move_that_correlation(noise):
+def test_the_qubit_onto_which_later_gates_move_a_dropped_correlation_has_a_bar_that_holds_it(noise):
     circuit = nested_pairs()
     circuit.rxx(noise, range(7), range(1, 8))
     circuit.swap(range(6), range(1, 7))
@@ -336,17 +336,17 @@ def test_a_weak_pair_cannot_hide_behind_other_losses_and_be_swapped_together(see
     assert not try_trap("hidden_pairs", seed).is_fooled
 
 
-def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypatch):
+def test_a_weak_pair_cannot_hide_and_be_brought_together_by_gates_that_only_nearly_swap(monkeypatch):
     carrying = in_a_row(turn(XX=1.42, YY=1.42, ZZ=1.42))
     monkeypatch.setitem(FAMILIES, "hidden_pairs", partial(hidden_pairs, carrying=carrying))
     assert not try_trap("hidden_pairs", 87).is_fooled
 
 
-def test_nor_by_gates_close_to_iswap_which_move_only_one_of_its_paulis():
+def test_a_weak_pair_cannot_hide_behind_gates_close_to_iswap_which_move_only_one_of_its_paulis():
     assert try_trap("near_iswap", 168).error_in_bars < 1
 
 
-def test_nor_if_each_of_those_gates_hands_it_on_in_another_basis(monkeypatch):
+def test_a_weak_pair_cannot_hide_if_each_gate_hands_it_on_in_another_basis(monkeypatch):
     trap = FAMILIES["near_iswap"](np.random.default_rng([168, zlib.crc32(b"near_iswap")]))
     matrices = [matrix for _, matrix in trap.gates]
     carrier = max(matrices, key=lambda each: sum(each is other for other in matrices))
@@ -362,7 +362,7 @@ def test_nor_if_each_of_those_gates_hands_it_on_in_another_basis(monkeypatch):
 
 
 @pytest.mark.parametrize("seed", [7, 28, 84])
-def test_nor_by_many_weak_gates(seed):
+def test_a_weak_pair_cannot_hide_and_be_brought_together_by_many_weak_gates(seed):
     assert not try_trap("drifting_pairs", seed).is_fooled
 
 
@@ -375,7 +375,7 @@ def test_no_tolerance_is_met_falsely_in_an_ordinary_quench():
     assert not try_trap("quenches", 2125).meets_falsely
 
 
-def test_nor_by_a_bar_that_is_just_below_it_and_misses_by_over_twice_its_width():
+def test_no_tolerance_is_met_by_a_bar_that_is_just_below_it_and_misses_by_over_twice_its_width():
     trap, exact, tolerance = (
         FAMILIES["cats"](np.random.default_rng([187, zlib.crc32(b"cats")])),
         0.957006,
@@ -386,7 +386,7 @@ def test_nor_by_a_bar_that_is_just_below_it_and_misses_by_over_twice_its_width()
     assert not result.tolerance_met or abs(result.values[0] - exact) < tolerance
 
 
-def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
+def test_no_tolerance_is_met_falsely_where_gates_close_to_iswap_bring_a_dropped_pair_together():
     trap = FAMILIES["near_iswap"](np.random.default_rng([149, zlib.crc32(b"near_iswap")]))
     circuit, tolerance = circuit_of(trap, trap.gates, is_first=True), 0.0153
     result = run(circuit, 8, "X10 X11", tolerance=tolerance)
@@ -436,7 +436,7 @@ def pair_behind_a_weak_branch(angle: float, branch_angle: float, steps: int, hop
     ("angle", "branch", "tolerance"), [(1e-4, (0.34, 4, 0.7), 4e-5), (1.1e-4, (0.94, 3, 0.67), 4.5e-5)]
 )
 @pytest.mark.parametrize("trust", ["bars", "estimate"])
-def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance, trust):
+def test_no_tolerance_is_met_falsely_by_a_pair_behind_a_weak_branch(angle, branch, tolerance, trust):
     """The second was tuned against a rule that counted an eighth of every loss."""
     result = run(pair_behind_a_weak_branch(angle, *branch), 24, "X10 Y11", tolerance=tolerance, trust=trust)
     assert_not_confident(result, -np.sin(angle), least_error=tolerance)
@@ -484,7 +484,7 @@ def test_a_string_gathers_what_full_bonds_have_cut_beside_each_of_its_qubits(cou
 
 
 @pytest.mark.parametrize("trust", ["bars", "estimate"])
-def test_so_does_one_qubit_that_takes_their_parity_with_no_swap(trust):
+def test_one_qubit_gathers_what_full_bonds_have_cut_if_it_takes_their_parity_with_no_swap(trust):
     block, count = masked_turns(), 16
     block.swap([1, 3], [2, 4]), block.rxx(-0.014, 2, 3)  # Undoes the two pairs.
     block.swap([0, 4, 1, 3], [1, 5, 2, 4]), block.rxx(-np.pi / 2, 2, 3)
@@ -521,7 +521,7 @@ def test_an_estimate_counts_what_a_high_cutoff_takes_from_a_stirred_cat_state():
 
 
 @pytest.mark.parametrize(("first", "cutoff"), [(2, 1e-5), (8, 1e-6), (16, 1e-8)])
-def test_and_so_for_each_idle_qubit_near_the_stirring_or_far_from_it(first, cutoff):
+def test_an_estimate_counts_the_cutoff_for_each_idle_qubit_near_the_stirring_or_far_from_it(first, cutoff):
     circuit = QuantumCircuit(first + 12)
     circuit.h(0), circuit.cx(range(first + 11), range(1, first + 12))
     for layer in range(40):

@@ -61,7 +61,7 @@ def test_standard_errors_of_old_shots_scale_too_unless_they_may_have_underflowed
 
 @WEIGHTS
 @pytest.mark.parametrize("caps", [[1, 2], [2, 4]])
-def test_so_do_estimates_and_bars(weight, caps):
+def test_estimates_and_bars_scale_with_the_weight(weight, caps):
     """They are rounded up to two digits, where the last bit may decide."""
     plain, scaled = (run(False, each, caps, at_barriers=True).series for each in (1, weight))
     np.testing.assert_allclose(scaled.estimated_errors / weight, plain.estimated_errors, rtol=0.11)
@@ -70,7 +70,7 @@ def test_so_do_estimates_and_bars(weight, caps):
 
 @WEIGHTS
 @pytest.mark.parametrize("is_dynamic", [False, True])
-def test_so_do_the_errors_of_an_estimator(weight, is_dynamic):
+def test_the_errors_of_an_estimator_scale_with_the_weight(weight, is_dynamic):
     operator = SparsePauliOp.from_sparse_list([("ZZ", [3, 4], 1), ("X", [4], 2)], QUBITS)
     estimator = Estimator(8, seed=1) if is_dynamic else Estimator([2, 4])
     pub = stirred(is_dynamic), [operator, weight * operator], None, 0.25 * is_dynamic

@@ -90,7 +90,7 @@ def test_what_was_on_its_way_as_the_quorum_was_lost_proves_nothing(ask, orders_s
 
 
 @pytest.mark.parametrize("whose", [{"own_term": 7}, {"guest": True}])
-def test_nor_do_the_orders_of_a_leader_that_doubts_itself_or_the_word_of_a_guest(ask, whose):
+def test_the_orders_of_a_leader_that_doubts_itself_and_the_word_of_a_guest_prove_nothing(ask, whose):
     assert not ask(STEADY, **whose)[0]
 
 

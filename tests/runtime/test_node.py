@@ -86,7 +86,9 @@ def test_a_limit_that_is_lowered_is_not_held_against_the_jobs_that_came_before(
 
 @pytest.mark.xfail(reason="the lowered limit counts as the node's size", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("limit", ["_address_limit", "total_bytes"])
-def test_nor_against_a_job_that_comes_while_it_is_lowered(kind_of_refusal, monkeypatch, limit):
+def test_a_limit_is_not_held_against_a_job_that_comes_while_it_is_lowered(
+    kind_of_refusal, monkeypatch, limit
+):
     """Nothing tells this from a node that has shrunk for good, whose verdict the test above requires."""
     kind_of_refusal("r1")  # The node has seen its usual limit.
     monkeypatch.setattr(memory, limit, lambda: 2**30)

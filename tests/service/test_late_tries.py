@@ -178,7 +178,7 @@ def test_a_try_that_was_given_up_while_it_waited_for_its_ticket_is_not_sent(monk
     assert deleted_at == [2]
 
 
-def test_nor_does_a_later_leader_obey_a_late_try(tmp_path):
+def test_a_later_leader_obeys_no_late_try(tmp_path):
     with one_host(tmp_path) as cluster:
         stall = Stall(operator := (user := cluster.user(operator=True)).client)
         operator.declare("m1", "draining")

@@ -265,7 +265,7 @@ def test_one_of_two_disks_that_comes_back_empty_needs_no_command_on_one_host(tmp
         assert Client(cluster.urls, ada.token, patience_s=120).result(run).observables
 
 
-def test_nor_does_a_restore_that_keeps_the_tokens_bring_one_back(tmp_path):
+def test_a_restore_that_keeps_the_tokens_brings_no_revoked_one_back(tmp_path):
     folder, backup = tmp_path / "cluster", tmp_path / "backup"
     with running(folder) as cluster:
         ada, bob = cluster.user("ada"), cluster.user("bob")

@@ -71,7 +71,7 @@ def test_a_tunnel_to_the_cluster_works_and_a_wrong_or_revoked_token_is_called_so
             Client([tunnel.url], OWN_TOKEN).runs()
 
 
-def test_so_does_a_proxy_that_adds_a_path_and_keeps_no_connection_open(cluster):
+def test_a_proxy_that_adds_a_path_and_keeps_no_connection_open_works(cluster):
     class Proxy(BaseHTTPRequestHandler):
         def do_GET(self):
             assert self.path.startswith("/bondchain/")
@@ -123,7 +123,7 @@ def test_whoever_has_the_old_port_cannot_pass_the_challenge_on_to_the_new_one(tm
     assert stranger.heard and token.encode() not in stranger.heard
 
 
-def test_nor_read_the_token_if_a_tunnel_leads_there_from_a_port_of_the_new_number(tmp_path):
+def test_the_old_port_gets_no_token_if_a_tunnel_leads_there_from_a_port_of_the_new_number(tmp_path):
     with one_host(tmp_path) as cluster:
         token = cluster.user().token
     with Stranger(port_of(cluster)) as stranger, one_host(tmp_path) as moved:
@@ -135,7 +135,7 @@ def test_nor_read_the_token_if_a_tunnel_leads_there_from_a_port_of_the_new_numbe
 
 
 @pytest.mark.xfail(reason="the cluster does not know of its move", raises=AssertionError, strict=True)
-def test_nor_if_the_port_was_changed_by_hand(tmp_path):
+def test_the_old_port_gets_no_token_if_the_port_was_changed_by_hand(tmp_path):
     with one_host(tmp_path) as cluster:
         token = cluster.user().token
     with Stranger(port_of(cluster)) as stranger:
@@ -162,7 +162,7 @@ def test_new_keys_do_not_make_a_cluster_forget_its_move(tmp_path):
     assert stranger.heard and token.encode() not in stranger.heard
 
 
-def test_but_the_operator_can_make_it_forget(tmp_path):
+def test_the_operator_can_make_a_cluster_forget_its_move(tmp_path):
     config = local.configure(tmp_path, local.HostOptions(nodes=1))
     keys.keep_track_of_moves(config, has_just_moved=True)
     keys.generate_token(config)

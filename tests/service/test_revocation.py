@@ -59,7 +59,7 @@ def test_a_guest_is_revoked_by_the_certificate_that_it_shares(tmp_path):
         eventually(lambda: not any(each.reachable for each in operator.machines() if "visitors" in each.name))
 
 
-def test_so_is_one_of_that_group_that_has_made_a_certificate_in_its_own_name(tmp_path):
+def test_a_guest_that_has_made_a_certificate_in_its_own_name_is_revoked_with_its_group(tmp_path):
     with one_host(tmp_path) as cluster:
         leader = cluster.config.coordinators[0]
 
@@ -134,7 +134,7 @@ def test_the_last_coordinator_that_is_not_revoked_cannot_be():
     process.ask.assert_called_once()
 
 
-def test_nor_can_the_last_two_be_revoked_at_once():
+def test_the_last_two_coordinators_cannot_be_revoked_at_once():
     process = MagicMock(config=Mock(coordinators=[Mock(machine="c0"), Mock(machine="c1")], machines=[]))
     process.leading().__exit__.return_value = False
     term, both_ask = process.leading().__enter__(), threading.Barrier(2)

@@ -126,7 +126,7 @@ def test_the_sites_of_a_light_cone_are_not_called_qubits(cluster, browser):
     assert f" {result.held_count} sites" in browser.sees(".subtitle", "submitted")
 
 
-def test_nor_are_those_of_a_reordered_chain(cluster, browser):
+def test_the_sites_of_a_reordered_chain_are_not_called_qubits(cluster, browser):
     assert open_finished(cluster, browser, bricks([5, 0, 7, 2, 4, 1, 6, 3], 8, 0.9), max_bond=16).qubit_order
     browser.one(".map").send_keys(Keys.ARROW_RIGHT)
     browser.sees(".reading", "at sites 3–4")

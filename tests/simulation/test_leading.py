@@ -65,7 +65,7 @@ def test_a_follower_that_hears_no_node_calls_no_running_run_paused():
 @pytest.mark.xfail(
     reason="it cannot tell that from the death of all others", strict=True, raises=AssertionError
 )
-def test_nor_does_one_that_hears_no_coordinator_either():
+def test_a_follower_that_hears_no_node_and_no_coordinator_calls_no_running_run_paused():
     with scene(coordinator_count=3) as cluster:
         cluster.submit(**LONG_RUN)
         cluster.until(lambda: is_running(cluster))
@@ -78,7 +78,7 @@ def test_nor_does_one_that_hears_no_coordinator_either():
 
 
 @pytest.mark.parametrize("is_deaf", [False, True])
-def test_but_it_tells_in_time_of_a_node_that_is_really_silent(is_deaf):
+def test_a_follower_tells_in_time_of_a_node_that_is_really_silent(is_deaf):
     with scene(coordinator_count=3) as cluster:
         cluster.submit(**LONG_RUN)
         cluster.until(lambda: is_running(cluster))

@@ -236,7 +236,7 @@ def test_a_needed_machine_that_is_stopped_just_after_its_disk_began_to_hang_cost
 
 @pytest.mark.parametrize("stopped", ["m0", "m1"])
 @pytest.mark.parametrize("after_s", [0, 5, 10])
-def test_nor_does_a_reading_on_that_disk_roll_the_run_back(after_s, stopped):
+def test_a_reading_on_a_disk_that_hangs_does_not_roll_the_run_back(after_s, stopped):
     with run_that_seems_to_need_both(
         workload(depth=60, every_layers=2), Tuning(checkpoint_every_s=1000)
     ) as cluster:

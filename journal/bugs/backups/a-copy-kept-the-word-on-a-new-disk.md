@@ -6,6 +6,6 @@
 
 **Fix.** Each word has an id, and the machine notes the first folder that it has under that id. Any later term goes by that note.
 
-**Test.** `test_nor_under_a_copy_that_still_has_the_word_that_the_disk_may_be_new` in `tests/simulation/files/test_draining.py`.
+**Test.** `test_a_mount_point_is_not_drained_under_a_copy_that_has_the_word_that_the_disk_may_be_new` in `tests/simulation/files/test_draining.py`.
 
 **Cost.** A small file for each word. A machine that is up writes none if the store uses the word before its next scan, so a copy from those seconds is not covered.

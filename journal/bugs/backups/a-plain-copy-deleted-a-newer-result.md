@@ -9,6 +9,6 @@
 **What failed.** Two seeds of the simulator found such results that stayed. In 1000000000000000062 the term that wrote it had itself cancelled the job, so no store can have confirmed it. A job now notes that term.
 In 9000000000000000030 an earlier term had written it, which looks just like the bug. The simulator's last check demanded its erasure. We loosened that check, which was wrong: [the system was mended later](a-power-cut-kept-a-deleted-sweep.md).
 
-**Test.** `test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_its_circuit` and the two after it, in `tests/simulation/files/test_adoption.py`.
+**Test.** `test_deleting_under_a_plain_copy_that_sees_only_the_circuit_loses_no_newer_result` and the two after it, in `tests/simulation/files/test_adoption.py`.
 
 **Cost.** While two disks are out of sight, such a deletion frees no room.

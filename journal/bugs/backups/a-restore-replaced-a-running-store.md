@@ -6,6 +6,6 @@
 
 **Fixed.** It also looks for SQLite's own locks, and calls the port of each coordinator on this host. A cluster in one folder is not called, since another program may have its port, and its folder has a lock.
 
-**Test:** `test_so_does_one_of_a_release_that_takes_no_lock_of_ours` in `tests/launch/test_backups.py`.
+**Test:** `test_a_coordinator_of_a_release_that_takes_no_lock_of_ours_keeps_a_restore_out` in `tests/launch/test_backups.py`.
 
 **Cost.** Any program that has the store open, even to read it, keeps a restore out.

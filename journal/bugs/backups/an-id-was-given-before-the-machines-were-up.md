@@ -41,4 +41,4 @@ it is from before the first token, or has no run and was put back after a start 
 
 ## The ending
 
-[Tags](../../saving/harmless-backups.md) have replaced all of the above. A full id has the tag of its term, so it is new whoever is up. The waits and leaps are gone, and a short id that is also a stray's is refused. The test is `test_nor_an_id_that_only_a_machine_which_is_off_knows_and_its_short_form_is_then_refused`, in `tests/simulation/files/test_restored_store.py`.
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. A full id has the tag of its term, so it is new whoever is up. The waits and leaps are gone, and a short id that is also a stray's is refused. The test is `test_an_id_that_only_an_absent_machine_knows_is_not_given_again_and_its_short_form_is_refused`, in `tests/simulation/files/test_restored_store.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** [Each machine notes its own folder](../../saving/what-a-store-cannot-see.md), and such a store expects that one. What has been saved on the mount point no longer matters.
 
-**Test.** `test_nor_under_a_store_that_is_older_than_the_machine_though_files_are_saved_there` in `tests/simulation/files/test_draining.py`, and `tests/runtime/test_folder_note.py`.
+**Test.** `test_a_mount_point_is_not_drained_under_an_older_store_though_files_are_saved_there` in `tests/simulation/files/test_draining.py`, and `tests/runtime/test_folder_note.py`.
 
 **Cost.** One small file on each machine, for which the node's unit needs a folder.

@@ -12,7 +12,7 @@
 
 **Why the others are refused.** We compared the fields of a `QFTGate` that was inverted twice with those of a `Gate("qft", ...)` that has the textbook's definition. The name, the parameters, the register and the definition's automatic name are of one kind in both. So a guess is wrong for one of them, and a refusal would meet a sound block. An `MSGate` or an `InnerProductGate` is as likely to be written by hand. A gate that has lost its arguments, such as a `MultiplierGate`, has only its name left. We first left that open. But a wrong answer is worse than a refusal that `decompose` ends, so a gate that may be either is now refused, if its parts have noise and `to_gate()` has not named its definition.
 
-**Test.** `test_so_is_an_adder_or_a_multiplexed_rotation_that_is_inverted_twice` in `tests/circuit/readers/test_noise_places.py`. For the refusal, `test_a_library_gate_that_is_inverted_twice_is_refused_only_if_its_parts_have_noise`.
+**Test.** `test_an_adder_or_a_multiplexed_rotation_that_is_inverted_twice_is_one_gate` in `tests/circuit/readers/test_noise_places.py`. For the refusal, `test_a_library_gate_that_is_inverted_twice_is_refused_only_if_its_parts_have_noise`.
 
 **Cost.** A `Gate` that a user gives one of those six names, and exactly Qiskit's parameters and definition, now counts as Qiskit's gate.
 A block that was renamed `qft`, and has exactly Qiskit's definition, must be decomposed.

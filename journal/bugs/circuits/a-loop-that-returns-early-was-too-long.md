@@ -10,6 +10,6 @@
 
 **Fix.** A loop that can return counts for nothing in advance.
 
-**Test.** `test_nor_do_the_passes_after_a_return`.
+**Test.** `test_the_passes_after_a_return_do_not_count`.
 
 **Cost.** None.

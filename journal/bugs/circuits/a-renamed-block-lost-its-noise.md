@@ -6,6 +6,6 @@
 
 **Fix.** A plain name is the user's. For `qft_dg`, the sign is now that the definition was given any name: `to_gate()` gives one, and Qiskit's synthesis does not. That sign would not do for plain names, as a `Gate` whose definition is set by hand lacks it too.
 
-**Test.** `test_so_has_one_that_is_named_afterwards` in `tests/circuit/readers/test_noise_places.py`. `test_the_inverse_of_a_library_gate_is_one_gate` no longer inverts twice.
+**Test.** `test_a_fourier_transform_that_is_named_afterwards_has_the_noise_of_its_parts` in `tests/circuit/readers/test_noise_places.py`. `test_the_inverse_of_a_library_gate_is_one_gate` no longer inverts twice.
 
 **Cost.** [A gate that is inverted twice](a-gate-inverted-twice-got-noise.md) gets its parts' noise again.

@@ -14,7 +14,7 @@ The first try took that attribute alone for the sign of a file, and so refused s
 
 **What is left.** With 2.4 or 2.5, if you load the file yourself, a block that is exactly Qiskit's transform, and was renamed `qft` after `to_gate()` and then inverted, gets no noise. It differs from Qiskit's gate in nothing that we could find.
 
-**Tests.** `test_so_is_a_file_with_the_librarys_inverse` and the test before it, in `tests/circuit/readers/test_noise_places.py`, under `make oldest`. What is left has `test_so_has_one_that_is_renamed_inverted_and_loaded_by_the_user_unless_it_is_refused`.
+**Tests.** `test_a_file_with_the_librarys_inverse_is_refused_if_its_parts_have_noise` and the test before it, in `tests/circuit/readers/test_noise_places.py`, under `make oldest`. What is left has `test_a_renamed_and_inverted_block_that_the_user_loads_has_its_parts_noise_or_is_refused`.
 It passes with 2.3.0 and 2.6.3, and is a strict expected failure with 2.4 and 2.5. CI has neither of those, so we ran it by hand with 2.4.2 and 2.5.2.
 
 **Cost.** With Qiskit 2.3, a file with a user's block of such a name is refused if its parts get noise, as with 2.6. It used to run rightly. So did, with 2.3 only, an unnamed block that is exactly Qiskit's inverse and is renamed `qft_dg`.

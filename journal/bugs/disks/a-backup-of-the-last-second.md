@@ -53,7 +53,7 @@ that copy put back, and one of these faults on top, and what is lost is computed
 If all that a backup lacks was saved in that time, and the newer store is put back on one coordinator while the others *serve* the backup, that member gives up its disk as after any restart.
 
 That disk was erased. **It is now set aside.** Before a member joins, it searches its log for the last saving commit, which does not lag. If the others' store lacks that commit,
-the disk is renamed to `etcd.aside`, and the coordinator logs that. The test is `test_but_it_is_set_aside_and_can_be_put_back` in `tests/runtime/store/etcd/test_origin.py`.
+the disk is renamed to `etcd.aside`, and the coordinator logs that. The test is `test_a_disk_that_differs_only_by_its_last_commits_is_set_aside_and_can_be_put_back` in `tests/runtime/store/etcd/test_origin.py`.
 
 The member still joins the backup. We did not make it stay out:
 a deposed leader's refused commit is in a log too, as is one that a crash cut off, and then an ordinary restart would wait for the operator. To tell those apart,

@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **A hole in that fix.** Two revocations that came at once each counted on the other's coordinator, and both went through. They now take turns.
-The test is `test_nor_can_the_last_two_be_revoked_at_once`.
+The test is `test_the_last_two_coordinators_cannot_be_revoked_at_once`.

@@ -14,7 +14,7 @@ and the bonds add in squares (`LEAST_SHARE` in `results/evidence.py`). With the 
 This is still no proof: the light cone is an estimate, and so is Σ √ε in a chain that is only roughly canonical.
 And [a pair that moves while it is cut](cuts-that-follow-a-moving-pair.md) did fool it, so a tolerance now has a test of its own.
 
-**Test.** `test_nor_by_a_pair_behind_a_weak_branch` and `test_even_from_behind_weak_branches` in `tests/results/test_shared_errors.py`.
+**Test.** `test_no_tolerance_is_met_falsely_by_a_pair_behind_a_weak_branch` and `test_even_from_behind_weak_branches` in `tests/results/test_shared_errors.py`.
 
 **Cost.** It is large. In the calibration's families, all scored from the same runs:
 

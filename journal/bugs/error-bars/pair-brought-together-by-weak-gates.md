@@ -13,7 +13,7 @@ had lost the block's heavy states, and the larger only the pair. The step was sc
 **Fix.** Such a *cliff* shows in the weights. Even if the Schmidt values fall exponentially, twice the cap only squares the weight that is lost. As far as a bond has lost less than that,
 its loss counts as unseen in the whole light cone, up to a quarter of the worst that it can do. With the tolerance's margin, the worst is then within twice a tolerance.
 
-**Test.** `test_nor_by_many_weak_gates` in `tests/results/test_shared_errors.py`, and the search's drifting pairs.
+**Test.** `test_a_weak_pair_cannot_hide_and_be_brought_together_by_many_weak_gates` in `tests/results/test_shared_errors.py`, and the search's drifting pairs.
 
 **Cost.** In the calibration's families the median bar went from 31 to 45 times the error, and the share of values with a bar from 69 to 68%. Short chains and flows through a link pay most.
 

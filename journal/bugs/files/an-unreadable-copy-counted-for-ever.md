@@ -30,7 +30,7 @@ of its files, cost a run its newest checkpoint, and a finished run its result un
 No length of time tells such errors from a bad sector, and two sound disks hardly ever lose the very same file. So the count is gone. One bad copy is still replaced at once.
 While no copy can be read, the run waits, and status says `cannot be read there`. `machine gone` of the holders ends the wait, and they go on serving.
 
-**Test.** `test_nor_for_those_that_last_for_minutes_on_disks_that_otherwise_work`. The simulator's observer no longer takes a bad sector for an excuse to retire a checkpoint.
+**Test.** `test_nothing_is_given_up_for_read_errors_that_last_for_minutes_on_disks_that_otherwise_work`. The simulator's observer no longer takes a bad sector for an excuse to retire a checkpoint.
 
 **Cost.** Availability: a run whose only copy, or both of them, really lie on bad sectors now needs one command, where it went on by itself after 30 s.
 

@@ -10,7 +10,7 @@
 
 We did not measure within each component, as a lent gate would have needed a further message. A few random probes would have been cheaper, but they give only an estimate.
 
-**Tests.** `test_a_cut_that_drops_only_zeros_is_charged_nothing` and `test_such_a_loss_is_the_same_on_threads_and_on_loan`. `test_so_does_the_mismatch_of_the_readout` has its limit of 1e-10 back.
+**Tests.** `test_a_cut_that_drops_only_zeros_is_charged_nothing` and `test_such_a_loss_is_the_same_on_threads_and_on_loan`. `test_the_mismatch_of_the_readout_counts` has its limit of 1e-10 back.
 
 **Cost.** Such a gate takes two more products. No site's bits change. A lent gate's owner measures it alone.
 A gate with an old site in single precision keeps the fixed charge, which is far below that site's own rounding.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader looks at the process that got the order. The order lapses once that has restarted, is dead, or is forgotten. A change of keeper alone is not enough, since a paused process may still write.
 
-**Test.** `test_nor_does_it_if_another_process_keeps_its_files_now` in `tests/simulation/files/test_draining_the_store.py`. Both cases failed before. The finder's script passes on real processes.
+**Test.** `test_a_member_that_failed_to_write_the_file_holds_up_no_other_if_another_process_keeps_its_files` in `tests/simulation/files/test_draining_the_store.py`. Both cases failed before. The finder's script passes on real processes.
 
 **Cost.** None. A process that vanishes with its host and is never started again counts for a day, or until the leader changes.

@@ -9,6 +9,6 @@
 **Fix.** Tables are sized by the terms that exist. Blocks are indexed by their left sector, in their old order, so no sum changes. A task finds its block by bisection.
 The product of a sample's vectors has a block for each group of them and each sector. Where that would be over 65,536 blocks, tiny groups are joined.
 
-**Tests.** `test_thousands_of_sectors_are_read_in_little_memory` and `test_so_are_their_samples`.
+**Tests.** `test_thousands_of_sectors_are_read_in_little_memory` and `test_samples_of_thousands_of_sectors_are_drawn_in_little_memory`.
 
 **Cost.** None that we saw. The two runs above take about 5 and 6 seconds.

@@ -8,6 +8,6 @@
 
 **Fix.** It waits for the coordinator and reads again. If that fails too, so does the command.
 
-**Test.** `test_nor_does_a_passing_error_of_its_store_bring_the_old_seed_back` in `tests/frontend/test_outcomes.py`.
+**Test.** `test_a_passing_error_of_a_folders_store_does_not_bring_the_old_seed_back` in `tests/frontend/test_outcomes.py`.
 
 **Cost.** After such an error, compiling begins only once the cluster is up.

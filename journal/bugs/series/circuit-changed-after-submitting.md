@@ -22,6 +22,6 @@
 
 **Fix.** `snapshot` in `primitives/jobs.py` copies those parts too, at any depth. Each `run` reads the model again, unless it is a file. An attribute of a user's own class of gate is still copied only as that class copies it.
 
-**Test.** `test_nor_can_the_caller_change_an_operator_or_a_definition_in_it`, and `test_errors_that_are_added_to_a_model_later_count_in_later_jobs` in `tests/frontend/test_noise_models.py`.
+**Test.** `test_the_caller_cannot_change_an_operator_or_a_definition_in_a_job`, and `test_errors_that_are_added_to_a_model_later_count_in_later_jobs` in `tests/frontend/test_noise_models.py`.
 
 **Cost.** A copy of each operator for each pub, and the model's conversion to JSON for each job.

@@ -49,7 +49,7 @@ The cost is a refusal of brickwork with an odd number of layers that fits the sa
 drawn at random, and none of 1,500 others. We first asked only whether both end layers were much weaker than their neighbours. That missed random angles, and could refuse any brickwork by chance.
 
 **A sixth case.** Half steps may also be joined by adding their angles, or their Hamiltonians. If a pair's gates do not commute, that is not their product, and all 56 such circuits with changing angles were read half a step off.
-The same equations are now also tried on the sums of the gates' generators: `test_nor_are_those_that_are_joined_by_adding_the_angles_of_gates_that_do_not_commute`.
+The same equations are now also tried on the sums of the gates' generators: `test_half_steps_joined_by_adding_angles_of_gates_that_do_not_commute_are_no_whole_ones`.
 It costs the refusal of the same pulses as before, now also where their gates do not commute.
 
 **What no rule can tell.** Without kicks, or with one after every layer, brickwork that lacks its first layer is gate for gate a plain brickwork that begins on the other bonds.

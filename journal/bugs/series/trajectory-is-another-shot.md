@@ -31,7 +31,7 @@ barriers, and `every_layers` refuses it.
 then not its shot K, and nothing could tell from that request. Now the shots always have the compiler's order, and the entropies are read from a copy that swaps
 have sorted (`reference/sorted_copy.py`). In 150 random circuits they were within 2e-14 of a state vector's, and the shots were the same also at a cap of 2.
 A submission says whether trajectory 0 was named, so a cluster that compiles the file refuses what `run` refuses.
-An independent test of the clients found that a list of files did not pass that on to its compiler. It now does (`test_so_is_a_list_of_files_refused_here_and_there`).
+An independent test of the clients found that a list of files did not pass that on to its compiler. It now does (`test_a_list_of_trajectories_that_would_not_be_those_shots_is_refused_here_and_on_a_cluster`).
 
 That costs up to n²/2 swaps at each point of each shot, where every distant gate took swaps before. Such a shot is never spread over nodes, unless
 `keep_order` is given. One that needs the memory of several therefore fails its job, and is told of that option. The guess of its memory leaves out the copy. A program's header and a submission each have one more field.

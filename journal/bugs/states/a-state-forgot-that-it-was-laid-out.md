@@ -10,6 +10,6 @@
 
 **Fix.** Whatever stems from such a run has an unknown layout, and a laid-out circuit refuses it. A checkpoint at the end has the final layout.
 
-**Test.** `test_nor_is_one_that_descends_from_a_transpiled_run_taken_for_plain` and `test_a_transpiled_runs_layout_is_known_only_at_its_end`.
+**Test.** `test_a_state_that_descends_from_a_transpiled_run_is_not_taken_for_plain` and `test_a_transpiled_runs_layout_is_known_only_at_its_end`.
 
 **Cost.** 7a6028b3 took such a state as it is. Now that needs `bondchain.run`.

@@ -14,6 +14,6 @@ A reading went on after its caller had given up, so slow ones piled up. One of t
 With the test held to a quarter of one core, the guards stayed deaf in two runs of four without this, and in none of four with it. The test is unchanged, and is still too much for so little:
 in one run the store was serving, but its last two members had not joined within the 90 s.
 
-**Tests.** `test_nor_is_it_read_at_all` and `test_nor_is_that_of_a_long_log` in `tests/runtime/store/etcd/test_log.py`, and `test_those_who_ask_during_a_reading_of_the_disk_share_the_next` in `test_member.py`.
+**Tests.** `test_the_spare_room_of_a_log_is_not_read_at_all` and `test_the_spare_room_of_a_long_log_is_not_read` in `tests/runtime/store/etcd/test_log.py`, and `test_those_who_ask_during_a_reading_of_the_disk_share_the_next` in `test_member.py`.
 
 **Cost.** An answer may wait for a reading that is under way.

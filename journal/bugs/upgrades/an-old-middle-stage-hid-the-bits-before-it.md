@@ -8,6 +8,6 @@
 
 **Fix.** After such a result that began from a state, any bit may be set. That is passed on to all later stages.
 
-**Test.** `test_so_may_the_stages_before_an_old_result` in tests/results/test_past.py.
+**Test.** `test_the_stages_before_an_old_result_may_have_set_any_bit` in tests/results/test_past.py.
 
 **Cost.** Such a result does not tell `after` from `start_state`, so after either a circuit must write a bit before it reads it.

@@ -104,13 +104,13 @@ def test_other_exports_still_run(operations):
     assert_is(qasm3.dumps(circuit := circuit_of(*operations)), circuit)
 
 
-def test_so_too_if_a_parameter_has_one_of_the_exporters_own_names():
+def test_an_export_runs_if_a_parameter_has_one_of_the_exporters_own_names():
     with pytest.raises(BadInput, match="not the circuit that was exported"):
         compiled(qasm3.dumps(circuit_of(evolution(Parameter("_gate_p_0") / 2))).encode(), [POINT[:1]])
 
 
 @needs_new_qiskit("exports a loop's variable without declaring its type")
-def test_so_too_with_the_index_of_a_loop():
+def test_an_export_runs_with_the_index_of_a_loop():
     def looped(scale):
         circuit = QuantumCircuit(2)
         with circuit.for_loop(range(3)) as index:

@@ -67,7 +67,7 @@ def test_functions_keep_their_meaning_in_a_file_that_qiskit_loads():
         *["pi^pi-(-2)^3", "1/10^400", "0^0", "2 ^\n2", "2*-(1.1)^2^-0.5"],
     ],
 )
-def test_so_do_powers(angle):
+def test_powers_keep_their_meaning_in_a_file_that_qiskit_loads(angle):
     text = QASM2 + (
         f"gate pow_(pow,e) a {{ u(pow^e,-e^2,{angle}) a; }} gate g(x) a {{ pow_(x^2,1.5^x) a; }}"
         f"rx(asin(0)+{angle}) q[0]; g(0.7^2) q[1];"
@@ -125,7 +125,7 @@ def test_functions_and_standard_gates_give_the_same_program_on_an_older_processo
     )
 
 
-def test_so_do_gates_that_must_be_synthesised(tmp_path):
+def test_gates_that_must_be_synthesised_give_the_same_program_on_an_older_processor(tmp_path):
     def unitaries(size, *modifiers):
         gates = [random_unitary(size, seed=seed).to_instruction() for seed in range(30)]
         return [AnnotatedOperation(gate, list(modifiers)) for gate in gates] if modifiers else gates

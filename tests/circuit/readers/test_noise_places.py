@@ -82,7 +82,7 @@ def test_the_parts_of_a_native_gate_get_no_noise(text):
 
 
 @pytest.mark.parametrize("call", ["prx(t, 0.7) q;", "if (t > 0) prx(t, 0.7) q;"])
-def test_nor_do_they_in_a_sweep(tmp_path, call):
+def test_the_parts_of_a_native_gate_get_no_noise_in_a_sweep(tmp_path, call):
     (path := tmp_path / "circuit.qasm").write_text("OPENQASM 3.0; input float t; qubit q;" + call)
     result = bondchain.run(path, 2, parameters=[[0.2], [0.5]], noise_model=flips(["rx"]), progress=False)
     np.testing.assert_allclose(result.values.ravel(), np.cos([0.2, 0.5]))
@@ -189,7 +189,7 @@ ROTATIONS = [kind([0.1, 0.2]) for kind in (gates.UCRXGate, gates.UCRYGate, gates
 
 
 @pytest.mark.parametrize("gate", ADDERS + ROTATIONS, ids=lambda gate: gate.name)
-def test_so_is_an_adder_or_a_multiplexed_rotation_that_is_inverted_twice(gate):
+def test_an_adder_or_a_multiplexed_rotation_that_is_inverted_twice_is_one_gate(gate):
     assert_is_ideal(after_sx(gate.inverse().inverse()))
 
 
@@ -215,7 +215,7 @@ def test_a_file_that_cannot_tell_a_block_from_such_an_inverse_is_refused_if_it_m
 
 
 @pytest.mark.parametrize("is_loaded_by_the_user", [False, True])
-def test_so_is_a_file_with_the_librarys_inverse(is_loaded_by_the_user):
+def test_a_file_with_the_librarys_inverse_is_refused_if_its_parts_have_noise(is_loaded_by_the_user):
     saved = as_qpy(after_sx(gates.QFTGate(3).inverse()))
     source = qpy.load(io.BytesIO(saved))[0] if is_loaded_by_the_user else saved
     with pytest.raises(bondchain.BadInput, match="does not say whether"):
@@ -236,7 +236,7 @@ def test_a_fourier_transform_by_hand_has_the_noise_of_its_parts(made):
 
 
 @pytest.mark.parametrize("form", ["renamed", "renamed and inverted", "given a definition"])
-def test_so_has_one_that_is_named_afterwards(form):
+def test_a_fourier_transform_that_is_named_afterwards_has_the_noise_of_its_parts(form):
     def noisy(name):
         body = QuantumCircuit(2)
         body.h(1), body.cp(np.pi / 2, 1, 0), body.h(0), body.swap(0, 1)
@@ -263,7 +263,7 @@ def test_a_library_gate_that_is_inverted_twice_is_refused_only_if_its_parts_have
 @pytest.mark.skipif(
     (2, 4) <= QISKIT_VERSION < (2, 6), reason="these loaders make it equal to Qiskit's own inverse"
 )
-def test_so_has_one_that_is_renamed_inverted_and_loaded_by_the_user_unless_it_is_refused():
+def test_a_renamed_and_inverted_block_that_the_user_loads_has_its_parts_noise_or_is_refused():
     def noisy(name):
         body = QuantumCircuit(2)
         body.h(1), body.cp(np.pi / 2, 1, 0), body.h(0), body.swap(0, 1)

@@ -270,7 +270,7 @@ def test_an_exported_formula_of_literals_that_may_have_wrapped_around_is_refused
     assert "width" in refusal(qasm3.dumps(flipped_if(condition)))
 
 
-def test_so_is_one_that_is_the_subject_of_a_switch():
+def test_a_switch_on_a_formula_of_literals_that_may_have_wrapped_around_is_refused():
     circuit = QuantumCircuit(1, 1)
     with circuit.switch(expr.add(5, 4)) as case, case(1):
         circuit.x(0)

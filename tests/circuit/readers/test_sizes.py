@@ -43,7 +43,7 @@ def test_gates_that_a_pass_may_lack_do_not_count(before, body):
     assert "'missing' is not defined" in refusal(text)
 
 
-def test_nor_do_the_passes_after_a_return():
+def test_the_passes_after_a_return_do_not_count():
     loop = "for int i in [0:9999999] { h a; if (i == 2) { return; } }"
     assert "'missing' is not defined" in refusal(
         f"{WIDE} def few(qubit[200] a) {{ {loop} }} few(r); missing q[0];"

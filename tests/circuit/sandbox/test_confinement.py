@@ -120,7 +120,7 @@ def test_a_child_that_was_taken_over_reaches_nothing(kernel, upload, deed, from_
 
 @needs_landlock
 @pytest.mark.xfail(reason="Landlock alone shuts off only files and TCP", raises=AssertionError, strict=True)
-def test_nor_can_it_open_a_socket_on_a_host_that_has_no_filter(upload):
+def test_a_child_can_open_no_socket_on_a_host_that_has_no_filter(upload):
     script = (
         "import pathlib, socket\nfrom bondchain.circuit.sandbox import confinement\n"
         "confinement.filter_for_this_process = lambda has_broker: b''\n"
@@ -206,7 +206,9 @@ def test_a_cluster_without_landlock_compiles_each_kind_of_upload_and_leaves_no_b
 @needs_landlock
 @pytest.mark.parametrize("path", ["../secret", "../library/module.py"])
 @pytest.mark.parametrize("access", ["os.O_RDONLY", "os.O_ACCMODE"])
-def test_nor_can_it_empty_a_file_by_opening_it_where_landlock_does_not_know_truncation(upload, path, access):
+def test_a_child_cannot_empty_a_file_by_opening_it_where_landlock_does_not_know_truncation(
+    upload, path, access
+):
     (library := upload.parent / "library").mkdir()
     (library / "module.py").write_text(QASM2)
     (library / "module-1.dist-info").mkdir()

@@ -50,7 +50,7 @@ def test_bits_do_not_depend_on_how_finely_a_gate_is_cut_into_tasks(bond):
 
 @pytest.mark.parametrize("precision", ["auto", "double"])
 @pytest.mark.parametrize("bonds", [(270, 200, 260), (200, 330, 400), (400, 330, 200), (577, 577, 577)])
-def test_nor_do_they_where_tasks_leave_thin_edges(bonds, precision):
+def test_bits_do_not_change_where_tasks_leave_thin_edges(bonds, precision):
     left, right, matrix = random_gate(*bonds)
     gate, truncation = (
         (left, replace(right, discarded=1.0), matrix),

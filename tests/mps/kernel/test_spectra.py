@@ -13,7 +13,7 @@ def test_awkward_spectra_are_split_as_an_svd_would(first):
 
 
 @pytest.mark.parametrize("seed", range(LARGE_FROM, LARGE_FROM + 4))
-def test_so_they_are_where_threads_share_the_eigenproblem(seed):
+def test_awkward_spectra_are_split_as_an_svd_would_where_threads_share_the_eigenproblem(seed):
     trial = try_seed(seed, threads=3)
     assert not trial.faults
     assert trial.route != "fallback"

@@ -13,6 +13,6 @@ def test_vectors_that_lie_deep_or_come_back_are_found_whole():
 
 
 @pytest.mark.parametrize(("sides", "count"), [((350, 600), 10), ((1100, 1200), 3)])
-def test_so_they_are_with_blocks_of_reflectors_and_in_two_stages(sides, count):
+def test_deep_vectors_are_found_whole_with_blocks_of_reflectors_and_in_two_stages(sides, count):
     splits = [split_of(seed, *sides) for seed in range(count)]
     assert [each for each in splits if not each.is_sound or each.route == "fallback"] == []

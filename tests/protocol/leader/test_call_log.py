@@ -49,7 +49,7 @@ def test_it_gets_the_id_and_leaves_the_extension(first, more):
     assert answer == "r1" and ledger.job("r1").spec.ladder == more
 
 
-def test_so_it_does_if_it_trusted_the_estimates_and_the_bars_have_decided_since():
+def test_a_late_try_gets_the_id_if_it_trusted_the_estimates_and_the_bars_have_decided_since():
     mine, more = (submit(Ladder((8,), 0.1, "estimate")), "mine"), Ladder((8,), 0.1)
     answer, ledger = last_answer(mine, (submit(more), "other"), mine, bars_have_decided=True)
     assert answer == "r1" and ledger.job("r1").spec.ladder == more
@@ -60,7 +60,7 @@ def test_it_is_refused_if_no_earlier_try_took_effect():
     assert isinstance(answer, Refused)
 
 
-def test_or_if_the_key_has_gone_to_another_circuit():
+def test_a_late_try_is_refused_if_the_key_has_gone_to_another_circuit():
     others = Cancel("r1"), Delete("r1"), submit(MORE, "c-1.p")
     mine = submit(FIRST), "mine"
     answer, _ = last_answer(mine, *((each, "other") for each in others), mine)

@@ -148,7 +148,7 @@ class Ballast:
 
 
 @pytest.mark.parametrize("holder", ["the decision", "the controller"])
-def test_so_does_one_that_fills_the_leaders_memory_little_by_little(monkeypatch, holder):
+def test_a_run_that_fills_the_leaders_memory_little_by_little_fails_alone(monkeypatch, holder):
     decide, alive = RunController.decide, weakref.WeakSet()
 
     def greedy(controller, draft, workers):

@@ -124,7 +124,7 @@ def test_guests_that_share_a_certificate_cannot_fail_a_run_that_another_machine_
 
 
 @pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
-def test_nor_can_one_machine_have_it_set_aside():
+def test_one_machine_cannot_have_a_run_set_aside():
     case = Case(1, 1)
     assert all(case.fail(classify(MemoryError()), "n0", "n1") not in VERDICTS for _ in range(30))
 

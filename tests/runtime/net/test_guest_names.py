@@ -38,7 +38,7 @@ def test_a_certificate_can_sign_none_for_another_holder(kept):
         assert not is_believed(own._replace(certificate=certificate), "other")
 
 
-def test_nor_for_one_that_differs_only_in_case_which_openssl_ignores():
+def test_a_certificate_can_sign_none_for_a_name_that_differs_only_in_case():
     own, issuer = delegate(SHARED, new_key()), SHARED.certificate.subject
     subject = x509.Name(
         [x509.NameAttribute(each.oid, each.value.upper()) for each in own.certificate.subject]

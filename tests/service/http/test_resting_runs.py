@@ -73,7 +73,7 @@ def test_a_follower_tells_of_a_ladders_largest_cap(desk):
     desk.assert_tells_of_the_largest_cap(stale=True)
 
 
-def test_so_does_a_leader_that_is_deposed_during_the_call(desk):
+def test_a_leader_that_is_deposed_during_the_call_tells_of_a_ladders_largest_cap(desk):
     desk.process.leading.side_effect = [desk.process.leading(), NotLeader("another leads")]
     desk.assert_tells_of_the_largest_cap()
 
@@ -92,7 +92,7 @@ def test_a_store_that_does_not_answer_is_not_taken_for_a_run_without_error(desk)
 
 @pytest.mark.parametrize("stale", [False, True])
 @pytest.mark.parametrize("moment", ["before the job", "while it ran"])
-def test_nor_is_a_member_of_the_store_that_lags(desk, moment, stale):
+def test_a_member_of_the_store_that_lags_is_not_taken_for_a_run_without_error(desk, moment, stale):
     old = desk.keys_while_it_ran if moment == "while it ran" else {}
     desk.process.store.read_keys = lambda wanted: {key: old[key] for key in wanted if key in old}
     desk.assert_tells_of_the_largest_cap(stale=stale)
@@ -100,7 +100,7 @@ def test_nor_is_a_member_of_the_store_that_lags(desk, moment, stale):
     assert desk.ask(stale=stale).status_code == 503
 
 
-def test_nor_is_a_run_that_is_deleted_during_the_call(desk):
+def test_a_run_that_is_deleted_during_the_call_is_not_taken_for_one_without_error(desk):
     desk.process.store.read_keys = desk.process.store.read = lambda *_, **__: {}
     assert desk.ask().status_code == 404
 

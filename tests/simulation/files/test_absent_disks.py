@@ -129,7 +129,7 @@ def test_the_operators_word_does_not_cover_files_that_the_machine_still_had():
 
 
 @pytest.mark.parametrize("is_taken_back", [False, True])
-def test_but_it_stands_for_those_that_were_missing_until_it_is_taken_back(is_taken_back):
+def test_the_operators_word_stands_for_the_files_that_were_missing_until_it_is_taken_back(is_taken_back):
     with scene(machine_count=2) as cluster:
         lose_a_reading_and_give_up_one_holder(cluster)
         if is_taken_back:

@@ -306,7 +306,7 @@ def test_deleting_a_job_under_a_backup_loses_nothing_of_the_newer_stores_result(
 
 @pytest.mark.parametrize("job", ["a series", "a ladder", "a list"])
 @pytest.mark.parametrize("fault", ["off", "not mounted"])
-def test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_its_circuit(job, fault):
+def test_deleting_under_a_plain_copy_that_sees_only_the_circuit_loses_no_newer_result(job, fault):
     with swaps(job, keep_state=True) as told:
         cluster, holders = told.cluster, ["m1", "m2"]
         told.save_more(1)
@@ -328,7 +328,7 @@ def test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_it
         told.assert_is_whole_again(newer)
 
 
-def test_and_one_from_the_attempt_that_went_on_to_read_the_result():
+def test_deleting_under_a_copy_from_the_attempt_that_read_the_result_loses_nothing():
     with scene(machine_count=3) as cluster:
         told = Swaps(cluster)
         cluster.world.spawn(
@@ -358,7 +358,7 @@ def test_a_job_that_is_deleted_while_two_machines_are_off_goes_once_one_is_back(
         assert not cluster.leader().core.roster.strays.holders
 
 
-def test_and_the_result_of_its_extension(monkeypatch):
+def test_deleting_a_job_under_a_backup_loses_nothing_of_the_result_of_its_extension(monkeypatch):
     ladders = Ladder((2, 3)), Ladder((2, 3, 4))
     workload = LadderWorkload(ladders[1], 8, brickwork(8, 20), Request(), first_ladder=ladders[0])
     monkeypatch.setitem(JOBS, "an extension", lambda: workload)

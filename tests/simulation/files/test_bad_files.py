@@ -73,7 +73,9 @@ def test_nothing_is_given_up_for_read_errors_that_pass():
 
 @pytest.mark.parametrize("until", ["done", "suspended"])
 @pytest.mark.parametrize("machine_count", [1, 2])
-def test_nor_for_those_that_last_for_minutes_on_disks_that_otherwise_work(until, machine_count):
+def test_nothing_is_given_up_for_read_errors_that_last_for_minutes_on_disks_that_otherwise_work(
+    until, machine_count
+):
     with scene(machine_count=machine_count) as cluster:
         save(cluster, until)
         before = cluster.saved
@@ -94,7 +96,7 @@ def test_nor_for_those_that_last_for_minutes_on_disks_that_otherwise_work(until,
         assert not cluster.files(".unreadable")
 
 
-def test_nor_is_a_checkpoint_given_up_for_read_errors_that_pass_after_a_minute():
+def test_no_checkpoint_is_given_up_for_read_errors_that_pass_after_a_minute():
     with scene(machine_count=2) as cluster:
         cluster.submit()
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
@@ -109,7 +111,7 @@ def test_nor_is_a_checkpoint_given_up_for_read_errors_that_pass_after_a_minute()
         assert not cluster.world.tally["history: retired"]
 
 
-def test_nor_however_long_they_last_if_no_node_could_compute_the_file_again(monkeypatch):
+def test_nothing_is_given_up_for_lasting_read_errors_if_no_node_could_compute_the_file_again(monkeypatch):
     """So it is for every finished run after an upgrade that has changed the arithmetic."""
     with scene(machine_count=2) as cluster:
         cluster.submit(keep_state=True)
@@ -293,7 +295,7 @@ def test_strangers_that_list_a_file_replace_its_absent_holders_only_once_they_ha
             assert cluster.saved.copies[name] == before
 
 
-def test_nor_does_a_holders_own_bad_copy_vouch_for_a_strangers():
+def test_a_holders_own_bad_copy_does_not_vouch_for_a_strangers():
     with scene(machine_count=4) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))

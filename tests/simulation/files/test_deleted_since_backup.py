@@ -116,7 +116,7 @@ def test_the_circuit_of_such_a_job_is_not_taken_on_trust(told):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only missing readings suggest a deletion")
-def test_nor_is_that_of_an_unfinished_job():
+def test_the_circuit_of_an_unfinished_job_that_may_be_deleted_is_not_taken_on_trust():
     with scene(machine_count=6) as cluster:
         (told := Swaps(cluster)).submit("a plain run")
         told.suspend()

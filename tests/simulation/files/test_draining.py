@@ -186,7 +186,7 @@ def test_a_bare_mount_point_is_not_drained_however_long_it_waits(sign):
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_nor_under_a_store_that_is_older_than_the_machine_though_files_are_saved_there(is_restored):
+def test_a_mount_point_is_not_drained_under_an_older_store_though_files_are_saved_there(is_restored):
     with scene(machine_count=2) as cluster:
         save(cluster, "done")
         backup = dict(cluster.store.keys)
@@ -275,7 +275,7 @@ def test_neither_time_nor_machine_serve_makes_a_mount_point_a_disk(remedy):
 
 
 @pytest.mark.parametrize("word", ["serving", "gone"])
-def test_nor_under_a_copy_that_still_has_the_word_that_the_disk_may_be_new(word):
+def test_a_mount_point_is_not_drained_under_a_copy_that_has_the_word_that_the_disk_may_be_new(word):
     with scene(machine_count=4) as cluster:
         save(cluster, "done")
         switch_off(cluster, ["m2"])
@@ -342,7 +342,7 @@ def test_a_machine_that_has_never_had_a_file_may_be_wiped():
         assert drain(cluster, "m2").drained
 
 
-def test_so_may_a_new_disk_once_the_operator_has_said_that_it_is_new():
+def test_a_new_disk_may_be_wiped_once_the_operator_has_said_that_it_is_new():
     with scene(machine_count=3) as cluster:
         save(cluster, "done")
         cluster.machines["m2"].volume.restore({})

@@ -28,7 +28,7 @@ def test_its_files_are_moved_and_it_says_why_it_is_not_drained(members):
 
 
 @pytest.mark.parametrize("members", [["m1"], ["m0", "m1", "m3"]])
-def test_nor_is_another_name_for_its_host_drained(members):
+def test_another_name_for_the_stores_host_is_not_drained(members):
     with scene(machine_count=4) as cluster:
         save(cluster, "done")
         put_the_store_on(cluster, *members)
@@ -38,7 +38,7 @@ def test_nor_is_another_name_for_its_host_drained(members):
         assert drain(cluster, "m2").why_not_drained == HOLDS_THE_STORE and not says_drained(cluster, "m2")
 
 
-def test_nor_is_it_while_the_file_keeper_of_the_stores_machine_has_never_been_heard():
+def test_no_name_is_drained_while_the_file_keeper_of_the_stores_machine_has_never_been_heard():
     with scene(machine_count=4) as cluster:
         for name, machine in cluster.machines.items():
             machine.host = f"host of {name}"
@@ -74,7 +74,7 @@ def assert_it_stays_so(cluster):
     assert saying_drained(cluster) == before
 
 
-def test_nor_do_most_of_the_disks_of_etcd_say_drained_at_once():
+def test_most_of_the_disks_of_etcd_never_say_drained_at_once():
     with scene(machine_count=5) as cluster:
         save(cluster, "done")
         put_the_store_on(cluster, "m0", "m1", "m2")
@@ -145,7 +145,7 @@ def test_a_member_that_failed_to_write_the_file_holds_up_no_other_once_it_is_rep
 
 
 @pytest.mark.parametrize("ending", ["restart", "death"])
-def test_nor_does_it_if_another_process_keeps_its_files_now(ending):
+def test_a_member_that_failed_to_write_the_file_holds_up_no_other_if_another_process_keeps_its_files(ending):
     with scene(machine_count=5, coordinator_count=1) as cluster:
         save(cluster, "done")
         put_the_store_on(cluster, "m0", "m1", "m2")

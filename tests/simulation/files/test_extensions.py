@@ -269,7 +269,7 @@ def test_cancelled_before_its_circuit_is_saved_again_it_is_failed_as_before_and_
     assert say(Cancel("r1")) == ("failed", first) and ledger.saved == saved
 
 
-def test_so_is_one_that_lost_its_circuit_under_an_earlier_release():
+def test_a_cancelled_extension_keeps_all_of_a_job_that_lost_its_circuit_under_an_earlier_release():
     class FailedLongAgo(CircuitLossStory):
         def submit(self, ladder):
             if "r1" in self.ledger.jobs:

@@ -153,7 +153,7 @@ def test_the_rung_under_way_keeps_its_checkpoints_while_an_earlier_one_makes_a_r
         owner.wait_until("done")
 
 
-def test_so_does_a_large_member_of_a_list_whose_turn_is_put_off(monkeypatch):
+def test_a_large_member_of_a_list_whose_turn_is_put_off_keeps_its_checkpoints(monkeypatch):
     monkeypatch.setattr(policies, "LARGE_MEMBERS_AT_ONCE", 1)
     members = [Workload(8, brickwork(8, 60), Request(), seed=seed) for seed in range(2)]
     with owner_of(ListWorkload(members, large=(0, 1))) as owner:
@@ -204,7 +204,7 @@ def test_estimates_are_not_accepted_from_the_moment_that_the_deciding_rung_is_re
         assert "by its bars" in str(owner.say(ACCEPT))
 
 
-def test_nor_while_its_state_is_being_saved(monkeypatch):
+def test_estimates_are_not_accepted_while_the_state_of_the_deciding_rung_is_being_saved(monkeypatch):
     cap = climb().results[BY_BARS].max_bond
     with owner_of(climb()) as owner:
         owner.submit(BY_BARS)

@@ -184,7 +184,7 @@ def test_checkpoints_are_waited_for_although_no_machine_that_computes_stays(monk
         assert all(sound_holders(cluster, file) for file in files)
 
 
-def test_but_they_do_not_fill_the_coordinators_disk_and_their_machines_are_not_let_go():
+def test_checkpoints_do_not_fill_the_coordinators_disk_and_their_machines_are_not_let_go():
     with scene(machine_count=3) as cluster:
         files, volume = last_copies_on_m1_and_m2(cluster), cluster.machines["m0"].volume
         cluster.only_keep_files("n0")
@@ -293,7 +293,7 @@ def test_files_whose_holders_the_ledger_does_not_name_are_repaired_too(kind):
         assert files and have_two_copies(cluster, files)
 
 
-def test_but_not_for_a_short_silence_nor_onto_a_disk_that_is_short_of_room_nor_once_they_are_pruned():
+def test_unnamed_files_are_not_repaired_for_a_short_silence_or_onto_a_full_disk_or_once_pruned():
     with scene(machine_count=3, grace_s=GRACE_S) as cluster:
         save(cluster, "done")
         files, volume = files_of_another_store(cluster, ["m1", "m2"]), cluster.machines["m0"].volume

@@ -138,7 +138,7 @@ def test_a_reboot_waits_for_no_copy_of_what_another_machine_has_and_leaves_the_d
         assert files and all(map(m1.volume.holds, files)) and DRAINED not in m1.volume.entries
 
 
-def test_but_last_copies_are_waited_for_as_long_as_it_takes():
+def test_a_reboot_waits_for_last_copies_as_long_as_it_takes():
     with scene(machine_count=3) as cluster:
         save_on(cluster, ["m1", "m2"])
         volume = cluster.machines["m0"].volume
@@ -198,7 +198,7 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
             simulate(seed)
 
 
-def test_so_is_that_machines_which_leave_together_count_on_each_other(monkeypatch):
+def test_the_planted_bug_that_machines_which_leave_together_count_on_each_other_is_caught(monkeypatch):
     """All three holders of a result must go for that, which chance alone seldom brings about."""
     plant(monkeypatch, Evacuation.find_targets, " and not machines[each].is_leaving", "")
     with scene(machine_count=6) as cluster:

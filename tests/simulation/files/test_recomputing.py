@@ -65,7 +65,7 @@ def test_it_gives_up_nothing_that_can_be_fetched():
         assert all_saved(cluster) == before
 
 
-def test_nor_the_circuit_and_what_it_has_given_up_is_taken_back():
+def test_recomputing_does_not_give_up_the_circuit_and_what_it_has_given_up_is_taken_back():
     with scene(machine_count=3) as cluster:
         submit(cluster, Workload(8, brickwork(8, 200), SERIES))
         cluster.until(lambda: cluster.saved.newest_layer > 80)

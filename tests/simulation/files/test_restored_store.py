@@ -140,7 +140,7 @@ def test_an_old_backup_of_the_store_deletes_nothing_that_was_confirmed_after_it(
         assert not told.lost()
 
 
-def test_nor_does_it_when_it_is_put_back_a_second_time():
+def test_an_old_backup_deletes_nothing_when_it_is_put_back_a_second_time():
     with story() as told:
         for _ in range(2):
             told.restart_with(told.backup)
@@ -149,7 +149,7 @@ def test_nor_does_it_when_it_is_put_back_a_second_time():
         assert not told.lost()
 
 
-def test_nor_on_a_machine_that_returns_when_the_backup_has_finished_the_run_again():
+def test_an_old_backup_deletes_nothing_on_a_machine_that_returns_when_it_has_finished_the_run_again():
     with story(moment="confirmed", machine_count=4) as told:
         away = {machine for machine, name in told.confirmed if "checkpoint-" in name} - {"m0"}
         told.restart_with(told.backup, away=[late := min(away)])
@@ -317,7 +317,7 @@ def test_a_backup_that_lacks_only_the_commits_before_a_power_cut_deletes_nothing
 
 
 @pytest.mark.parametrize("choose", [min, max])
-def test_nor_on_a_machine_that_returns_some_terms_later(choose):
+def test_a_recent_backup_deletes_nothing_on_a_machine_that_returns_some_terms_later(choose):
     with story(machine_count=4) as told:
         cut_the_power_at_the_last_commit(told)
         holders = {each for each, name in told.confirmed if "point" in name}
@@ -332,7 +332,7 @@ def test_nor_on_a_machine_that_returns_some_terms_later(choose):
 
 
 @pytest.mark.parametrize("late_s", [20, 120])
-def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(late_s):
+def test_a_recent_backup_deletes_nothing_if_another_leads_and_the_last_leader_starts_later(late_s):
     with story(machine_count=3, coordinator_count=3) as told:
         cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
@@ -343,7 +343,7 @@ def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(late_
         assert not told.lost()
 
 
-def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard():
+def test_a_recent_backup_deletes_nothing_if_a_new_term_begins_before_the_last_leader_is_heard():
     with story(machine_count=4, coordinator_count=3) as told:
         cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
@@ -356,7 +356,9 @@ def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard():
         assert not told.lost()
 
 
-def test_nor_if_the_store_waits_long_for_the_last_leader_as_etcd_does(monkeypatch):
+def test_a_recent_backup_deletes_nothing_if_the_store_waits_long_for_the_last_leader_as_etcd_does(
+    monkeypatch,
+):
     with story(machine_count=3, coordinator_count=3) as told:
         cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
@@ -370,7 +372,7 @@ def test_nor_if_the_store_waits_long_for_the_last_leader_as_etcd_does(monkeypatc
         assert not told.lost()
 
 
-def test_nor_if_the_new_leader_is_slow_to_read_any_post(monkeypatch):
+def test_a_recent_backup_deletes_nothing_if_the_new_leader_is_slow_to_read_any_post(monkeypatch):
     with story(machine_count=3, coordinator_count=3) as told:
         cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
@@ -403,7 +405,7 @@ def test_a_torn_checkpoint_looks_the_same_and_so_goes_only_a_day_after_its_job(m
 
 
 @pytest.mark.xfail(reason="it may be another store's result", raises=Breach, strict=True)
-def test_so_does_a_reading_that_was_never_saved(monkeypatch):
+def test_a_reading_that_was_never_saved_goes_only_a_day_after_its_job(monkeypatch):
     monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 200.0)
     with story() as told, without_adoption():
         cluster = told.cluster
@@ -529,7 +531,7 @@ def test_what_was_moved_aside_while_a_backup_was_put_back_is_kept_on_its_return(
             assert not told.lost()
 
 
-def test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_abandoned_upload():
+def test_the_files_of_a_job_that_a_backup_has_taken_for_an_abandoned_upload_are_kept():
     with story("a ladder", "staging") as told:
         cluster = told.cluster
         put_back = move_aside(cluster, "r1")
@@ -572,7 +574,9 @@ def test_the_checkpoints_that_a_backup_makes_itself_do_not_pile_up():
 
 
 @pytest.mark.parametrize("machine_count", [2, 3])
-def test_nor_an_id_that_only_a_machine_which_is_off_knows_and_its_short_form_is_then_refused(machine_count):
+def test_an_id_that_only_an_absent_machine_knows_is_not_given_again_and_its_short_form_is_refused(
+    machine_count,
+):
     with story(machine_count=machine_count, has_full_ids=True) as told:
         cluster = told.cluster
         cluster.world.run_for(10)
@@ -718,7 +722,7 @@ def test_somebody_leads_once_a_restore_is_undone_by_swapping_the_files_back(node
             raise Breach("somebody leads", node)
 
 
-def test_nor_do_coordinators_pass_the_lead_around_for_the_sake_of_such_a_node():
+def test_coordinators_do_not_pass_the_lead_around_for_a_node_that_has_obeyed_an_undone_restore():
     with scene(machine_count=4, coordinator_count=3) as cluster:
         undo_a_restore(cluster, left_running=["m3"])
         term = cluster.store.term
@@ -726,7 +730,7 @@ def test_nor_do_coordinators_pass_the_lead_around_for_the_sake_of_such_a_node():
         assert cluster.leader() and cluster.store.term == term
 
 
-def test_but_a_store_stands_back_while_most_machines_have_obeyed_one_that_was_restored_later():
+def test_a_store_stands_back_while_most_machines_have_obeyed_one_that_was_restored_later():
     with scene(machine_count=3) as cluster:
         undo_a_restore(cluster, left_running=["m1", "m2"])
         assert not cluster.leader()

@@ -62,9 +62,9 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
             simulate(seed)
 
 
-def test_so_is_a_tombstone_for_an_abandoned_upload_in_a_scripted_story(monkeypatch):
+def test_a_planted_tombstone_for_an_abandoned_upload_is_caught_in_a_scripted_story(monkeypatch):
     """Seeds seldom keep a job's circuit out of reach for as long as an upload is waited for."""
     tombstone = 'erase(job.entry) | {f"ledger/gone/{name}": b"deleted"}'
     plant(monkeypatch, Term._decide_about_job, "erase(job.entry)", tombstone)
     with pytest.raises(AssertionError, match="lost"):
-        stories.test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_abandoned_upload()
+        stories.test_the_files_of_a_job_that_a_backup_has_taken_for_an_abandoned_upload_are_kept()

@@ -56,7 +56,7 @@ def test_pruning_after_a_restore_costs_no_work(job, checkpoint_count):
         assert not told.missing()
 
 
-def test_nor_while_a_part_of_the_checkpoint_is_out_of_sight():
+def test_pruning_costs_no_work_while_a_part_of_the_checkpoint_is_out_of_sight():
     with swaps("a series") as told:
         cluster, (work, shards) = told.cluster, go_on_and_restore(told)
         bring_back = move_aside(cluster, shards[0])

@@ -42,7 +42,7 @@ def test_quantinuums_gates_are_the_same_in_every_reader(tmp_path, ending):
     assert_state(tmp_path, case["text"] + ending, case)
 
 
-def test_so_are_pennylanes_phases(tmp_path):
+def test_pennylanes_phases_are_the_same_in_every_reader(tmp_path):
     (case,) = (case for name, case in EXPORTS.items() if name.startswith("pennylane"))
     assert_state(tmp_path, case["text"].replace("h q[0];", "if(c==1) x q[0]; h q[0];"), case)
 

@@ -67,7 +67,7 @@ def test_a_state_on_qubits_that_may_not_be_zero_is_refused_in_a_file(make):
     assert "Qiskit's choice" in refusal(as_qpy(make()))
 
 
-def test_so_it_is_if_the_run_starts_elsewhere():
+def test_a_state_in_a_file_is_refused_if_the_run_starts_elsewhere():
     assert "Qiskit's choice" in refusal(as_qpy(holding(STATE)), has_start_ones=True)
 
 
@@ -79,7 +79,7 @@ def test_so_it_is_if_the_run_starts_elsewhere():
     ],
     ids=["isometry", "multiplexer"],
 )
-def test_so_are_the_others_if_a_qiskit_can_load_them(gate):
+def test_other_gates_that_leave_qiskit_a_choice_are_refused_in_a_file(gate):
     circuit = holding(gate, used=range(3))
     assert_same_state(compiled(circuit), circuit)
     choices.mark_as_file(circuit)

@@ -134,7 +134,7 @@ def test_a_tiny_value_beside_a_loops_variable_is_refused_if_qiskit_would_lose_it
         ("(x + 1e-17) * y", [0, 1e17]),
     ],
 )
-def test_nor_is_a_tiny_constant_in_a_file(angle, point):
+def test_a_tiny_constant_in_a_file_is_not_lost_in_silence(angle, point):
     circuit = sweep.load(f"{QASM3}input float x; input float y; rx({angle}) q[0];".encode())
     assert sweep.bound(circuit, np.array(point, float)).data[0].params == pytest.approx([1])
 

@@ -26,7 +26,7 @@ def test_a_matrix_is_qiskits(gate):
 
 
 @pytest.mark.parametrize("gate", [*OTHERS, gates.DiagonalGate(np.exp(1j * np.arange(8) ** 2).tolist())])
-def test_so_is_the_gate_that_is_run(gate):
+def test_the_gate_that_is_run_is_qiskits(gate):
     circuit, _ = after_generic_start(gate)
     assert_same_state(compiled(circuit), circuit)
 

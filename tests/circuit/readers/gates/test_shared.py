@@ -57,7 +57,7 @@ def test_a_sweep_and_bound_copies_have_their_own_values(name, kind):
 
 
 @needs_new_qiskit("saves this circuit without its parameter")
-def test_so_has_a_file_and_the_circuit_that_was_given_as_a_body(tmp_path):
+def test_a_file_and_the_circuit_that_was_given_as_a_body_have_their_own_values(tmp_path):
     body, circuit = QuantumCircuit(3), QuantumCircuit(3)
     body.append(GATES["evolution"](Parameter("t")), range(3))
     circuit.for_loop(range(1), None, body, range(3), [])

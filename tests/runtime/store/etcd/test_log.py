@@ -90,7 +90,7 @@ def test_the_spare_room_of_a_log_is_not_read_as_a_message() -> None:
         _decode(b"\x08\x02" + bytes(2**20))
 
 
-def test_nor_is_it_read_at_all(stopped: tuple[Path, dict[str, Any], set[int]]) -> None:
+def test_the_spare_room_of_a_log_is_not_read_at_all(stopped: tuple[Path, dict[str, Any], set[int]]) -> None:
     tracemalloc.start()
     try:
         read_disk(stopped[0])
@@ -99,7 +99,7 @@ def test_nor_is_it_read_at_all(stopped: tuple[Path, dict[str, Any], set[int]]) -
         tracemalloc.stop()
 
 
-def test_nor_is_that_of_a_long_log(tmp_path: Path) -> None:
+def test_the_spare_room_of_a_long_log_is_not_read(tmp_path: Path) -> None:
     frames = [bytes([number]) * 999_999 for number in range(1, 11)]
     with (path := tmp_path / "log.wal").open("wb") as file:
         file.writelines(len(frame).to_bytes(8, "little") + frame for frame in frames)

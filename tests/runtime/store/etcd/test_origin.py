@@ -88,7 +88,7 @@ def test_a_disk_that_is_mounted_late_is_not_erased_for_a_blank_store(cluster, ha
     assert cluster.contents() == real
 
 
-def test_nor_is_the_newer_store_erased_for_a_backup(cluster):
+def test_the_newer_store_is_not_erased_for_a_backup(cluster):
     cluster.kill(*cluster.names)
     for name in cluster.names:
         shutil.copytree(cluster.disk(name), cluster.disk(name).with_name("backup"))
@@ -103,7 +103,9 @@ def test_nor_is_the_newer_store_erased_for_a_backup(cluster):
 
 
 @pytest.mark.parametrize("how", ["plainly", "with notes that lag", "with entries that make no revision"])
-def test_nor_is_it_started_with_a_backup_that_has_run_for_longer_and_saved_nothing(cluster, monkeypatch, how):
+def test_the_newer_store_is_not_started_with_a_backup_that_has_run_for_longer_and_saved_nothing(
+    cluster, monkeypatch, how
+):
     notes_lag, makes_revisions = how == "with notes that lag", how != "with entries that make no revision"
     for name in cluster.names:
         cluster.back_up(name)
@@ -160,7 +162,7 @@ def set_aside(cluster: EtcdCluster) -> list[Path]:
     return list(map(Path, stores_set_aside(cluster.disk("c0").parent)))
 
 
-def test_but_it_is_set_aside_and_can_be_put_back(cluster, monkeypatch):
+def test_a_disk_that_differs_only_by_its_last_commits_is_set_aside_and_can_be_put_back(cluster, monkeypatch):
     cluster.kill(*cluster.names)
     for name in cluster.names:
         shutil.copytree(cluster.disk(name), cluster.disk(name).with_name("backup"))
@@ -215,7 +217,7 @@ def save_into_every_database(cluster: EtcdCluster) -> None:
     eventually(lambda: min(map(read_applied_index, disks)) > last_index)
 
 
-def test_nor_is_a_disk_whose_log_cannot_be_read(cluster):
+def test_a_disk_whose_log_cannot_be_read_is_not_started_with_another_stores(cluster):
     restart_with_other_disks(cluster)
     cluster.kill("c0")
     swap(cluster, "c0")
@@ -239,7 +241,7 @@ def test_a_flipped_bit_in_its_note_keeps_no_member_out(cluster):
 
 
 @pytest.mark.parametrize("place", ["key", "value"])
-def test_nor_does_one_in_the_name_of_the_store(cluster, place):
+def test_a_flipped_bit_in_the_name_of_the_store_keeps_no_member_out(cluster, place):
     founding = eventually(OriginNote(cluster.disk("c0")).read).founding
     save_into_every_database(cluster)
     cluster.kill(*cluster.names)
