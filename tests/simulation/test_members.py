@@ -42,7 +42,7 @@ def test_all_other_faults_change_only_the_speed_of_spread_gates(family):
 def workload_for(is_sliced):
     """Only a component of more than 256 columns is cut into slices."""
     if is_sliced:
-        return Workload(18, brickwork(18, 11), Request(), 136)
+        return Workload(18, brickwork(18, 14), Request(), 136)
     return Workload(6, brickwork(6, 16), Request(start_bits="010101"), 8, seed=1, symmetry="U(1)")
 
 
