@@ -172,6 +172,15 @@ def test_samples_pass_a_test_that_reversed_or_biased_ones_fail(truncated):
     assert p_value(samples, biased / biased.sum()) < 1e-9
 
 
+def test_single_precision_changes_hardly_any_shot_of_a_wide_state(monkeypatch):
+    program, sites = evolved(16, 12, 40)
+    reader = Reader(program, Request(("Z0",), shots=20_000, seed=5))
+    in_single = read(reader, 12, sites).samples
+    monkeypatch.setattr(samples, "LEAST_SINGLE_BOND", 10**6)
+    assert np.sum(np.array(read(reader, 12, sites).samples) != in_single) <= 2
+    assert len(set(in_single)) > 10_000
+
+
 def test_samples_depend_on_the_seed_alone(truncated):
     reading, _ = truncated
     samples = reading(shots=512, seed=1).samples

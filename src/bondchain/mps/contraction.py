@@ -100,10 +100,11 @@ class Contractions:
         are used up, so a list of any length holds only a few tensors at a time.
         """
         assert half.shape == site.shape, "the kernel compares the two products without a check"
-        branches = self._add(rows, site, _FILLED, basis)
-        closed = self._add(rows, half, _FILLED | _LAST_USE_OF_A * isinstance(rows, int), basis)
+        precision = _SINGLE * self.is_single
+        branches = self._add(rows, site, _FILLED | precision, basis)
+        closed = self._add(rows, half, _FILLED | precision | _LAST_USE_OF_A * isinstance(rows, int), basis)
         self._more[len(self._list)] = chances
-        self._add(closed, branches, _DRAWN | _LAST_USE_OF_A, basis)
+        self._add(closed, branches, _DRAWN | precision | _LAST_USE_OF_A, basis)
         return branches
 
     def close_left(

@@ -16,6 +16,9 @@ The means of Hermitian operators are real, so one complex environment can serve 
 its first letter, a closing's real part belongs to X and its imaginary part to Y. Where a charge is conserved,
 that operator moves it only one way, so the environment has half the blocks that X or Y alone would give it.
 A string that has no such *twin* gains from that too.
+
+Far beyond its last letter, an open string is mostly a multiple of the bare environment: it has *faded*. Each
+later closing is then that multiple of its own qubit's mean, and needs no product.
 """
 
 import math
@@ -39,10 +42,13 @@ from bondchain.readout.request import PauliString, Quantities, Table
 from bondchain.readout.short_strings import LETTERS, ShortStrings, in_users_bases, is_short, one_qubit_paulis
 from bondchain.readout.steps import LEFT, RIGHT, Extent, Resting, Step, WalkState
 from bondchain.readout.walks import Walk
+from bondchain.system.claims import claim
 
 OPEN_STRINGS_PER_WALK = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 WORTH_MIRRORING = 0.75  # Some strings are read from the right if that leaves this share of the work, or less.
 LEAST_ONE_WAY_BOND = 128  # On a narrower bond, looking at a site's blocks costs more than it saves.
+FADED = 1e-13  # What a faded string may have beside its multiple of the bare half, relative to that half.
+CLOSINGS_PER_CHECK = 16  # The checks for that go by the string alone, so no bit depends on the steps.
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
 
 
@@ -66,6 +72,13 @@ class OpenString(Struct, frozen=True, eq=False):
     def closings_in(self, sites: range) -> slice:
         closings = self.closing_sites
         return slice(bisect_left(closings, sites.start), bisect_left(closings, sites.stop))
+
+    def next_check(self, place: int) -> int:
+        """The first place from here on at which to see if it has faded. If there is none, its last."""
+        number = bisect_left(self.closing_sites, max(place, next(reversed(self.letters)) + 1))
+        number += -(number + 1) % CLOSINGS_PER_CHECK
+        is_worth_it = number + CLOSINGS_PER_CHECK < len(self.closing_sites)
+        return self.closing_sites[number] if is_worth_it else self.last
 
 
 class PauliMeans:
@@ -229,9 +242,12 @@ def _share_walks(open_strings: Iterable[OpenString], is_local: bool) -> list["Pa
 
 
 class PauliWalk(Walk):
-    """Carries, for each open string, its environment and the means found so far."""
+    """Carries, for each open string, the means found so far and its environment.
 
-    reads_halves = True
+    The last array has the multiple of each string that has faded, and NaN for the others.
+    """
+
+    reads_halves = may_fade = True
 
     def __init__(self, open_strings: Sequence[OpenString]) -> None:
         self.open_strings, self._direction = open_strings, open_strings[0].direction
@@ -251,37 +267,49 @@ class PauliWalk(Walk):
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
         sites, here = step.sites, self._places(step.sites)
-        found = list(state.arrays or [np.empty(0)] * len(self._carried))
-        environments = list(state.environments or [None] * len(self._carried))
-        are_hermitian = list(state.are_hermitian or [True] * len(self._carried))
-        start, stop = here.start, here.stop
-        norms = self._norms(sites, threads)
+        count, start, stop = len(self._carried), here.start, here.stop
+        *found, multiples = state.arrays or [*[np.empty(0)] * count, np.full(count, math.nan, complex)]
+        environments, multiples = list(state.environments or [None] * count), multiples.copy()
+        are_hermitian = list(state.are_hermitian or [True] * count)
+        bare, norms = self._bare(sites, threads)
         for at, each in enumerate(self._carried):
-            # Each open string has a call of its own, so that the halves of only one are in memory.
-            if covered := range(max(start, each.first), min(stop, each.last + 1)):
-                own = sites[covered.start - start : covered.stop - start]
-                if covered.start == each.first:
-                    are_hermitian[at] = not (
-                        each.is_whole or each.first_letters or _moves_charge_one_way(each, own[0])
-                    )
-                values, environments[at] = _follow(each, are_hermitian[at], environments[at], own, threads)
-                closed_at = np.array(each.closing_sites[each.closings_in(covered)], int) - start
-                found[at] = np.concatenate([found[at], values / norms[closed_at]])
-        return WalkState(state.walk, state.stride, tuple(found), tuple(environments), tuple(are_hermitian))
+            first, end = max(start, each.first), min(stop, each.last + 1)
+            if first == each.first < end:
+                are_hermitian[at] = not (
+                    each.is_whole or each.first_letters or _moves_charge_one_way(each, sites[first - start])
+                )
+            # Each open string has calls of its own, so that the halves of only one are in memory.
+            while first < end:
+                has_faded, check = not np.isnan(multiples[at]), each.next_check(first)
+                covered = range(first, end if has_faded or not self.may_fade else min(end, check + 1))
+                own, closings = sites[first - start : covered.stop - start], each.closings_in(covered)
+                closed_at = np.array(each.closing_sites[closings], int) - start
+                if has_faded:
+                    densities = _times(multiples[at], bare[closed_at])
+                    values = _closed(each, _hermitian_parts(densities, each.first_letters[closings]), own)
+                else:
+                    values, onward, half = _follow(each, are_hermitian[at], environments[at], own, threads)
+                    if self.may_fade and half and check in covered:
+                        multiples[at] = _multiple(half, own[-1].halves[:: self._direction][0])
+                    environments[at] = onward if np.isnan(multiples[at]) else None
+                found[at], first = np.concatenate([found[at], values / norms[closed_at]]), covered.stop
+        arrays = *found, multiples
+        return WalkState(state.walk, state.stride, arrays, tuple(environments), tuple(are_hermitian))
 
-    def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
-        """<psi|psi> at each site that has a closing. It is NaN where the state has vanished."""
+    def _bare(self, sites: Sequence[Resting], threads: int) -> tuple[Array, Array]:
+        """At each site with a closing: the join of its halves; and <psi|psi>, or NaN if that is gone."""
         here, work = self._places(sites), Contractions()
         closed = {site for each in self.open_strings for site in each.closing_sites[each.closings_in(here)]}
         closed_at = [site - here.start for site in sorted(closed)]
         for at in closed_at:
             work.join(*sites[at].halves)
-        norms = np.zeros(len(sites))
-        norms[closed_at] = one_qubit_paulis(work.run(threads).numbers)[:, 0]
-        return np.where(norms > environment.LEAST_WEIGHT, norms, math.nan)
+        densities = np.zeros((len(sites), 2, 2), complex)
+        densities[closed_at] = work.run(threads).numbers
+        norms = one_qubit_paulis(densities)[:, 0]
+        return densities, np.where(norms > environment.LEAST_WEIGHT, norms, math.nan)
 
     def finish(self, state: WalkState) -> bytes:
-        return bytes(np.clip(np.concatenate(state.arrays), -1, 1))
+        return bytes(np.clip(np.concatenate(state.arrays[:-1]), -1, 1))
 
     def cost_s(self, tensor: BlockTensor) -> float:
         return 2 * len(self._carried) * environment.product_cost_s(tensor.shape[0], tensor)
@@ -297,6 +325,8 @@ class PauliWalk(Walk):
 
 class LocalPauliWalk(PauliWalk):
     """A local reading divides a string by the norm of its own sites, which a string of identities finds."""
+
+    may_fade = False
 
     def __init__(self, open_strings: Sequence[OpenString]) -> None:
         super().__init__(open_strings)
@@ -315,11 +345,11 @@ class LocalPauliWalk(PauliWalk):
         position_of = {ends: at for at, ends in enumerate(all_ends)}
         self._norm_at = [position_of[ends] for ends in own_ends]
 
-    def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
-        return np.ones(len(sites))
+    def _bare(self, sites: Sequence[Resting], threads: int) -> tuple[Array, Array]:
+        return np.empty(0), np.ones(len(sites))
 
     def finish(self, state: WalkState) -> bytes:
-        values, norms = np.split(np.concatenate(state.arrays), [len(self._norm_at)])
+        values, norms = np.split(np.concatenate(state.arrays[:-1]), [len(self._norm_at)])
         norms = np.where(norms > environment.LEAST_WEIGHT, norms, math.nan)
         return bytes(np.clip(values / norms[self._norm_at], -1, 1))
 
@@ -341,8 +371,9 @@ def _moves_charge_one_way(string: OpenString, first: Resting) -> bool:
 
 def _follow(
     string: OpenString, is_hermitian: bool, carried: Operand | None, sites: Sequence[Resting], threads: int
-) -> tuple[Array, Environment | None]:
-    """The closings on these sites, not yet divided by the norm; and the environment, if the string goes on.
+) -> tuple[Array, Environment | None, BlockTensor | None]:
+    """The closings on these sites, not yet divided by the norm. If the string goes on, also its environment
+    and, unless it has only just begun, its half at the last site.
 
     `carried` is the environment that the string arrives with, or None if it begins at the first site.
     """
@@ -382,18 +413,45 @@ def _follow(
 
     results = work.run(threads)
     densities = results.numbers[[joins[index] for index in closing_sites]]
-    onward = results.tensor(-1) if stop <= last else None
-    if string.is_whole:
-        return densities[:, 0, 0].real + 0.0, onward
-    if not is_hermitian:
+    if not (is_hermitian or string.is_whole):
         densities = _hermitian_parts(densities, string.first_letters[closings])
-    paulis = one_qubit_paulis(densities)
-    if letters and any(resting.axis != USERS_AXIS for resting in sites):
-        paulis = in_users_bases(paulis, np.array([sites[index - start].axis for index in closing_sites]))
-    values = paulis[np.arange(len(letters)), np.array([LETTERS.index(each) for each in letters], int)]
+    values = densities[:, 0, 0].real + 0.0 if string.is_whole else _closed(string, densities, sites)
     if ends_in_one_letter:
         values[-1] = densities[-1, 0, 0].real + 0.0
-    return values, onward
+    if stop > last:
+        return values, None, None
+    return values, results.tensor(-1), results.tensor(half) if isinstance(half, int) else None
+
+
+def _closed(string: OpenString, densities: Array, sites: Sequence[Resting]) -> Array:
+    """The closings on these sites, from the joins of the string's halves with the far ones."""
+    start = string.direction * sites[0].site.index
+    closings = string.closings_in(range(start, start + len(sites)))
+    letters = string.closing_letters[closings]
+    paulis = one_qubit_paulis(densities)
+    if letters and any(resting.axis != USERS_AXIS for resting in sites):
+        axes = [sites[place - start].axis for place in string.closing_sites[closings]]
+        paulis = in_users_bases(paulis, np.array(axes))
+    return np.asarray(paulis[np.arange(len(letters)), np.array(list(map(LETTERS.index, letters)), int)])
+
+
+def _multiple(half: BlockTensor, bare: BlockTensor) -> complex:
+    """Of the bare half, if a string's half is one. Otherwise NaN. With other blocks, it can only be 0."""
+    claim(2 * half.data.nbytes)
+    rest, multiple, size = half.data, 0j, _overlap(bare.data, bare.data).real
+    if half.table == bare.table and size:
+        multiple = _overlap(bare.data, half.data) / size
+        rest = half.data - _times(multiple, bare.data)
+    return multiple if _overlap(rest, rest).real <= FADED**2 * size else complex(math.nan)
+
+
+def _overlap(bra: Array, ket: Array) -> complex:
+    """`einsum` rounds alike on all processors."""
+    return complex(np.einsum("k,k->", bra.conj(), ket))
+
+
+def _times(number: complex, array: Array) -> Array:
+    return np.asarray(np.einsum(",...->...", number, array))
 
 
 def _hermitian_parts(densities: Array, first_letters: str) -> Array:

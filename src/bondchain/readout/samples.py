@@ -9,6 +9,10 @@ each site splits the groups in which both values were drawn:
             └── 1:    96 ───── 10:    96       kernel draws for many sites in one call.
 
 Each shot has its own random number at each site, so the groups decide only the cost.
+
+Shots that go alone cross wide sites in single precision. That moves a chance by about 1e-7, which no number
+of shots can show, and gives an outcome that cannot occur a chance of 1e-14. Those of a trajectory stay in
+double, since such a shot must be the same whichever others go with it.
 """
 
 import math
@@ -39,6 +43,7 @@ MOST_SAMPLE_WALKS = 32  # Large batches make quick products. There are more only
 LARGEST_BATCH = 4096
 MOST_BATCHES_PER_WALK = 4  # More would share more, but carry too much if all shots differ.
 MOST_GROUPS_SHARE = 0.5  # Of a walk's shots. With more groups than that, they save less than they cost.
+LEAST_SINGLE_BOND = 16  # Narrower sites fill too few registers to gain.
 
 
 def sample_walks(request: Request, program: Program) -> list["SampleWalk"]:
@@ -76,8 +81,33 @@ class SampleWalk(VectorWalk):
         alone = [at for at, sizes in enumerate(sectors, done) if is_worth_sorting(sizes)]
         edges = sorted({done, len(sites), *alone, *(at + 1 for at in alone)})
         for call in starmap(slice, pairwise(edges)):
-            vectors, bits[call] = _draw(vectors, sites[call], chances[call], threads)
+            vectors, bits[call] = self._draw(vectors, sites[call], chances[call], threads)
         return replace(state, arrays=(np.append(drawn, np.packbits(bits, axis=1)), vectors, groups))
+
+    def _draw(
+        self, vectors: Array, sites: Sequence[Resting], chances: Array, threads: int
+    ) -> tuple[Array, Array]:
+        """The vectors after these sites, and the bits drawn at each. A batch takes one call of the kernel."""
+        if len(vectors) > LARGEST_BATCH:
+            batches = (slice(start, start + LARGEST_BATCH) for start in range(0, len(vectors), LARGEST_BATCH))
+            beyond, bits = zip(
+                *(self._draw(vectors[at], sites, chances[:, at], threads) for at in batches), strict=True
+            )
+            claim(size_bytes := sum(each.nbytes for each in beyond))
+            spend(size_bytes)
+            return np.vstack(beyond), np.hstack(bits)
+        rows, places = in_blocks(vectors, sites[0].site.tensor.pattern.left_sizes)
+        work, sorted_chances = Contractions(), np.empty_like(chances)
+        sorted_chances[:, places] = chances
+        carried: Operand = rows
+        for resting, own in zip(sites, sorted_chances, strict=True):
+            basis = to_users_basis(resting.axis)
+            half = resting.crossed[RIGHT].half
+            assert half
+            work.is_single = not self._program.is_dynamic and max(half.shape) >= LEAST_SINGLE_BOND
+            carried = last = work.draw(carried, resting.site.tensor, half, basis, own)
+        results = work.run(threads)
+        return taken(results.tensor(last), places, 0), results.more.reshape(chances.shape)[:, places]
 
     def _chances(self, step: Step) -> Array:
         """[site, shot]. Each point of a series has its own."""
@@ -125,26 +155,3 @@ def _split(
     vectors = taken(branches, places[old_groups], values)
     normalise_rows(vectors)
     return vectors, (is_drawn.cumsum() - 1).take(outcomes), bits
-
-
-def _draw(vectors: Array, sites: Sequence[Resting], chances: Array, threads: int) -> tuple[Array, Array]:
-    """The vectors after these sites, and the bits drawn at each, by one call of the kernel for each batch."""
-    if len(vectors) > LARGEST_BATCH:
-        batches = (slice(start, start + LARGEST_BATCH) for start in range(0, len(vectors), LARGEST_BATCH))
-        beyond, bits = zip(
-            *(_draw(vectors[at], sites, chances[:, at], threads) for at in batches), strict=True
-        )
-        claim(size_bytes := sum(each.nbytes for each in beyond))
-        spend(size_bytes)
-        return np.vstack(beyond), np.hstack(bits)
-    rows, places = in_blocks(vectors, sites[0].site.tensor.pattern.left_sizes)
-    work, sorted_chances = Contractions(), np.empty_like(chances)
-    sorted_chances[:, places] = chances
-    carried: Operand = rows
-    for resting, own in zip(sites, sorted_chances, strict=True):
-        basis = to_users_basis(resting.axis)
-        half = resting.crossed[RIGHT].half
-        assert half
-        carried = last = work.draw(carried, resting.site.tensor, half, basis, own)
-    results = work.run(threads)
-    return taken(results.tensor(last), places, 0), results.more.reshape(chances.shape)[:, places]

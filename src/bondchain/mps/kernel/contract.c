@@ -294,7 +294,8 @@ static Route draw(Real *closed, Real *branches, Size shots, Size n, double *chan
         double zero = MAX(0, dot(n, at(x, 2 * k, 0), at(y, 2 * k, 0)).re);
         double one = MAX(0, dot(n, at(x, 2 * k + 1, 0), at(y, 2 * k + 1, 0)).re);
         Row taken = at(x, 2 * k + (Size)(chances[k] = chances[k] * (zero + one) < one), 0);
-        scale_into(n, at(x, 2 * k, 0), 1 / sqrt(squared_norm(n, taken) + 1e-300), taken);
+        double weight = squared_norm(n, taken);
+        scale_into(n, at(x, 2 * k, 0), weight > 0 ? 1 / sqrt(weight) : 0, taken);
     }
     return SUCCESS;
 }
