@@ -20,7 +20,7 @@ from bondchain.reference.members import PACE
 from tests.mps.oracles import untimed
 from tests.readout.test_reading import read_in_any_order
 
-QUBITS = 70
+QUBITS = 90
 SUMS = tuple(f"{first}3 Z4 {last}{qubit}" for first in "XY" for last in "XZ" for qubit in range(5, QUBITS))
 REQUEST = Request(SUMS, correlations=("ZZ 0-9 :", "XY 1 60 :", "XX 30 :"))
 

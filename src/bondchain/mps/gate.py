@@ -148,15 +148,15 @@ def _follow_recipe(
     assert page.recipes
     recipe = page.recipes.recipe(step)
     ones = {*left.bits, *right.bits}
-    matrix, chance = drawing.follow(
-        page, step, program.trajectory, ones, drawing.Densities(left, right, threads)
-    )
+    followed = drawing.follow(page, step, program.trajectory, ones, drawing.Densities(left, right, threads))
+    assert followed
+    matrix, slot, chance = followed
     left, right = drawing.hand_out(recipe, ones, left, right)
     right = replace(right, surprise=right.surprise - math.log(chance))
     needs_true_schmidt_values = recipe.staircase or any(action.draws_from_state for action in recipe.actions)
     if matrix == drawing.IDENTITY and not needs_true_schmidt_values:
         return _passed(left, page, step), _passed(right, page, step)
-    slot = drawing.one_site_mark(recipe.staircase, matrix)
+    slot += drawing.one_site_mark(recipe.staircase, matrix)
     pages = _pages_of_one_step(
         left, right, as_array(matrix)[0], page.layers.item(step), page.bond_gate_count, slot
     )

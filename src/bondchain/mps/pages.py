@@ -26,6 +26,7 @@ PAGE_MATRICES, SHORT_PAGE_STEPS, LONG_PAGE_STEPS = 80, 128, 1024
 # A slot has this added once if its step splits only the left site, and twice if only the right. No file has
 # such a slot: see dynamic/drawing.py.
 SLOT_LIMIT = 2**16
+DRAWN_SLOT = 2**18  # Likewise, if the weight that its matrix leaves is the chance of the outcomes in it.
 FAN_SLOT = 2**24  # In a file, the slot of a fan has its side times this added: see fans.py.
 CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
@@ -49,6 +50,7 @@ class Page(Struct, frozen=True, gc=False):
     axes: Array | None = None  # Of the site's basis, before the first step and after each. See basis.py.
     recipes: RecipeTable | None = None  # Only a dynamic program has them.
     stops: tuple[int, ...] = ()  # The layers of the fans, and of the recipes that need their sites.
+    undrawn: tuple[int, ...] = ()  # The steps that a trajectory may draw ahead.
     recipe_bytes: int = 0  # Of their table in the file, once it is inflated.
     opening_s: float = 0.0  # What they should take to decode and to draw.
     fan_sides: Array | None = None  # For each step. Only a program with fans has them.

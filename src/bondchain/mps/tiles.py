@@ -183,16 +183,16 @@ def run_to_end(
         out, end = {site.index: site for site in sites}, min(layer, program.depth)
         for index in sorted(out):
             site, partner = out[index], out.get(index + 1)
-            if partner and not is_pausing and program.is_at_recipe(site):
-                step = program.next_step(site)
-                if step[0] < end and program.next_step(partner) == step:
-                    site, out[index + 1] = gate.advance(program, site, partner, truncation)
-                    is_pausing = should_pause()
-            if program.next_step(site)[0] >= end:
+            step = program.next_step(site)
+            may_go_on = step[1] == index and step[0] < end and not is_pausing
+            if may_go_on and partner and program.is_at_recipe(site) and program.next_step(partner) == step:
+                site, out[index + 1] = gate.advance(program, site, partner, truncation)
+                step, is_pausing = program.next_step(site), should_pause()
+            if step[0] >= end:
                 finished.append(site)
             else:
                 loop.put(site, layer, layer, never, 0)
-        sites = [] if is_pausing else loop.advance(pace, Spent(), never)
+        sites = [] if is_pausing else loop.take(never) or loop.advance(pace, Spent(), never)
         if is_pausing or should_pause():
             loop.call_back(range(program.site_count))
             finished += [*sites, *loop.take(never)]

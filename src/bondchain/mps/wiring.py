@@ -20,6 +20,7 @@ NO_BIT = -1  # Stands for the bit of a final measurement, if that is written aga
 SHOWN_QUBITS = 8
 WAS_TRANSPILED = "The circuit was transpiled"
 LONGEST_NAME = 64  # That of a register is cut to this.
+_STREAM_OF_READOUT_ERRORS = 0, 0  # No stream of samples has a key of two numbers.
 
 Register = tuple[str, int, int]  # Its name, its first bit, and the one after its last.
 
@@ -48,6 +49,8 @@ class Wiring(Struct, frozen=True):
     opens_with_barrier: bool | UnsetType = UNSET
     is_only_a_kick: bool | UnsetType = UNSET  # It has gates, but no layer that `every_layers` counts.
     hides_a_count: bool | UnsetType = UNSET  # A wide gate conserves the number of ones, and its parts do not.
+    # For each classical bit, the chances to misread a 0 and a 1. A dynamic program draws those in its gates.
+    readout_errors: tuple[tuple[float, float], ...] | UnsetType = UNSET
 
     @classmethod
     def of(
@@ -83,6 +86,17 @@ class Wiring(Struct, frozen=True):
             own[:, bit], qubits[bit] = np.where(counts, samples, own[:, bit]), UNMEASURED
         return own[:, :shown_count], tuple(qubits[:shown_count])
 
+    def misread(self, bits: Array, seed: Sequence[int]) -> Array:
+        """bits[shot, bit], as they are recorded. The `seed` is that of the samples."""
+        if not self.readout_errors:
+            return bits
+        draws = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=_STREAM_OF_READOUT_ERRORS))
+        of_zero, of_one = np.array(self.readout_errors).T
+        parts = np.array_split(bits, 1 + bits.size // 2**20)
+        return np.vstack(
+            [each ^ (draws.random(each.shape) < np.where(each, of_one, of_zero)) for each in parts]
+        )
+
     @property
     def has_final_measurements(self) -> bool:
         return bool(self.hides_measurements) or any(qubit != UNMEASURED for qubit in self.measured_qubits)
@@ -105,6 +119,8 @@ class Wiring(Struct, frozen=True):
             and all(0 <= bit < self._own_count for bit in named_bits)
             and max(len(self.final_layout), len(self.initial_layout or ())) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
+            and len(self.readout_errors or self.measured_qubits) == len(self.measured_qubits)
+            and all(0 <= chance <= 1 for both in self.readout_errors or () for chance in both)
             and len(spares) <= qubit_count
             and all(0 <= qubit < qubit_count for move in spares for qubit in move)
         )

@@ -59,13 +59,15 @@ def assemble(
     _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
     copied["set_bits"] = _bits_set_without_shots(header, last, measured_qubits)
     bits = classical_bits(last.samples, header.qubit_count, measured_qubits, last.bits)
+    bits = header.wiring.misread(bits, [request.trajectory, request.seed or 0])
     bits, measured_qubits = header.wiring.without_extra_bits(bits, measured_qubits)
+    are_bits_samples = not (last.bits or header.wiring.set_bits or header.wiring.readout_errors)
     return Result(
         **copied,
         warnings=_warnings(header, request, last),
         trajectory_count=int(header.is_dynamic),
         outcomes=count_outcomes(bits, header.wiring),
-        plain_classical_bits=bit_strings(bits) if last.bits or header.wiring.set_bits else [],
+        plain_classical_bits=[] if are_bits_samples else bit_strings(bits),
         measured_qubits=measured_qubits,
         has_final_measurements=header.wiring.has_final_measurements,
         registers=header.wiring.named_registers or (),

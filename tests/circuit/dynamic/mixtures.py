@@ -55,7 +55,7 @@ def of_program(program, most=300, samples=True):
             chances.append(weights[picked[-1]] / sum(weights))
             return picked[-1]
 
-        with mock.patch.object(drawing.Trajectory, "draw", pick):
+        with mock.patch.multiple(drawing.Trajectory, draw=pick, draw_if_sure=lambda *_: None):
             point, sites = trajectory(program)
         state = reduce(lambda left, site: np.tensordot(left, site.tensor.dense(), 1), sites, np.ones(1))
         state = state.reshape([2] * len(sites)).transpose(np.argsort(header.qubit_order or range(len(sites))))

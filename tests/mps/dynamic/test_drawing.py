@@ -11,7 +11,7 @@ from bondchain.mps.dynamic import drawing
 from bondchain.mps.dynamic.expressions import Formula, Register, evaluate
 from bondchain.mps.dynamic.recipes import Recipe
 from bondchain.mps.gate import Truncation
-from bondchain.mps.pages import SLOT_LIMIT
+from bondchain.mps.pages import DRAWN_SLOT, SLOT_LIMIT
 from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.request import Request
@@ -74,6 +74,7 @@ def all_trajectories(program, start_bits, monkeypatch):
         return outcome
 
     monkeypatch.setattr(drawing.Trajectory, "draw", pick)
+    monkeypatch.setattr(drawing.Trajectory, "draw_if_sure", lambda *_: None)
     while waiting:
         dictated, path, factors = waiting.pop(), [], []
         sites = run(program, start_bits=start_bits)
@@ -180,7 +181,7 @@ def test_an_unlikely_outcome_does_not_wipe_out_the_state(monkeypatch):
 def test_steps_that_split_one_site_give_the_state_of_those_that_split_two(symmetry, monkeypatch):
     chain, start_bits = random_chain(5, 10, 12, symmetry), "01" * 5
     slots = np.concatenate([chain.program().page(site, 0).slots for site in range(10)])
-    assert set(slots // SLOT_LIMIT) == {0, 1, 2}
+    assert set(slots % DRAWN_SLOT // SLOT_LIMIT) == {0, 1, 2}
     found = run(chain.program(), start_bits=start_bits)
     monkeypatch.setattr(drawing, "one_site_mark", lambda *_: 0)
     expected = run(chain.program(), start_bits=start_bits)

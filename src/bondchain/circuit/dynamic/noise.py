@@ -20,9 +20,11 @@ from msgspec import Meta, Struct
 from bondchain.circuit import library
 from bondchain.circuit.dynamic.events import RESET, mirrored, on_left
 from bondchain.circuit.operations import adjoint, are_unitary, multiply
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.recipes import MAX_OUTCOMES
 from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import UNMEASURED
 from bondchain.system.strict_json import decode_strictly
 
 TOLERANCE = 1e-6  # By which probabilities may miss a sum of 1.
@@ -103,6 +105,7 @@ class NoiseModel:
                 self._add(error, qubits)
         self.names = {name for name, _ in self._errors}
         self.is_empty, self.has_gate_errors = not model.errors, not self.names <= NOT_GATES
+        self.only_misreads = bool(self._readouts) and not (self.names or self.has_noise_passes)
         self.basis_gates = model.basis_gates
         self._channels: dict[tuple[int, int], list[Channel]] = {}
 
@@ -134,11 +137,25 @@ class NoiseModel:
     def readout(self, qubit: int) -> Readout | None:
         return self._readouts.get((qubit,)) or self._readouts.get(())
 
+    def readout_errors(self, measured_qubits: Sequence[int]) -> tuple[tuple[float, float], ...]:
+        """As in `Wiring`. Empty if none of these qubits has one."""
+        found = [None if qubit == UNMEASURED else self.readout(qubit) for qubit in measured_qubits]
+        return tuple((each[0][1], each[1][0]) if each else (0.0, 0.0) for each in found) if any(found) else ()
+
 
 @lru_cache(maxsize=2)
 def read_model(text: str, must_keep: bool = False) -> NoiseModel:
     """The circuits of a list share one model, and working out a device's channels takes seconds."""
     return NoiseModel(text, must_keep)
+
+
+def model_of(options: CompileOptions) -> NoiseModel:
+    return read_model(options.noise, bool(options.reads_entanglement))
+
+
+def may_draw_noise(options: CompileOptions) -> bool:
+    """Readout errors alone leave a circuit unitary: they change only the bits that its samples give."""
+    return bool(options.noise) and not model_of(options).only_misreads
 
 
 def channels_of_error(error: Any, qubit_count: int, must_keep: bool = False) -> list[Channel]:

@@ -141,7 +141,7 @@ class _EventCollector(CallCollector):
         self.cells = CellWriter(self._append, measuring, circuit.num_clbits, finals, folds_known_bits)
         self._memory = self.cells.memory
         self._reads_entanglement = bool(converter.options.reads_entanglement)
-        self._noise = noise.read_model(converter.options.noise, self._reads_entanglement)
+        self._noise = noise.model_of(converter.options)
         self._noise_places = NoisePlaces(circuit, self._noise.names, converter)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._noise_count = 0  # How many of the model's channels have been placed.

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from bondchain.circuit import refusals
+from bondchain.circuit.dynamic.noise import may_draw_noise
 from bondchain.circuit.operations import Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import text_loops
@@ -59,7 +60,7 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
     plain = Rewritten(text, version)
     if rewriting.may_need_rewriting(text, version):
         text, version, _ = plain = rewriting.as_openqasm(_without_comments(text), version)
-    if options.noise:  # It goes by the names of the gates, which the bulk reader does not keep.
+    if may_draw_noise(options):  # It goes by the names of the gates, which the bulk reader does not keep.
         return _read_with_qiskit(plain, options, len(text))
     try:
         return read_plain(text, version, options)

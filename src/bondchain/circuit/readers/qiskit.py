@@ -11,6 +11,7 @@ from qiskit import QuantumCircuit, qasm2, qpy
 from qiskit.circuit.library import CXGate, GlobalPhaseGate, UGate
 
 from bondchain.circuit import library, refusals
+from bondchain.circuit.dynamic.noise import may_draw_noise
 from bondchain.circuit.operations import Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import mending
@@ -93,7 +94,7 @@ def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: 
 
 def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -> Parsed:
     circuit, converter = with_own_parameters(circuit), GateConverter(options, is_one_file)
-    if not options.noise:
+    if not may_draw_noise(options):
         with suppress(NotUnitary):
             calls = CallCollector(converter, circuit.num_qubits, options.starts_from_zero)
             calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))

@@ -2,11 +2,15 @@
 
 Small matrices are multiplied by `einsum`, which rounds alike on all processors. They are passed as bytes, so
 that the products which every trajectory needs again can be remembered.
+
+Weak damping seldom needs the state. Whatever that is, an outcome's chance lies between the least and the
+greatest eigenvalue of K†K, and most random numbers give the same outcome at both. Such a step is drawn
+ahead, and the kernel counts its chance.
 """
 
 import math
-from collections.abc import Sequence
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,8 +19,8 @@ from bondchain.mps.contraction import Contractions, weights_of
 from bondchain.mps.dynamic.expressions import evaluate
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe, Staircase
 from bondchain.mps.dynamic.table import as_array
-from bondchain.mps.dynamic.trajectory import Trajectory
-from bondchain.mps.pages import SLOT_LIMIT, Page
+from bondchain.mps.dynamic.trajectory import Span, Trajectory
+from bondchain.mps.pages import DRAWN_SLOT, SLOT_LIMIT, Page
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor, read_pattern
 from bondchain.system.claims import claim, spend
@@ -25,6 +29,9 @@ IDENTITY = np.eye(4, dtype="<c16").tobytes()
 # The kernel normalises what comes out of a gate, so this factor on a staircase's steps changes only how they
 # round. Without it, a seed would no longer give the trajectories that it has given since release 0.2.
 _STEP_SCALE = (np.eye(4, dtype="<c16") * (63 / 64)).tobytes()
+# Outcomes that surely leave this much of the state are not scaled up, and the kernel counts their chance.
+_LEAST_UNSCALED_WEIGHT = 1e-3
+_SPAN_MARGIN = 1e-9  # Far above the rounding of the weights.
 # For a product of two sites, the weights that hold the left qubit at 0 or at 1, and keep the right one's leg.
 _LEFT_QUBIT_AT = [weights_of(np.outer(value, [1, 0]), np.outer(value, [0, 1])) for value in np.eye(2)]
 
@@ -75,34 +82,52 @@ class Densities:
         return [max(0.0, weight) for weight in np.einsum("kij,ji->k", effects, density).real.tolist()]
 
 
+class Followed(NamedTuple):
+    matrix: bytes
+    slot_mark: int = (
+        0  # DRAWN_SLOT, if the kernel is to count the chance of the outcomes drawn from the state.
+    )
+    chance: float = 1.0  # Otherwise this is it.
+
+
 def follow(
     page: Page, step: int, trajectory: Trajectory, ones: set[int], densities: Densities | None = None
-) -> tuple[bytes, float]:
-    """The matrix of a page's step, and the chance of the outcomes that it drew from the state.
+) -> Followed | None:
+    """A page's step. None if an outcome depends on the state, and there are no `densities`.
 
     `ones` are the classical bits that are 1, and are changed.
     """
     assert page.recipes
     matrices, layer, bond = page.recipes.matrices, page.layers.item(step), page.bonds.item(step)
     matrix: bytes = page.matrices[page.slots.item(step)].tobytes()
-    weight_left = 0.0
+    has_drawn, weight_left, surely_left = False, 0.0, 1.0
     for position, action in enumerate(page.recipes.recipe(step).actions):
-        if not evaluate(action.condition, ones):
+        if action.condition != 1 and not evaluate(action.condition, ones):
             continue
-        chances: Sequence[float] = action.chances
+        outcome = 0
         if action.draws_from_state:
-            assert densities
-            chances = densities.weights(matrix, tuple(matrices[number] for number in action.matrices))
-        outcome = trajectory.draw(chances, layer, bond, position) if len(chances) > 1 else 0
-        if action.draws_from_state:
-            weight_left = chances[outcome]
+            bounds = _bounds(kraus := tuple([matrices[number] for number in action.matrices]))
+            if densities:
+                weights = densities.weights(matrix, kraus)
+                weight_left = weights[outcome := trajectory.draw(weights, layer, bond, position)]
+            elif (sure := trajectory.draw_if_sure(bounds.spans, layer, bond, position)) is not None:
+                outcome = sure
+            else:
+                return None
+            has_drawn, surely_left = True, surely_left * bounds.least_weights[outcome]
+        elif len(action.chances) > 1:
+            outcome = trajectory.draw(action.chances, layer, bond, position)
         if action.matrices:
             matrix = _product(matrices[action.matrices[outcome]], matrix)
         for place, bit in enumerate(action.bits):
             (ones.add if outcome >> place & 1 else ones.discard)(bit)
+    if surely_left >= _LEAST_UNSCALED_WEIGHT:  # So the bits are the same whether or not it is drawn ahead.
+        return Followed(matrix, DRAWN_SLOT * has_drawn)
+    if not densities:
+        return None
     if weight_left:  # The gate must not take an unlikely outcome for a state that truncation has wiped out.
         matrix = (np.frombuffer(matrix) / math.sqrt(weight_left)).tobytes()
-    return matrix, min(weight_left, 1.0) or 1.0
+    return Followed(matrix, chance=min(weight_left, 1.0) or 1.0)
 
 
 def hand_out(recipe: Recipe, ones: set[int], left: Site, right: Site) -> tuple[Site, Site]:
@@ -116,24 +141,35 @@ def hand_out(recipe: Recipe, ones: set[int], left: Site, right: Site) -> tuple[S
     return (given(left, recipe.to_left), given(right, recipe.to_right)) if taken else (left, right)
 
 
+def for_all_trajectories(page: Page) -> Page:
+    """With the matrices of the recipes that draw nothing, and stops at those that need classical bits."""
+    assert page.recipes
+    recipes = {at: page.recipes.recipe(at) for at, own in enumerate(page.recipes.numbers) if own != NO_RECIPE}
+    stops = tuple(page.layers.item(step) for step, recipe in recipes.items() if recipe.needs_bits)
+    free = {step: recipe for step, recipe in recipes.items() if not recipe.needs_bits}
+    fixed = replace(page, stops=stops, undrawn=tuple(step for step in free if not free[step].actions))
+    return replace(
+        drawn_ahead(fixed, Trajectory()), undrawn=tuple(step for step in free if free[step].actions)
+    )
+
+
 def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
     """The page for the native loop: with the matrices of all recipes that do not need their sites."""
+    if not page.undrawn:
+        return page
     assert page.recipes
-    table, slots, new_slots, stops = page.recipes, page.slots.copy(), dict[bytes, int](), []
-    needs_sites = [recipe.needs_sites for recipe in table.recipes]
-    for step, number in enumerate(table.numbers):
-        if number == NO_RECIPE:
-            continue
-        if needs_sites[number]:
+    slots, new_slots, stops = page.slots.copy(), dict[bytes, int](), list(page.stops)
+    for step in page.undrawn:
+        if (followed := follow(page, step, trajectory, set())) is None:
             stops.append(page.layers.item(step))
-        else:
-            matrix, _ = follow(page, step, trajectory, set())
-            if staircase := table.recipes[number].staircase:
-                matrix = _product(_STEP_SCALE, matrix)
-            slot = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))
-            slots[step] = slot + one_site_mark(staircase, matrix) if staircase else slot
+            continue
+        matrix, mark, _ = followed
+        if staircase := page.recipes.recipe(step).staircase:
+            matrix = matrix if mark else _product(_STEP_SCALE, matrix)
+            mark += one_site_mark(staircase, matrix)
+        slots[step] = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots)) + mark
     matrices = np.concatenate([page.matrices, as_array(b"".join(new_slots))])
-    return replace(page, slots=slots, matrices=matrices, stops=tuple(stops))
+    return replace(page, slots=slots, matrices=matrices, stops=tuple(sorted(stops)), undrawn=())
 
 
 @lru_cache(maxsize=4096)
@@ -164,6 +200,31 @@ def _effects(before: bytes, kraus: tuple[bytes, ...]) -> Array:
     on_left = effects[:, ::2, ::2].copy()
     is_left_alone = np.array_equal(on_left, effects[:, 1::2, 1::2]) and not effects[:, ::2, 1::2].any()
     return np.asarray(on_left if is_left_alone else effects)
+
+
+class _Bounds(NamedTuple):
+    """What holds for each outcome of a channel, in any state."""
+
+    spans: list[Span]
+    least_weights: list[float]
+
+
+@lru_cache(maxsize=1024)
+def _bounds(kraus: tuple[bytes, ...]) -> _Bounds:
+    operators = as_array(b"".join(kraus))
+    effects = np.einsum("kji,kjl->kil", operators.conj(), operators)
+    least, most = _eigenvalue_bounds(np.cumsum(effects, axis=0))  # Of the edge after each outcome.
+    starts = np.maximum.accumulate(np.append(0, most[:-1] / max(least[-1], _SPAN_MARGIN) + _SPAN_MARGIN))
+    stops = least / most[-1] - _SPAN_MARGIN
+    least_weights = np.maximum(_eigenvalue_bounds(effects)[0], 0)
+    return _Bounds(list(zip(starts.tolist(), stops.tolist(), strict=True)), least_weights.tolist())
+
+
+def _eigenvalue_bounds(matrices: Array) -> tuple[Array, Array]:
+    """By Gershgorin's discs, which need no library. The matrices are Hermitian and positive."""
+    centres = matrices.real.diagonal(axis1=1, axis2=2)
+    radii = np.einsum("kij->ki", abs(matrices.real) + abs(matrices.imag)) - centres
+    return (centres - radii).min(axis=1), (centres + radii).max(axis=1)
 
 
 @lru_cache(maxsize=256)

@@ -87,8 +87,8 @@ class Recipe(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     staircase: Staircase = Staircase.NONE
 
     @property
-    def needs_sites(self) -> bool:
-        """If not, the matrix is known before the sites are, and the gate runs in the native loop."""
+    def needs_bits(self) -> bool:
+        """If not, the matrix is often known before the sites are, and the gate runs in the native loop."""
         return bool(self.to_left or self.to_right or self.dropped) or any(
-            action.draws_from_state or action.bits or action.condition != 1 for action in self.actions
+            action.bits or action.condition != 1 for action in self.actions
         )

@@ -22,6 +22,9 @@ from bondchain.mps.tensor import Array
 _FINEST = 2.0**-53  # A random number is a whole multiple of this: the first 53 bits of a hash of 64.
 
 
+Span = tuple[float, float]  # The random numbers that give an outcome in every state. Their starts ascend.
+
+
 class Company(Struct):
     shots: list[int] = []  # They have so far drawn what the trajectory's own shot has.
     parted: list[list[int]] = []  # For each draw and each other outcome, the shots that left with it.
@@ -54,6 +57,22 @@ class Trajectory(NamedTuple):
                 by_outcome[bisect_right(edges, (own >> 11) * _FINEST * total)].append(shot)
             company.shots = by_outcome.pop(outcome, [])
             company.parted += by_outcome.values()
+        return outcome
+
+    def draw_if_sure(self, spans: Sequence[Span], layer: int, bond: int, action: int) -> int | None:
+        """As `draw`, if the random number of every shot lies in the span of one outcome. Otherwise None."""
+        shots, by_outcome = self.shots, defaultdict[int, list[int]](list)
+        for shot, own in zip(
+            shots, unpack(f">{len(shots)}Q", self._hashes(shots, layer, bond, action)), strict=True
+        ):
+            outcome = bisect_right(spans, (number := (own >> 11) * _FINEST, 1.0)) - 1
+            if outcome < 0 or number >= spans[outcome][1]:
+                return None
+            by_outcome[outcome].append(shot)
+        (outcome, along), *others = by_outcome.items()
+        if self.company:
+            self.company.shots = along[1:]
+            self.company.parted += [each for _, each in others]
         return outcome
 
     def sampling_chances(self, shots: Sequence[int], layer: int, sites: Sequence[int]) -> Array:

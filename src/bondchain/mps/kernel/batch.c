@@ -17,6 +17,7 @@
 #define LEAST_CARRYING_SHARE 0.08 /* With less, no Pauli keeps a quarter of its weight in a move. */
 #define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
+#define DRAWN_SLOT 0x40000    /* Likewise. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -239,7 +240,7 @@ static void note_exposure(Record *bond, const double (*matrix)[32], double disca
 }
 
 static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
-    Size slot = left->slots[left->step] % SLOT_LIMIT, one_site = left->slots[left->step] / SLOT_LIMIT;
+    Size slot = left->slots[left->step] % SLOT_LIMIT, one_site = left->slots[left->step] % DRAWN_SLOT / SLOT_LIMIT;
     Tensor pair[] = {left->tensor, right->tensor};
     if (!are_alike(bond_of(pair, true), bond_of(pair + 1, false)) || slot >= left->matrix_count)
         return (Outcome){MISFIT};
@@ -345,6 +346,8 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
                 return;
             }
             if (out.route != BY_GRAM) fallback_counts[out.route - BY_LEVELS]++;
+            if (left->slots[left->step] & DRAWN_SLOT && out.weight > 0 && out.weight < 1)
+                right->record.surprise -= log(out.weight);
             keep_old_value(left, old[0]), keep_old_value(right, old[1]);
             take_step(left, out.left, layer, left->index);
             take_step(right, out.right, layer, left->index);

@@ -196,6 +196,7 @@ typedef struct {
     Route route;
     Tensor left, right; /* These are the caller's to free. */
     double discarded, reweighting;
+    double weight; /* Of the pair after the gate, before it was cut and normalised. */
     double blur; /* The amplitude by which rounding to single precision may have moved the state. */
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */

@@ -209,6 +209,7 @@ static void weigh_components(Work gap, Gate *g) {
 static bool settle_weights(Gate *g) {
     double weight = 0;
     for (Size k = 0; k < g->plan.count; k++) weight += g->parts[k].split.weight;
+    g->out.weight = weight;
     if ((g->out.is_wiped_out = weight < LEAST_WEIGHT)) return false;
     if (has_any_failed(g, 0, g->plan.count) || !isfinite(weight) || !choose_kept(g)) return false;
     bool compensates = g->settings.compensates && has_cut_beyond_cutoff(g);
