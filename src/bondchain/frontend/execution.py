@@ -17,7 +17,7 @@ from functools import cache, partial
 from importlib.metadata import version
 from operator import attrgetter
 from pathlib import Path
-from typing import IO, cast
+from typing import IO, Any, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import JobDescription, compile_job, storable
+from bondchain.frontend.own_threads import OwnThreads
 from bondchain.frontend.state import KeptState, SavedState, State
 from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
 from bondchain.launch.copies import wait_for_second_copies
@@ -226,12 +227,14 @@ class _Patience:
     It counts CPU time, since a cluster would be no faster on a host that is busy.
     """
 
-    def __init__(self, limit_s: float, window_s: float = 0.0) -> None:
-        self._limit_s, self._rate = limit_s, MovingRate(window_s)
+    def __init__(
+        self, limit_s: float, window_s: float = 0.0, clock: Callable[[], float] = time.thread_time
+    ) -> None:
+        self._limit_s, self._rate, self._clock = limit_s, MovingRate(window_s), clock
         self._next_look_s, self._was_slow = 0.0, False
 
     def check(self, left: float) -> None:
-        if (now_s := time.thread_time()) < self._next_look_s:
+        if (now_s := self._clock()) < self._next_look_s:
             return
         self._next_look_s = now_s + PACE_WINDOW_S
         self._rate.add(now_s, -left)
@@ -290,7 +293,8 @@ class Execution:
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and self._job.ladder and not host.new_arithmetic:
             check_can_be_extended(host.folder, key, self._job.ladder, self._job.inherits_limit)
-        needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
+        needs_cluster = host != HostOptions(threads=host.threads) or self._tuning != Tuning()
+        needs_cluster |= self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
             pool.start_ahead()
         has_drawn_seeds = all(each.request.seed is None for each in (self._job, *self._job.members))
@@ -301,7 +305,7 @@ class Execution:
             stack.enter_context(self._compiling(identity))
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
-                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S)
+                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S, threads=host.threads)
                     return self._finished(self._job.after_earlier(own))
                 cluster = stack.enter_context(HostCluster(host))
             self._heard_s = time.monotonic()
@@ -420,10 +424,11 @@ class Execution:
             self._job = self._job.as_compiled(self._compiled)
             yield
 
-    def _run_here(self, patience_s: float, until: int | None = None) -> Result:
+    def _run_here(self, patience_s: float, until: int | None = None, threads: int | None = None) -> Result:
         """Give up once the gates or the readings that are left would take longer than `patience_s`.
 
-        Small members need no cluster, and go to worker processes instead.
+        Small members need no cluster, and go to worker processes instead. With no limit it is the reference's
+        plain loop, and so it is from a start state, whose memory that loop watches.
         """
         job, listed = self._job, self._compiled.listed
         is_small = listed is not None and not any(member.is_large for member in listed.members)
@@ -440,6 +445,11 @@ class Execution:
                 self._show_sites(self._gates_before + own_done, gate_count, sites)
 
         with _checked(self._compiled.path) as file:
+            if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
+                with OwnThreads(threads or usable_cores(), lambda done: on_gate(done, ())) as own:
+                    for_gates, for_readings = (_Patience(patience_s, clock=own.clock_s) for _ in range(2))
+                    loops = {"run_layers": own.run_layers, "read": own.read}
+                    return self._run_chain(job, Program(file), on_gate, for_readings, **loops)
             if listed is None:
                 return self._run_chain(job, Program(file), on_gate, self._patience(patience_s), until)
             if until is not None:
@@ -535,8 +545,9 @@ class Execution:
         on_gate: OnGate,
         patience: _Patience,
         until: int | None = None,
+        **loops: Any,
     ) -> Result:
-        """One circuit, with the reference's loop. `patience` is for its readings."""
+        """One circuit, with the reference's loop or these `loops`. `patience` is for its readings."""
 
         def on_reading(left: float) -> None:
             self._check_cancelled()
@@ -557,7 +568,7 @@ class Execution:
                 "to give error bars for: the compiler fuses and moves gates.",
                 "end the circuit where you want it, or give a gate index of a series by --at-barriers.",
             )
-        run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point)
+        run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point, **loops)
         policy = policy_for(asked.ladder, asked.truncation)
         result, sites = run(program, policy, asked.request, start=start, bra=_bra_of(asked), until=until)
         self._take_state(result, sites)

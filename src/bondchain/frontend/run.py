@@ -93,8 +93,8 @@ def run(
             If it returns True, the run ends, and the result is that of the last point it has seen.
         keep_state: Have the final state in `Result.state`. By default, only a run `after` another does.
         save_state: Write the final state to this new folder.
-        nodes: Node processes on this host. By default one, or none if the circuit is tiny.
-        threads: Worker threads in each of them. By default one if `nodes` is given, or else one a core.
+        nodes: Node processes on this host. By default one, or none if the run is short.
+        threads: Worker threads in each of them, or else here. By default one a core, or one with `nodes`.
         memory: The most that those nodes may hold together, in bytes or as in "32G".
         dir: Keep the run in this folder on this host. The same call then resumes it.
         new_arithmetic: Let the run in `dir` go on from a checkpoint that another release computed.

@@ -171,14 +171,16 @@ def run_to_end(
     layer: int = sys.maxsize,
     should_pause: Callable[[], bool] = lambda: False,
     loop: TileLoop | None = None,
+    spent: Spent | None = None,
 ) -> list[Site]:
     """All the gates that these sites have left below this layer, on this thread alone.
 
     `should_pause` is asked after some gates. If it says yes, the sites are returned as they are by then.
     Other threads may help, by advancing an empty `loop` that is given here. Then it must not say yes.
+    This thread's gates are counted in `spent`.
     """
     loop, finished, never = loop or TileLoop(program, truncation, 1), list[Site](), sys.maxsize
-    is_pausing = False
+    is_pausing, spent = False, spent or Spent()
     while len(finished) < program.site_count:
         out, end = {site.index: site for site in sites}, min(layer, program.depth)
         for index in sorted(out):
@@ -187,12 +189,14 @@ def run_to_end(
             may_go_on = step[1] == index and step[0] < end and not is_pausing
             if may_go_on and partner and program.is_at_recipe(site) and program.next_step(partner) == step:
                 site, out[index + 1] = gate.advance(program, site, partner, truncation)
+                spent.gate_count += 1
                 step, is_pausing = program.next_step(site), should_pause()
             if step[0] >= end:
                 finished.append(site)
             else:
                 loop.put(site, layer, layer, never, 0)
-        sites = [] if is_pausing else loop.take(never) or loop.advance(pace, Spent(), never)
+        spent.modelled_s = 0
+        sites = [] if is_pausing else loop.take(never) or loop.advance(pace, spent, never)
         if is_pausing or should_pause():
             loop.call_back(range(program.site_count))
             finished += [*sites, *loop.take(never)]

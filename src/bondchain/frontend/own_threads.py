@@ -1,0 +1,110 @@
+"""Running a short job on several threads of the caller's process. A cluster would take a second to start.
+
+The caller's thread works too, and calls in the others only once there is enough to share. They share whole
+gates and steps of readings, and never the kernel's own pool, whose threads a fork of the caller would lack.
+"""
+
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from functools import partial
+from typing import Self, TypeVar
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.mps.site import Site
+from bondchain.mps.tiles import Spent, TileLoop, TilePace, run_to_end
+from bondchain.readout.point import Point
+from bondchain.readout.reading import Reader
+from bondchain.readout.step_queue import StepQueue
+from bondchain.readout.steps import Step, StepDone
+
+MOST_THREADS = 8  # Python's part of so short a job would leave more of them idle.
+PACE = TilePace(0.01, 2e-4, 1e-3, 1.0, 0)
+NAP_S = 2e-4  # Of a thread that waits for the gates of the others.
+SHARED_STEP_S = 3e-3  # A shorter step of a reading is mostly Python's.
+
+Returned = TypeVar("Returned")
+
+
+class OwnThreads:
+    """`run_layers` and `read` take the place of the reference's own, and give its bits."""
+
+    def __init__(self, count: int, on_gates: Callable[[int], None]) -> None:
+        """`on_gates` gets the number that the program has had so far. It may raise."""
+        self._count, self._on_gates = min(count, MOST_THREADS), on_gates
+        self._helpers = ThreadPoolExecutor(self._count, "bondchain")  # It starts none until one is needed.
+        self._helped_s: dict[int, float] = {}  # The CPU time of each helper.
+        self._began_s = time.monotonic(), time.thread_time()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._helpers.shutdown(cancel_futures=True)
+
+    def clock_s(self) -> float:
+        """The time so far. On a busy host it is the CPU time, since a cluster would be no faster there."""
+        wall_s, cpu_s = self._began_s
+        return min(time.monotonic() - wall_s, time.thread_time() - cpu_s + sum([*self._helped_s.values()]))
+
+    def run_layers(
+        self, program: Program, sites: Sequence[Site], truncation: Truncation, layer: int
+    ) -> list[Site]:
+        loop, tasks = TileLoop(program, truncation, 1), list[Future[None]]()
+        tallies = [Spent(gate_count=sum(site.clock for site in sites) // 2)]  # One for each thread's stay.
+
+        def nap_if_idle() -> None:
+            if loop.counts.tiles and not loop.counts.ready:
+                time.sleep(NAP_S)
+
+        def help_out(spent: Spent) -> None:
+            while loop.counts.ready or loop.counts.tiles:
+                spent.modelled_s = 0
+                self._timed(partial(loop.advance, PACE, spent, most_sites=0))
+                nap_if_idle()
+
+        def should_pause() -> bool:
+            self._on_gates(sum(each.gate_count for each in tallies))
+            for task in [each for each in tasks if each.done()]:
+                tasks.remove(task)
+                task.result()
+            for _ in range(min(self._count, loop.counts.ready) - 1 - len(tasks)):
+                tallies.append(Spent())
+                tasks.append(self._helpers.submit(help_out, tallies[-1]))
+            nap_if_idle()
+            return False
+
+        try:
+            return run_to_end(program, sites, truncation, PACE, layer, should_pause, loop, tallies[0])
+        finally:
+            loop.call_back(range(program.site_count))
+            wait(tasks)
+
+    def read(
+        self, reader: Reader, layer: int, sites: Sequence[Site], on_step: Callable[[float], None]
+    ) -> Point:
+        queue, tasks = StepQueue(reader, range(reader.site_count)), dict[Future[StepDone], Step]()
+        queue.add_bra(enumerate(reader.bra))
+        queue.add(reader.begin_all(layer, sites))
+        while True:
+            if queue.ready_count and len(tasks) < self._count and not any(map(Future.done, tasks)):
+                step = queue.take()
+                if self._count > 1 and reader.reading(step.piece.purpose, layer).cost_s(step) > SHARED_STEP_S:
+                    tasks[self._helpers.submit(self._timed, partial(reader.run, step))] = step
+                    continue
+                done = reader.run(step)
+            else:
+                assert tasks, "the reading is stuck"
+                task = wait(tasks, return_when=FIRST_COMPLETED).done.pop()
+                step, done = tasks.pop(task), task.result()
+            queue.finish(step, done)
+            on_step(reader.reading(step.piece.purpose, layer).progress(step, done))
+            if done.point:
+                return done.point
+
+    def _timed(self, work: Callable[[], Returned]) -> Returned:
+        returned = work()
+        self._helped_s[threading.get_ident()] = time.thread_time()
+        return returned

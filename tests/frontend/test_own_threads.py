@@ -1,0 +1,92 @@
+"""A short job runs on several threads of the caller's process, with the bits of the reference."""
+
+import threading
+
+import msgspec
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.circuit.library import QFTGate
+from qiskit.quantum_info import random_unitary
+
+import bondchain
+from bondchain.errors import RunFailed
+from bondchain.frontend import execution, own_threads
+from bondchain.frontend.display import Display
+from bondchain.frontend.run import describe_job
+from bondchain.launch.one_host import HostOptions
+from bondchain.mps.tiles import TileLoop, TilePace
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+QUBITS = 40
+
+
+@pytest.fixture(autouse=True)
+def helpers(monkeypatch):
+    """The threads that have run gates. They are called in at once, and no cluster may start."""
+    monkeypatch.setattr(execution, "CLUSTER_START_S", 600.0)
+    monkeypatch.setattr(execution, "HostCluster", None)
+    monkeypatch.setattr(own_threads, "PACE", TilePace(1e-4, 1e-5, 1e-5, 1.0, 0))
+    monkeypatch.setattr(own_threads, "SHARED_STEP_S", 0)
+    seen, advance = set(), TileLoop.advance
+
+    def noted(*arguments, **options):
+        seen.add(threading.current_thread())
+        return advance(*arguments, **options)
+
+    monkeypatch.setattr(TileLoop, "advance", noted)
+    return seen
+
+
+def circuit_of(kind):
+    circuit = QuantumCircuit(QUBITS, 1)
+    for layer in range(12):
+        for at in range(layer % 2, QUBITS - 1, 2):
+            circuit.unitary(random_unitary(4, seed=layer + at), [at, at + 1])
+        if layer == 5 and kind == "measured":
+            circuit.measure(20, 0)
+            with circuit.if_test((0, 1)):
+                circuit.x(3)
+    if kind == "routed":
+        circuit.append(QFTGate(4), [0, 9, 20, 31])
+    return circuit
+
+
+def numbers_of(result):
+    kept = "observables", "error_bars", "state_digest", "samples", "correlations", "entropies", "series"
+    fields = msgspec.json.decode(result.to_json())
+    return [fields.get(name) for name in kept]
+
+
+@pytest.mark.parametrize(
+    ("kind", "options"),
+    [
+        ("plain", {}),
+        ("plain", {"every_layers": 4, "error_bars": True}),
+        ("plain", {"shots": 300, "seed": 1, "correlations": "ZZ", "entropies": True}),
+        ("plain", {"stop_below_fidelity": 0.5, "threshold": 1e-4}),
+        ("plain", {"tolerance": 0.05, "start_bits": "01" * 20}),
+        ("routed", {"exact_readout": True}),
+        ("measured", {"seed": 2}),
+    ],
+)
+@pytest.mark.parametrize("threads", [1, 3])
+def test_threads_give_the_bits_of_the_reference_and_start_no_cluster(kind, options, threads, helpers):
+    job = describe_job(circuit_of(kind), 16, None, None, **options)
+    expected = execution.Execution(job, Display(quiet=True)).in_this_process()
+    found = bondchain.run(circuit_of(kind), 16, threads=threads, progress=False, **options)
+    assert numbers_of(found) == numbers_of(expected)
+    assert (len(helpers) > 1) == (threads > 1)
+    assert [each for each in helpers if each.is_alive()] == [threading.current_thread()]
+
+
+def test_cancelling_ends_every_thread(helpers, monkeypatch):
+    def check_cancelled(_):
+        if len(helpers) > 1:
+            raise RunFailed("the run was cancelled")
+
+    monkeypatch.setattr(execution, "SHOW_EVERY_S", 0)
+    monkeypatch.setattr(execution, "check_cancelled", check_cancelled)
+    job = describe_job(circuit_of("plain"), 64, None, None)
+    with pytest.raises(RunFailed, match="cancelled"):
+        execution.Execution(job, Display(quiet=True)).on_this_host(HostOptions(threads=3))
+    assert [each for each in helpers if each.is_alive()] == [threading.current_thread()]
