@@ -178,7 +178,7 @@ def test_a_terminal_gets_a_progress_bar_unless_it_is_turned_off(progress, monkey
     monkeypatch.setattr(execution, "SHOW_EVERY_S", 0.0)
     bondchain.run(ghz(20), 2, progress=progress)
     out, err = capsys.readouterr()
-    assert not out and ("━" in err and "1/19 gates" in err if progress else not err)
+    assert not out and ("━" in err and "19/19 gates" in err if progress else not err)
 
 
 def test_a_tiny_circuit_starts_no_cluster(clusters_started):

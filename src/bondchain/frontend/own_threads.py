@@ -66,7 +66,8 @@ class OwnThreads:
                 nap_if_idle()
 
         def should_pause() -> bool:
-            self._on_gates(sum(each.gate_count for each in tallies))
+            if gates_done := sum(each.gate_count for each in tallies):
+                self._on_gates(gates_done)
             for task in [each for each in tasks if each.done()]:
                 tasks.remove(task)
                 task.result()
