@@ -33,7 +33,7 @@ Release 0.3 added these:
 | [update-rule.md](gate/update-rule.md) | A gate is a pure function of two sites |
 | [equal-bits.md](gate/equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](gate/fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
-| [reached-code.md](gate/reached-code.md) | It hashes only the code that the reference reaches, and no names |
+| [reached-code.md](gate/reached-code.md) | Hashing only the code that the reference reaches, and why whole files came back |
 | [kernel.md](gate/kernel.md) | A native kernel for the gate |
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [reach.md](gate/reach.md) | The roofline, and an eigenvector is found from only the rows that it reaches |
@@ -177,6 +177,7 @@ Release 0.3 added these:
 | [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
 | [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
+| [unsteady-machines.md](surviving/unsteady-machines.md) | A machine is judged by the time that it costs |
 | [sick-disks.md](surviving/sick-disks.md) | A sick disk is named, and never sends sites to nodes that cannot hold them |
 | [saving-elsewhere.md](surviving/saving-elsewhere.md) | A node whose disk is sick serves its files from memory |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |

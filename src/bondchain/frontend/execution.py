@@ -292,7 +292,7 @@ class Execution:
         if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and self._job.ladder and not host.new_arithmetic:
-            check_can_be_extended(host.folder, key, self._job.ladder, self._job.inherits_limit)
+            check_can_be_extended(host.folder, key, self._job.ladder)
         needs_cluster = host != HostOptions(threads=host.threads) or self._tuning != Tuning()
         needs_cluster |= self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
@@ -448,7 +448,7 @@ class Execution:
             if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
                 with OwnThreads(threads or usable_cores(), lambda done: on_gate(done, ())) as own:
                     for_gates, for_readings = (_Patience(patience_s, clock=own.clock_s) for _ in range(2))
-                    loops = {"run_layers": own.run_layers, "read": own.read}
+                    loops: dict[str, Any] = {"run_layers": own.run_layers, "read": own.read}
                     return self._run_chain(job, Program(file), on_gate, for_readings, **loops)
             if listed is None:
                 return self._run_chain(job, Program(file), on_gate, self._patience(patience_s), until)
@@ -568,9 +568,11 @@ class Execution:
                 "to give error bars for: the compiler fuses and moves gates.",
                 "end the circuit where you want it, or give a gate index of a series by --at-barriers.",
             )
-        run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point, **loops)
+        run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point)
         policy = policy_for(asked.ladder, asked.truncation)
-        result, sites = run(program, policy, asked.request, start=start, bra=_bra_of(asked), until=until)
+        result, sites = run(
+            program, policy, asked.request, start=start, bra=_bra_of(asked), until=until, **loops
+        )
         self._take_state(result, sites)
         return result
 

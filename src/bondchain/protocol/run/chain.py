@@ -4,7 +4,7 @@ controller.py says what the leader asks of it at each tick.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import cache, partial
 
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, PendingCheckpoint, Run, Saved, timeline_key
-from bondchain.protocol.messages import Assignment, Lending, Partner
+from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import (
@@ -41,12 +41,12 @@ from bondchain.protocol.run.checkpoints import (
 )
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.eligibility import (
+    may_have_members,
     needs_largest_machine,
     usable_bytes,
     with_enough_memory,
 )
 from bondchain.protocol.run.escalation import LayersReached
-from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
 from bondchain.protocol.run.participants import Reports, ShardsToLoad, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
@@ -75,7 +75,6 @@ class RunController(Controller):
         super().__init__(run, timeline, roster)
         self._program, self._footprint = program, footprint_of(program, request, run.spec.inputs.bra_bytes)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
-        self._lenders = Lenders(self.balancer, roster)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._checkpoints.interval.recall(run.loss_times)
@@ -136,15 +135,17 @@ class RunController(Controller):
         now_s = self._roster.clock.now_s
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
         if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
-            self.balancer.may_borrow = may_borrow(run, self._roster)
+            self.balancer.may_spread = may_have_members(run, self._roster)
             chain = self.progress.chain()
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
             self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
+        members = self._roster.identities(run.plan.layout.members if run.plan else ())
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
             state_bytes_bound=self._state_bytes_bound,
-            lender_threads=self.balancer.lender_threads,
+            member_threads=max(self.balancer.member_threads, sum(each.threads for each in members)),
+            members=frozenset(each.name for each in members),
             is_reading=is_reading,
             would_lose_reading=is_reading or (run.plan is not None and self._is_in_first_reading),
         )
@@ -154,14 +155,6 @@ class RunController(Controller):
     @property
     def nodes_reason(self) -> str:
         return self.balancer.nodes_reason
-
-    @property
-    def lenders(self) -> Mapping[str, tuple[Partner, ...]]:
-        return self._lenders.by_borrower
-
-    @property
-    def lendings(self) -> Mapping[str, Lending]:
-        return self._lenders.lendings
 
     def assignment(self, run: Run, saved: Saved) -> Assignment:
         """What each participant is told again and again."""
@@ -188,7 +181,7 @@ class RunController(Controller):
 
     def _must_rest(self, run: Run) -> bool:
         plan = run.plan if self.state is RunState.RUNNING else None
-        return plan is not None and any(name in plan.layout.by_node for name in self._held_senders(run))
+        return plan is not None and any(name in plan.layout.range_of for name in self._held_senders(run))
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
@@ -305,13 +298,14 @@ class RunController(Controller):
 
         attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
         self._note_start(workers)
-        self._track(attempt, start.layer, shards, start.computed_s)
+        self._track(attempt, start.layer, shards, start.computed_s, self._time_left.pace)
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
         self._prepare_for_notice(workers, self.progress.chain().footprint)  # Now, as the horizon never falls.
 
         checkpoint = self._checkpoints.whereabouts(draft.saved, self.balancer.previous_layout)
         move = self._propose(run, workers, None, None if self._was_suspended else checkpoint)
         assert move is not None
+        loads = self._load_ranges(run, move.layout, start)
         plan = AttemptPlan(
             attempt,
             version,
@@ -320,7 +314,7 @@ class RunController(Controller):
             read_after=draft.saved.read_through,
             epoch=epoch,
             layout=move.layout,
-            participants=participants.at_start(self._load_ranges(run, move.layout, start), version, roster),
+            participants=participants.at_start(move.layout, loads, version, roster),
             suspect_layers=suspect_layers(run.failure_history),
             has_control=run.failure_history.calls_for_control,
             has_memory_control=run.failure_history.calls_for_memory_control,
@@ -336,7 +330,9 @@ class RunController(Controller):
         _record_layout(draft, move)
         self._supply_files(draft, plan, {})
 
-    def _track(self, attempt: int, layer: int, shards: Sequence[Shard], computed_s: float) -> None:
+    def _track(
+        self, attempt: int, layer: int, shards: Sequence[Shard], computed_s: float, pace: float = 0.0
+    ) -> None:
         """Begin to follow the progress of this attempt. The ledger has the one before until the commit."""
         self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
         self.progress = Progress(
@@ -344,9 +340,8 @@ class RunController(Controller):
         )
         self.progress.footprint = self._footprint
         self._is_in_first_reading = False  # One at the layer that the attempt began from.
-        self._time_left: TimeLeft = TimeLeft(
-            self._program.step_counts, self.progress, saturated_bond(self._truncation)
-        )
+        cap = saturated_bond(self._truncation)
+        self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress, cap, pace)
 
     # While an attempt is under way.
 
@@ -399,9 +394,10 @@ class RunController(Controller):
             draft.update(loss_times=self._checkpoints.interval.see_lost_attempt())
             self._give_up(draft, stall)
             return stall
-        self._lenders.revise(draft, workers, reports)
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
             self._prepare_restart(draft, plan, workers)
+            if self.state is RunState.RUNNING and self.health.awaits_flapping_nodes(stall):
+                self._rebalance(draft, plan, reports, workers)
             return stall
 
         self._fallback = None
@@ -418,12 +414,12 @@ class RunController(Controller):
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
         """While a silent node is awaited, fetch the shards that the others would load without it."""
         roster, names = self._roster, {worker.name for worker in workers}
-        if not names or all(name in names or roster.responsive(name) for name in plan.layout.by_node):
+        if not names or all(name in names or roster.responsive(name) for name in plan.layout.range_of):
             return
         if roster.is_term_young or self.state is RunState.LOADING:
             return  # The nodes may only have had no time to answer, and the sites' sizes are not known.
         has_new_choice = not names <= self._fallback_workers  # A spare may be granted only now.
-        if self._fallback is None or has_new_choice or not self._fallback.by_node.keys() <= names:
+        if self._fallback is None or has_new_choice or not self._fallback.range_of.keys() <= names:
             checkpoint = self._checkpoints.whereabouts(draft.saved, plan.layout)
             move = self._propose(draft.run, workers, plan.layout, checkpoint)
             assert move is not None
@@ -449,7 +445,7 @@ class RunController(Controller):
             self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
         if len(staying) < len(plan.participants):
-            count_loans_of(plan.participants.keys() - staying, draft, self._roster)
+            self._count_lent_tasks(draft, plan.participants.keys() - staying)
             draft.replan(participants=staying)
             if not staying.keys() >= set(haste.hurried_leavers(plan, self._roster)):
                 self._save_if_it_may_outgrow(workers)
@@ -501,7 +497,7 @@ class RunController(Controller):
         """
         if self._must_rest(draft.run):
             return
-        may_keep_its_nodes = plan.layout.by_node.keys() <= {worker.name for worker in workers}
+        may_keep_its_nodes = plan.layout.range_of.keys() <= {worker.name for worker in workers}
         if may_keep_its_nodes and not participants.has_settled(plan, reports):
             return
         if move := self._propose(draft.run, workers, plan.layout):
@@ -516,6 +512,8 @@ class RunController(Controller):
         self, run: Run, workers: list[Worker], layout: Layout | None, checkpoint: Whereabouts | None = None
     ) -> Move | None:
         self.balancer.is_spread = run.failure_history.has_run_out_of_memory
+        self.balancer.may_spread = may_have_members(run, self._roster)
+        self.balancer.reads_locally = self.progress.reads_locally
         now_s = self._roster.clock.now_s
         return self.balancer.propose(now_s, self.progress.chain(), workers, layout, checkpoint)
 
@@ -531,7 +529,7 @@ class RunController(Controller):
     def _finish(self, draft: Draft) -> None:
         layer_starts = self._program.layer_starts
         draft.update(gates_left_out=int(layer_starts[-1] - layer_starts[draft.saved.read_through]))
-        self._end_loans(draft)
+        self._count_lent_tasks(draft, draft.run.plan.participants if draft.run.plan else ())
         super()._finish(draft)
 
     def _has_result(self, draft: Draft) -> bool:
@@ -540,12 +538,14 @@ class RunController(Controller):
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
         self.balancer.previous_layout, self._fallback = self._fallback or draft.plan.layout, None
         self._was_suspended = event is RunEvent.SUSPENDED
-        self._end_loans(draft)
+        self._count_lent_tasks(draft, draft.run.plan.participants if draft.run.plan else ())
         super()._end_attempt(draft, event, restart_reason)
 
-    def _end_loans(self, draft: Draft) -> None:
-        self._lenders.dismiss()
-        count_loans_of(draft.run.plan.participants if draft.run.plan else (), draft, self._roster)
+    def _count_lent_tasks(self, draft: Draft, names: Iterable[str]) -> None:
+        """Call it as these participants leave the plan. Both are then in one commit, so none counts twice."""
+        reports = reports_on(draft.run, self._roster)
+        if count := sum(reports[name].lent_tasks for name in names if name in reports):
+            draft.update(lent_tasks=draft.run.lent_tasks + count)
 
     def _owes_final_state(self, draft: Draft) -> bool:
         """The last point is saved, but the state that was to be kept is not yet."""

@@ -11,7 +11,7 @@ the controller holds in memory may be lost at any time: a new one begins from th
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -20,7 +20,7 @@ from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import is_input, work_name, working_copy_of
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
-from bondchain.protocol.messages import Assignment, Lending, Partner
+from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
@@ -59,7 +59,7 @@ class Controller(ABC):
         self._stalled_since_s = 0.0
         self._restart_reason = "resumed"  # For the history, when the next attempt starts.
 
-        self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
+        self._granted = tuple(run.plan.layout.range_of) if run.plan else ()
         self._always_had = self._granted  # The nodes that the attempt could use in each of its layouts.
         self._has_now = set(self._granted)  # With those that it keeps without a grant, such as slow ones.
 
@@ -75,7 +75,8 @@ class Controller(ABC):
         self._granted = tuple(worker.name for worker in workers)
         workers = usable_workers(draft.run, workers, self.progress.held_bytes, self._roster)
         workers = self._with_enough_memory(draft, workers)
-        self._has_now = {*self._granted, *(worker.name for worker in workers)}
+        self.health.usable = {worker.name for worker in workers}
+        self._has_now = {*self._granted, *self.health.usable}
 
         stall = None
         if draft.run.plan:
@@ -108,16 +109,6 @@ class Controller(ABC):
     def nodes_reason(self) -> str:
         return ""
 
-    @property
-    def lenders(self) -> Mapping[str, tuple[Partner, ...]]:
-        """By borrower."""
-        return {}
-
-    @property
-    def lendings(self) -> Mapping[str, Lending]:
-        """By lender."""
-        return {}
-
     def unsaved_s(self, run: Run, saved: Saved) -> float:
         return 0.0
 
@@ -148,7 +139,7 @@ class Controller(ABC):
     # Starting an attempt.
 
     def _claim(self, run: Run, useful_threads: int, work_left_s: float) -> Claim:
-        in_use = run.plan.layout.by_node if run.plan else self._granted
+        in_use = run.plan.layout.range_of if run.plan else self._granted
         return Claim(
             run=run.id,
             owner=run.spec.owner,
@@ -170,7 +161,8 @@ class Controller(ABC):
             return Stall(why_set_aside(run.failure_history))
         if reason := self.failure_tracker.why_waiting(run):
             return Stall(reason)
-        lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
+        awaited = set(self._granted).difference(roster.outages.aside(), (each.name for each in workers))
+        lacks_nodes = awaited and run.failure_history.is_quarantined and len(workers) < len(self._granted)
         if lacks_nodes and not have_enough_memory(run, workers, self.progress.held_bytes):
             return None  # Other runs have yet to leave some of its nodes.
         if not workers:
@@ -249,6 +241,7 @@ class Controller(ABC):
 
     def _give_up(self, draft: Draft, stall: Stall) -> None:
         """End the attempt. If the run may be to blame, this can also quarantine it or fail it."""
+        self.health.charge_for_loss(stall, self.unsaved_s(draft.run, draft.saved))
         self._end_attempt(draft, RunEvent.ATTEMPT_LOST, stall.reason)
         if stall.loss:
             had_throughout = tuple(name for name in self._always_had if name in self._has_now)
