@@ -48,6 +48,15 @@ def test_members_belong_to_the_group_of_one_owner_and_own_nothing():
     assert layout.range_of["y"].node == "a" and not layout.members_of("y") and not layout.bonds("y", 0)
 
 
+def test_a_range_is_shared_out_evenly_unless_it_has_inner_cuts():
+    even, uneven = (Layout((Range("a", 0, 6, ("x", "y"), cuts),)).shared_out for cuts in ((), (5, 6)))
+    assert even.by_node == {"a": range(2), "x": range(2, 4), "y": range(4, 6)}
+    assert uneven.by_node == {"a": range(5), "x": range(5, 6)}
+    for cuts in (5,), (4, 3), (5, 7):
+        with pytest.raises(ValueError, match="within its range"):
+            Layout((Range("a", 0, 6, ("x", "y"), cuts),))
+
+
 @pytest.mark.parametrize("members", [("a",), ("b",), ("x",), ("y", "y")])
 def test_no_node_is_named_twice(members):
     with pytest.raises(ValueError, match="twice"):

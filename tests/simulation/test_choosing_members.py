@@ -81,6 +81,14 @@ def test_a_spare_takes_the_place_of_a_member_that_is_lost_and_no_cut_moves():
         cluster.finish()
 
 
+def test_the_groups_come_back_after_the_quarantine_that_a_killed_process_costs():
+    with narrow_run() as cluster:
+        cluster.crash(member_at_work(cluster), 1.0)
+        cluster.until(lambda: cluster.run.failure_history.is_quarantined)
+        cluster.until(lambda: cluster.run.attempt == 2 and cluster.status().lenders, within_s=20 * GATE_S)
+        cluster.finish()
+
+
 def test_a_new_leader_keeps_the_members_and_counts_no_part_twice():
     with narrow_run(coordinator_count=3) as cluster:
         cluster.until(lambda: cluster.world.tally["groups: steps of members"] > 30)

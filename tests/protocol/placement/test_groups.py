@@ -94,6 +94,19 @@ def test_fast_members_make_up_for_slow_owners() -> None:
     assert not any(slow.issuperset(each.group) for each in driver.layout.ranges if each.members)
 
 
+def test_no_move_is_made_in_the_last_layers_and_the_members_stay_for_the_last_gates() -> None:
+    driver = planned(WIDE_CHAIN, crew(100))
+    for layer in range(397, 400):
+        layers = np.minimum(layer + abs(np.arange(120) - 40) // 8, 400)
+        driver.run(replace(WIDE_CHAIN, layers=layers), for_s=30, speeds=[0.5] * 6 + [1] * 94)
+    assert len(driver.reasons) == 1
+
+
+def test_a_group_shares_out_its_sites_by_their_bytes() -> None:
+    layout = planned(HOT_REGION, crew(8)).layout
+    assert len({layout.shared_out.owner(site) for site in range(198, 202)}) == 4
+
+
 def test_no_owner_gets_more_sites_than_it_could_load() -> None:
     state = peak(120, 32768, 90, 0.04)
     layout = planned(state, [replace(each, memory_bytes=24 * 2**30) for each in crew(70)]).layout

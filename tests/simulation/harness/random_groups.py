@@ -55,13 +55,18 @@ class _Grouping:
         ranges = (
             replace(each, members=tuple(groups.get(each.node, ()))[:MOST_MEMBERS]) for each in layout.ranges
         )
-        layout = replace(layout, ranges=tuple(ranges))
+        layout = replace(layout, ranges=tuple(_with_inner_cuts(each, Random(spell)) for each in ranges))
         return Move(layout, move.reason if move else "forced") if move or layout != current else None
 
     def _is_member(self, worker, spell):
         if self._owners:
             return worker.machine not in self._owners
         return Random(f"{spell} {worker.name}").random() < 0.55
+
+
+def _with_inner_cuts(own, random):
+    cuts = sorted(random.randint(own.start, own.stop) for _ in own.members)
+    return replace(own, inner_cuts=random.choice([(), tuple(cuts)]))
 
 
 def _without_members(layout):

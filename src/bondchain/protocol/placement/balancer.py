@@ -47,7 +47,9 @@ BEARABLE_LOSS = 0.1  # As a share of the whole run, for a move that turns out to
 GREAT_GAIN = 0.5  # A share of the time. Between machines, smaller gains have often failed to come.
 LATER_MOVES = 2  # A layout that suits only the near future is charged for at most so many further moves.
 MOVE_DELAY_S = 0.15  # From the reports that call for a move to its effect.
-STOPGAP_S = 1.0  # A layout that is forced on the run is chosen as if it would last this long.
+# A layout that is forced on the run is chosen as if it would last this long, or with groups so many layers.
+STOPGAP_S, STOPGAP_LAYERS = 1.0, 8
+LAYERS_UNDER_WAY = 3
 SLOW = 0.6  # Of the typical speed. The history then names the node's speed as the reason for a move.
 SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
@@ -69,6 +71,7 @@ class _Prospect(NamedTuple):
     layers: float  # The pace of an option is the time of so many.
     left_s: float  # Of the run, with the best layout,
     least_left_s: float  # and the least that it could be.
+    stopgap_s: float
 
 
 class Balancer:
@@ -194,8 +197,11 @@ class Balancer:
         dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
         dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
         if groups := self._group_options(chain, dimensions, workers, by_name, old):
-            left_s = groups.best.pace_s * (self._depth - int(chain.layers.min()))
-            return self._choose(groups, _Prospect(1.0, left_s, left_s), elapsed_s, by_name, old, forced_by)
+            # A move gains nothing in the layers that are under way.
+            layer_s, layer_count = groups.best.pace_s, self._depth - int(chain.layers.min())
+            left_s = layer_s * max(0, layer_count - LAYERS_UNDER_WAY)
+            prospect = _Prospect(1.0, left_s, left_s, layer_s * min(layer_count, STOPGAP_LAYERS))
+            return self._choose(groups, prospect, elapsed_s, by_name, old, forced_by)
         if old and old.members:
             forced_by = forced_by or _NO_USE_FOR_MEMBERS
 
@@ -218,7 +224,7 @@ class Balancer:
                 forced_by = forced_by or _SHORT_OF_MEMORY
             return Move(options.for_reading().layout, forced_by) if forced_by else None
         least_left_s = forecast.work_left_s.sum() / total_threads(workers)
-        prospect = _Prospect(forecast.layers, forecast.left_s, least_left_s)
+        prospect = _Prospect(forecast.layers, forecast.left_s, least_left_s, min(STOPGAP_S, forecast.left_s))
         return self._choose(options, prospect, elapsed_s, by_name, old, forced_by)
 
     def _choose(
@@ -233,7 +239,7 @@ class Balancer:
         if old is None:
             return Move(options.best.layout, forced_by)
         if forced_by or options.present.is_short_of_memory:
-            self._regret_s, spans = 0.0, min(STOPGAP_S, prospect.left_s) / options.best.pace_s
+            self._regret_s, spans = 0.0, prospect.stopgap_s / options.best.pace_s
             stopgap = min(options.all(), key=lambda option: spans * option.pace_s + option.travel_s)
             return Move(stopgap.layout, forced_by or _SHORT_OF_MEMORY)
 
@@ -292,7 +298,9 @@ class Balancer:
             f"{sum(plan.sizes)} of the {len(workers)} nodes that it is given share its large gates, in "
             f"{len(plan.sizes)} groups (links of {self._link})"
         )
-        return GroupOptions(planner, plan, speeds, chain.sizes_bytes, room_bytes, self._link, old)
+        return GroupOptions(
+            planner, plan, speeds, chain.sizes_bytes, grown_bytes, room_bytes, self._link, old
+        )
 
     def _choose_workers(
         self, chain: ChainState, dimensions: Array, workers: list[Worker], cores: Array, old: Layout | None

@@ -230,13 +230,16 @@ class Forecaster:
         )
 
     def upcoming(self, chain: ChainState, expected: Array) -> UpcomingGates:
-        """With these expected bond dimensions."""
-        chain, layers = replace(chain, first_fill=self._first_fill), chain.bond_layers
-        counts = self._gates_below(np.minimum(layers + GROUP_LAYERS, self._depth)) - self._gates_below(layers)
+        """With these expected bond dimensions. Near the end it looks back too, so that little changes."""
+        chain = replace(chain, first_fill=self._first_fill)
+        starts = np.maximum(
+            0, chain.bond_layers - max(0, int(chain.layers.min()) + GROUP_LAYERS - self._depth)
+        )
+        stops = np.minimum(starts + GROUP_LAYERS, self._depth)
         dimensions = np.maximum(chain.bonds, np.minimum(expected, self._largest_dimensions(chain)))
         fills = chain.likely_fills(dimensions)
         return UpcomingGates(
-            per_layer=counts / np.clip(self._depth - layers, 1, GROUP_LAYERS),
+            per_layer=(self._gates_below(stops) - self._gates_below(starts)) / np.maximum(stops - starts, 1),
             cost_s=self._real_s(chain.gate_costs_s(dimensions)),
             size_bytes=site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs)[1:],
             fills=(fills[:-1] + fills[1:]) / 2,

@@ -1,12 +1,13 @@
 """The layouts with members that the balancer may choose from. groups.py finds their cuts and sizes.
 
 A range goes to the owner that has most of its sites. Members either stay with their owners, or are dealt
-anew so that fast nodes make up for slow ones. That costs little, since their blocks stay where they are.
+anew so that fast nodes make up for slow ones.
 """
 
 import heapq
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 from statistics import median
 
 import numpy as np
@@ -17,7 +18,7 @@ from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import is_far_worse
 from bondchain.protocol.placement.groups import GroupPlan, GroupPlanner
 from bondchain.protocol.placement.options import NOISE, OVERFULL, LayoutOption
-from bondchain.protocol.placement.partition import range_sums
+from bondchain.protocol.placement.partition import Partitioner, range_sums
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.link_speed import LinkSpeed
 
@@ -47,13 +48,14 @@ class GroupOptions:
         plan: GroupPlan,
         speeds: dict[str, float],
         sizes_bytes: Array,
+        grown_bytes: Array,
         room_bytes: float,
         link: LinkSpeed,
         now: Layout | None,
     ) -> None:
         """`speeds` has each node that may be used, where 1 is typical. The layout `now` may name others."""
         self._planner, self._speeds, self._link = planner, speeds, link
-        self._sizes_bytes, self._room_bytes = sizes_bytes, room_bytes
+        self._sizes_bytes, self._grown_bytes, self._room_bytes = sizes_bytes, grown_bytes, room_bytes
         self._now = now = now or Layout((Range("", 0, len(sizes_bytes)),))
         self._places = np.repeat(np.arange(len(now.ranges)), np.diff(_cuts_of(now)))  # By site.
         self.present = self._option(now)
@@ -87,8 +89,20 @@ class GroupOptions:
                 groups[place := heapq.heappop(open_places)[1]].append(name)
                 if len(groups[place]) < sizes[place]:
                     heapq.heappush(open_places, urgency(place))
-        ranges = (Range(own[0], cuts[at], cuts[at + 1], tuple(own[1:])) for at, own in enumerate(groups))
+        ranges = (
+            Range(node, start, stop, tuple(members), self._inner_cuts(start, stop, 1 + len(members)))
+            for (start, stop), (node, *members) in zip(pairwise(cuts), groups, strict=True)
+        )
         return Layout(tuple(ranges), (0,) * (len(sizes) - 1))  # A swing would bring two large gates together.
+
+    def _inner_cuts(self, start: int, stop: int, size: int) -> tuple[int, ...]:
+        """They share out the bytes that the range will have. Any nodes without a share are the last."""
+        if size == 1:
+            return ()
+        sizes_bytes, ones = self._grown_bytes[start:stop], np.ones(size)
+        cuts = Partitioner(sizes_bytes, np.zeros(stop - start - 1), sizes_bytes, ones, np.inf * ones).best()
+        inner = sorted(set(cuts[1:-1]) - {0})
+        return tuple(start + each for each in inner) + (stop,) * (size - 1 - len(inner))
 
     def _kept_groups(
         self, cuts: list[int], sizes: list[int], do_members_stay: bool
@@ -123,12 +137,17 @@ class GroupOptions:
             (range_sums(moved_bytes, cuts) / sizes).max(),
             (range_sums(moved_bytes, _cuts_of(now)) / old_sizes).max(),
         )
+        # Any move upsets a layer's fetches, and the more so the more nodes find none of their blocks at hand.
+        strangers = sum(
+            old_places.get(name) != old for old, own in zip(came_from, groups, strict=True) for name in own
+        )
+        upset_bytes = self._sizes_bytes.max() * (1 + strangers / sizes.sum()) * bool(now.members)
         return LayoutOption(
             layout=layout,
             cuts=cuts,
             pace_s=float(times_s.max()),
             rest_s=0.0,
-            travel_s=most_bytes / self._link.bytes_per_s,
+            travel_s=(most_bytes + upset_bytes) / self._link.bytes_per_s,
             waits_for_links=False,
             slowest=layout.ranges[int(times_s.argmax())].node,
             is_short_of_memory=range_sums(self._sizes_bytes, cuts).max() > OVERFULL * self._room_bytes,

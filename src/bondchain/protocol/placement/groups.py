@@ -27,6 +27,7 @@ SEGMENTS_PER_NODE, MOST_SEGMENTS = (
 )  # Cheap bonds are merged into *segments*. A range has at most so many.
 LEAST_SEGMENT_SHARE = 1 / 16  # Of the largest gate's work.
 TIMES_TRIED = 64
+NEARLY_SLOWEST, LEAST_FURTHER_GAIN = 0.8, 0.02  # Such a group gets a node that is left over, for such a gain.
 # An owner loads and reads its sites by itself. So a group counts as this much slower for each further gate.
 WIDTH_PRICE = 0.04
 NODES_RISK = 0.0025  # The share of a run's time that each node may cost by dying: 100 s in 12 hours.
@@ -126,11 +127,27 @@ class GroupPlanner:
         if not np.isfinite(times_s[:, 0, 0]).all():
             return None
         found = _fastest(np.minimum.accumulate(times_s, axis=-1), edges, node_count)
-        if has_members or not found:
+        if not found:
+            return None
+        found = self._with_idle_nodes(found, node_count - node_count // NODES_PER_SPARE)
+        if has_members:
             return found
         alone = _fastest(times_s[..., :1], edges, max(node_count, lone_count))
         alone_s = self.times_s(alone.cuts, alone.sizes).max() if alone else 0.0
         return found if LEAST_GAIN * found.layer_s <= alone_s and max(found.sizes) > 1 else None
+
+    def _with_idle_nodes(self, plan: GroupPlan, node_count: int) -> GroupPlan:
+        """Gates vary, so a group that is nearly the slowest often holds up the others too."""
+        sizes = np.array(plan.sizes)
+        while sizes.sum() < node_count and sizes.max() > 1:
+            times_s, with_more_s = (self.times_s(plan.cuts, each.tolist()) for each in (sizes, sizes + 1))
+            would_gain = (with_more_s < (1 - LEAST_FURTHER_GAIN) * times_s) & (sizes < GROUP_SIZES[-1])
+            slowest_first = np.argsort(-times_s, kind="stable")
+            takers = slowest_first[(would_gain & (times_s > NEARLY_SLOWEST * times_s.max()))[slowest_first]]
+            if not len(takers):
+                break
+            sizes[takers[: node_count - sizes.sum()]] += 1
+        return plan._replace(sizes=sizes.tolist())
 
     def _nodes(self, counts: Array, speeds: Array | float) -> Nodes:
         return Nodes(counts, speeds, self._threads, self._link.bytes_per_s, self._link.delay_s)

@@ -66,7 +66,8 @@ def with_spares(
         for at in range(1, len(own.group)):  # A node's place in its group says which sites it has saved.
             if spares and len(group) < len(own.group) and own.group[at] not in group[1:]:
                 group.insert(at, spares.pop(0).name)
-    pairs = zip(old.ranges, groups, strict=True)
-    return Layout(
-        tuple(Range(group[0], own.start, own.stop, tuple(group[1:])) for own, group in pairs), old.swings
+    ranges = (
+        Range(node, own.start, own.stop, tuple(members), own.inner_cuts * (len(members) == len(own.members)))
+        for own, (node, *members) in zip(old.ranges, groups, strict=True)
     )
+    return Layout(tuple(ranges), old.swings)

@@ -176,7 +176,7 @@ class RunController(Controller):
             saved_layer=restart_point(saved).layer,
             must_rest=self._must_rest(run),
             held_senders=self._held_senders(run),
-            is_checkpoint_awaited=self._checkpoints.is_awaited,
+            is_checkpoint_awaited=self._checkpoints.is_awaited or self._checkpoints.is_late(run),
         )
 
     def _held_senders(self, run: Run) -> tuple[str, ...]:

@@ -267,6 +267,13 @@ class Checkpoints:
         for machine in sorted(late) if is_any_disk_better else ():
             roster.backoff.add(machine, Why.WRITE_WAITS, DISK_TROUBLE_S)
 
+    def is_late(self, run: Run) -> bool:
+        """Have the copies of large sites given way for a whole interval? On busy links they would starve."""
+        passed_s = self._next_headway(run.plan).passed_s if run.plan else None
+        if passed_s is None or not self._run_ahead.has_large_sites:
+            return False
+        return self._roster.clock.now_s - passed_s > self.interval.seconds(run.spec.tuning.max_unsaved_s)
+
     def is_being_saved(self, plan: AttemptPlan) -> bool:
         """Has every site given its value, and do the writing and copying get on, with no failure so far?"""
         headway = self._next_headway(plan)

@@ -42,10 +42,8 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
 
 
 def may_have_members(run: Run, roster: Roster) -> bool:
-    """A run that may harm its nodes keeps each gate on the one that answers for it."""
-    history = run.failure_history
-    is_suspect = history.is_quarantined or history.has_done_harm or run.id in roster.parties
-    return run.spec.tuning.lend and not is_suspect
+    """While a run is kept apart, each of its gates stays on the node that answers for it."""
+    return run.spec.tuning.lend and not (run.failure_history.is_quarantined or run.id in roster.parties)
 
 
 def with_enough_memory(

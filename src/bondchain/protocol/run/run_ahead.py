@@ -32,6 +32,7 @@ FREELY_RETAINED_BYTES = 2**29  # Beyond this, a node retains at most half as muc
 MOST_RETAINED_PER_S = 16  # Layers. Batches of small gates stop at each, and each costs a round of orders.
 LEAST_LEAD_LAYERS = 8  # With fewer, any slow gate would hold up the whole chain.
 LEAST_LARGE_LEAD_LAYERS = 2  # A large gate is shared by idle threads, so fewer gates need to be ready.
+GROWTH = 1.2  # Sites are growing while the largest gets so many times as large within that many layers.
 VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
 MOST_TRIES_WITH_RETAINED = 3  # In a row. The next checkpoint then does without retained values.
 
@@ -43,6 +44,7 @@ class RunAhead:
         every_s = spec.tuning.checkpoint_every_s
         self._asked_every_s = math.inf if every_s is None else every_s
         self.has_large_sites = False  # Some are too large to be retained.
+        self._grown_bytes, self._grown_layer = 0.0, -math.inf  # The largest site, when it last had grown.
         cap = min(saturated_bond(spec.inputs.truncation), 2 ** min(spec.site_count, 30))
         self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap), spec.fill))
         self._catch_up_layers = 1  # How many the slowest site can make up in time, at its present pace.
@@ -80,12 +82,16 @@ class RunAhead:
         sizes_bytes = progress.sizes_bytes
         state_bytes = int(sizes_bytes.sum())
         self.has_large_sites = sizes_bytes.max() > (self.retention or Retention()).largest_site_bytes
+        if progress.is_measured and sizes_bytes.max() > GROWTH * self._grown_bytes:
+            self._grown_layer = progress.slowest if self._grown_bytes else -math.inf
+            self._grown_bytes = sizes_bytes.max()
         if self.has_large_sites:
             catch_up_s = min(catch_up_s, self._asked_every_s)
         self._catch_up_layers = max(1, int(min(layers_per_s * catch_up_s, MOST_LAYERS)))
         if self.has_large_sites and self.notice_left_s == math.inf:
             # Until the slowest site has had a gate, as while a spare loads, its pace is only a hope.
-            has_pace = progress.slowest > plan.start_layer
+            # While sites grow, it is one that will not last.
+            has_pace = progress.slowest > max(plan.start_layer, self._grown_layer + LEAST_LARGE_LEAD_LAYERS)
             self._catch_up_layers = max(LEAST_LARGE_LEAD_LAYERS, self._catch_up_layers * has_pace)
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
         threads = max(1, sum(node.threads for node in nodes))
