@@ -54,7 +54,7 @@ SLOW = 0.6  # Of the typical speed. The history then names the node's speed as t
 SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
 # Planning groups takes longer, so that is done at most so often in the time of the largest gate on a node.
-PLANS_PER_GATE, LONGEST_PAUSE_S = 4, 1.0
+PLANS_PER_GATE, LONGEST_PAUSE_S = 2, 1.0
 
 _FIRST_LAYOUT = "first layout"
 _SHORT_OF_MEMORY = "a node is short of memory"
