@@ -8,7 +8,7 @@ import pytest
 from bondchain.readout.request import Request
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harm.members import members_at
+from tests.simulation.harm.members import members_at, shares_in
 from tests.simulation.harm.poison import Poison
 from tests.simulation.harness.groups import small_groups
 from tests.simulation.harness.people import Researcher
@@ -47,6 +47,11 @@ def narrow_run(lend=True, depth=60, machine_count=6, **shape):
 def member_at_work(cluster):
     """One on another machine than the coordinator's."""
     return cluster.until(lambda: [each for each in members_at(cluster, "weighing") if each.name != "n0"])[0]
+
+
+def gates_under_way(cluster):
+    shares = (share for _, share in shares_in(cluster) if share.attempt.run == cluster.run.id)
+    return {name for share in shares for name in share.sites.group.spread_gates.dealt}
 
 
 def finish_undisturbed(cluster):
@@ -109,7 +114,11 @@ def test_a_job_that_comes_gets_members_within_seconds():
         runs = cluster.observer.ledger.runs
         taken = cluster.until(lambda: "r2" in runs and runs["r2"].plan, 3).participants.keys() & members
         assert len(taken) >= 3
-        cluster.until(lambda: taken.isdisjoint(cluster.run.plan.participants), within_s=2 * GATE_S)
+        cluster.world.run_for(0.5)
+        assert taken.isdisjoint(cluster.run.plan.layout.range_of)
+        under_way = gates_under_way(cluster)
+        cluster.until(lambda: under_way.isdisjoint(gates_under_way(cluster)))
+        cluster.until(lambda: taken.isdisjoint(cluster.run.plan.participants), within_s=2)
         cluster.until(lambda: runs["r2"].phase == "done")
         cluster.until(lambda: len(cluster.status().lenders) >= len(members), within_s=20)
         finish_undisturbed(cluster)
