@@ -86,3 +86,8 @@ A calm layer took 33 to 43 s, where its work over the cores is 23 s. **The end w
 - The layout changed five times in the last three layers, for foreseen gains of 4 to 26%, and each change moved gigabytes. The last dissolved the groups before the reading.
 - The first checkpoint was committed after 315 s, and only one more followed.
 - The slowest 1% of small payloads took 7 s.
+
+## Groups on 96 machines: the question
+
+Those four are mended. Does the whole job now end within half an hour, with the right answer, while a machine is lost every 450 s? What does a loss cost with groups, and what is the limit next?
+The leader's load and the waits among 45 groups show only at this size.
