@@ -230,7 +230,7 @@ typedef struct {
 
 typedef struct GatePart {
     Outcome (*run)(struct GatePart *, Errand); /* In the part's precision. */
-    Size bytes;                                /* All that it will allocate. */
+    Size bytes, scratch_bytes;                  /* All that it will allocate, and what its first errand does. */
     Scratch scratch;
     void *plan_memory;
 } GatePart;

@@ -315,6 +315,7 @@ GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const T
     count_and_order(g);
     Demand demand = demand_of(g, t->route);
     g->needs = p->is_sound && p->slice.count ? needs_of_slice(&demand, p->slice.count) : needs_of_part(&demand);
-    p->handle = (GatePart){run_errand, g->needs.bytes, .plan_memory = g->plan.strips};
+    Size scratch_bytes = work_bytes(g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles, g->task_doubles);
+    p->handle = (GatePart){run_errand, g->needs.bytes, scratch_bytes, .plan_memory = g->plan.strips};
     return &p->handle;
 }

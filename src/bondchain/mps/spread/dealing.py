@@ -1,13 +1,15 @@
 """Which node gets which part of a gate. No bit depends on this file.
 
 A component that is more than a node's fair share is cut into slices, if that shortens the gate although each
-slice repeats the reduction. The costliest then goes first, to the node that would be done with it soonest.
-Half of the time to fetch what a node lacks counts, as the rest passes while it computes.
+slice repeats the reduction. The costliest then goes first, to the node that lacks the fewest of its bytes,
+for as long as that node stays below the *level* to which the gate would fill them all. So neighbouring
+components, which read the same blocks, stay together, and the small ones even out the loads.
 """
 
 import heapq
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from itertools import accumulate
 
 from msgspec import Struct
 
@@ -19,10 +21,13 @@ from bondchain.mps.tensor import Place
 LUMP_SHARE = 0.003  # Of a gate's cost. Smaller components are dealt together until they have that much.
 MOST_SLICES = 8  # With so many, two thirds of what is left of a component is its reduction.
 LEAST_GAIN = 1.04  # Of each further slice, whose cores and bytes others could use.
-UNHIDDEN_SHARE = 0.5  # Of the time that fetching takes.
+UNHIDDEN_SHARE = 0.5  # Of the time that a slice's blocks and rows take.
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
-# Fetching that takes this share of a part's time goes in waves, of this share of the bytes and this size.
-WAVES_FROM, WAVE_SHARE, LEAST_WAVE_BYTES = 0.05, 0.15, 2**19
+LOAD_WEIGHT = 0.3  # What a second of load counts for below the level, beside a second of fetching.
+WEIGHING_SHARE = 0.6  # Of a component's work.
+WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
+WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
+LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
 
 class Hand(Struct, frozen=True):
@@ -126,9 +131,10 @@ class _Workload:
         self._whole: dict[GatePart, _Blocks] = {}
         self._fetched: _Blocks = {}  # For its whole components, which share their blocks.
 
-    def end_with_s(self, part: GatePart, blocks: _Blocks) -> float:
+    def price_s(self, part: GatePart, blocks: _Blocks, level_s: float) -> float:
         lacking_bytes = self._lacking_bytes(blocks, self._fetched if part.slice_count == 1 else {})
-        return self._end_s + _time_s(part, self.hand) + UNHIDDEN_SHARE * self.hand.fetching_s(lacking_bytes)
+        end_s = self._end_s + _time_s(part, self.hand)
+        return max(end_s, level_s) + LOAD_WEIGHT * end_s + self.hand.fetching_s(lacking_bytes)
 
     def parts_with(self, part: GatePart, blocks: _Blocks) -> list[GatePart]:
         if part.slice_count > 1:
@@ -136,7 +142,7 @@ class _Workload:
         return [*self.slices, *self.rest(part.attempt, {part: blocks})]
 
     def add(self, part: GatePart, blocks: _Blocks) -> None:
-        self._end_s = self.end_with_s(part, blocks)
+        self._end_s += _time_s(part, self.hand)
         if part.slice_count > 1:
             self.slices.append(replace(part, node=self.hand.node))
         else:
@@ -147,25 +153,30 @@ class _Workload:
         """Its whole components as one part, if it has any."""
         whole = self._whole | more
         components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
-        return [GatePart(attempt, components, self.hand.node, waves=self._waves(attempt, whole))] * bool(
-            whole
-        )
+        return [GatePart(attempt, components, self.hand.node, waves=self._waves(whole))] if whole else []
 
-    def _waves(self, attempt: GateTry, whole: dict[GatePart, _Blocks]) -> list[list[PairComponent]]:
-        """What needs the fewest bytes for its work goes first."""
-        total_bytes = self._lacking_bytes({key: 1 for blocks in whole.values() for key in blocks}, {})
-        computing_s = attempt.s_per_term * sum(own.all_terms for own in whole) / self.hand.speed
-        if total_bytes < 2 * LEAST_WAVE_BYTES or self.hand.fetching_s(total_bytes) < WAVES_FROM * computing_s:
+    def _waves(self, whole: dict[GatePart, _Blocks]) -> list[list[PairComponent]]:
+        """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.
+
+        A wave ends where its next component would not have come by the time that the node is free.
+        """
+        hand = self.hand
+        weighing_s = {part: WEIGHING_SHARE * _time_s(part, hand) for part in whole}
+        alone_s = {part: hand.fetching_s(self._lacking_bytes(blocks, {})) for part, blocks in whole.items()}
+        if sum(alone_s.values()) < WAVES_FROM * sum(weighing_s.values()):
             return []
-        waves, wave_bytes, fetched = list[list[PairComponent]]([[]]), 0.0, _Blocks()
-        for own in sorted(whole, key=lambda own: self._lacking_bytes(whole[own], {}) / own.all_terms):
-            lacking_bytes = self._lacking_bytes(whole[own], fetched)
-            ends_local_wave = waves[-1] and not wave_bytes and lacking_bytes
-            if ends_local_wave or wave_bytes > max(LEAST_WAVE_BYTES, WAVE_SHARE * total_bytes):
-                waves, wave_bytes = [*waves, []], 0.0
-            waves[-1] += own.components
-            wave_bytes += lacking_bytes
-            fetched |= whole[own]
+        least_s = max(hand.fetching_s(LEAST_WAVE_BYTES), WAVE_SHARE * sum(alone_s.values()))
+        ratios = {part: alone_s[part] / weighing_s[part] for part in whole}
+        ranks = {part: (max(LINK_MARGIN, ratios[part]), alone_s[part]) for part in whole}
+        waves, fetched = list[list[PairComponent]]([[]]), _Blocks()
+        come_s = wave_began_s = free_s = wave_s = 0.0
+        for part in sorted(whole, key=ranks.__getitem__):
+            fetching_s = hand.fetching_s(self._lacking_bytes(whole[part], fetched))
+            if waves[-1] and come_s + fetching_s > max(free_s, wave_began_s + least_s):
+                waves, wave_began_s, free_s, wave_s = [*waves, []], come_s, max(free_s, come_s) + wave_s, 0.0
+            waves[-1] += part.components
+            come_s, wave_s = come_s + fetching_s, wave_s + weighing_s[part]
+            fetched |= whole[part]
         return waves[:-1]
 
     def _lacking_bytes(self, blocks: _Blocks, fetched: _Blocks) -> float:
@@ -173,10 +184,20 @@ class _Workload:
         return sum(share * lacking[key[0]][key[1]] for key, share in blocks.items() if key not in fetched)
 
 
+def _level_s(firsts: Sequence[GatePart], hands: Sequence[Hand]) -> float:
+    """When the gate would be done if its work could be poured over the loads, or when its largest part is."""
+    work_s = sum(part.slice_count * _time_s(part, hands[0]) for part in firsts) * hands[0].speed
+    ordered = sorted(hands, key=lambda hand: hand.load_s / hand.speed)
+    loads, speeds = accumulate(hand.load_s for hand in ordered), accumulate(hand.speed for hand in ordered)
+    poured_s = min((work_s + load_s) / speed for load_s, speed in zip(loads, speeds, strict=True))
+    return max(poured_s, min(hand.load_s / hand.speed + _time_s(firsts[0], hand) for hand in hands))
+
+
 def _place(
     firsts: list[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand], fits: Fits | None
 ) -> list[GatePart] | None:
     workloads, slices = [_Workload(hand, catalogues) for hand in hands], []
+    level_s = _level_s(firsts, hands)
     for first in firsts:
         free = list(workloads)
         for index in range(first.slice_count):
@@ -186,7 +207,7 @@ def _place(
                 for side, pattern in enumerate(part.attempt.patterns)
                 for place, rows in part.wanted(side).items()
             }
-            ranked = sorted(free, key=lambda own: own.end_with_s(part, blocks))
+            ranked = sorted(free, key=lambda own: own.price_s(part, blocks, level_s))
             able = (own for own in ranked if not fits or fits(own.parts_with(part, blocks), own.hand))
             if not (chosen := next(able, None)):
                 return None

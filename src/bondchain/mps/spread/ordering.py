@@ -39,18 +39,19 @@ class OrderWriter:
         )  # fmt: skip
         operands, excerpts, waves = self._inputs(part)
         old_sites = [(own, own.allocate(False), s) for own, s in zip(operands, self._schmidts, strict=True)]
-        _, kernel_bytes = plan_in_kernel(terms, self._matrix, old_sites, hand.threads)
+        _, kernel_bytes, scratch_bytes = plan_in_kernel(terms, self._matrix, old_sites, hand.threads)
         fetched_bytes = sum(own.size_bytes for own in excerpts if own.holder != hand.node)
-        largest_bytes = kernel_bytes + fetched_bytes if waves else max(kernel_bytes, fetched_bytes)
+        merging_bytes = scratch_bytes + fetched_bytes if waves else max(scratch_bytes, fetched_bytes)
+        merging_bytes += sum(own.size_bytes for own in operands)
         return PartOrder(
             name=name,
             node=hand.node,
             excerpts=tuple(excerpts),
             weighing_s=part.weighing_s,
             writing_s=part.writing_s,
-            memory_bytes=largest_bytes + self._passing_bytes(part, operands),
+            memory_bytes=self._most_bytes(part, merging_bytes, scratch_bytes, kernel_bytes),
             written_bytes=part.written_bytes,
-            kernel_bytes=kernel_bytes,
+            scratch_bytes=scratch_bytes,
             terms=terms,
             matrix=self._matrix,
             operands=(operands[0], operands[1]),
@@ -88,14 +89,14 @@ class OrderWriter:
         ]
         return operands, excerpts, waves
 
-    def _passing_bytes(self, part: GatePart, operands: Sequence[Operand]) -> int:
-        """The most of old blocks and of rows that it holds at once. Other slices may be an action ahead."""
+    def _most_bytes(self, part: GatePart, merging_bytes: int, scratch_bytes: int, kernel_bytes: int) -> int:
+        """With the rows that it sends and is sent. Other slices may be an action ahead."""
         merged, squared, vectors = map(
             part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE, PartAction.FIND)
         )
         report_doubles = sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._headers[1].site.schmidt)
-        old_bytes = sum(own.size_bytes for own in operands)
-        return max(old_bytes + (merged or squared), merged + squared, vectors) + 16 * report_doubles
+        peaks = merging_bytes + (merged or squared), scratch_bytes + merged + squared, kernel_bytes + vectors
+        return max(peaks) + 16 * report_doubles
 
 
 def _exchanges(part: GatePart, slices: Sequence[GatePart]) -> list[Exchange]:

@@ -86,7 +86,7 @@ class PartOrder(Struct, frozen=True, array_like=True):
     memory_bytes: int  # The most that it holds at any time, with all that it is sent and all that it writes.
     written_bytes: int  # An estimate of what stays of that, as bundles.
 
-    kernel_bytes: int  # What its first action allocates.
+    scratch_bytes: int  # What its first action allocates.
     terms: PartTerms
     matrix: bytes
     operands: tuple[Operand, Operand]

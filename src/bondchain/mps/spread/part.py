@@ -81,16 +81,16 @@ def plan_in_kernel(
     matrix: bytes,
     old_sites: Sequence[tuple[Operand, Array, bytes]],
     threads: int,
-) -> tuple[object, int]:
-    """The kernel's handle of a part, unless there are no entries, and the bytes that it will allocate."""
+) -> tuple[object, int, int]:
+    """The kernel's handle of a part, the bytes that it will allocate, and those of them that are scratch."""
     lists = terms.first_strips, terms.probed
     numbers = *astuple(terms)[:8], threads, *map(len, lists), *lists[0], *lists[1]
     arguments = [
         each for own, data, schmidt in old_sites for each in ((own.table, data, own.is_single), schmidt)
     ]
     packed_terms = struct.pack(f"n2d{len(numbers) - 3}i", *numbers)
-    handle, size_bytes = kernel.plan_part(*arguments, matrix, packed_terms)
-    return (handle, packed_terms), size_bytes  # The kernel points into its terms.
+    handle, size_bytes, scratch_bytes = kernel.plan_part(*arguments, matrix, packed_terms)
+    return (handle, packed_terms), size_bytes, scratch_bytes  # The kernel points into its terms.
 
 
 class Part:
@@ -118,7 +118,7 @@ class Part:
             self._agenda.append(_Due(action, taken_count))
             weighing_s -= piece_s * len(pieces)
         self._agenda += [_Chore(weighing_s, self._state.weigh), _Due(_CHOICE, 1)]
-        self._unallocated_bytes = order.kernel_bytes
+        self._unallocated_bytes = order.scratch_bytes
 
     def take_blocks(self, number: int, blocks: Sequence[Array]) -> None:
         self._inputs[_BLOCKS - self._waves_of_excerpts[number]].append((self.order.excerpts[number], blocks))
@@ -300,7 +300,7 @@ class _Computation:
         order, threads = self._order, self._threads
         if not self._in_kernel:
             old_sites = list(zip(order.operands, self._old_entries, order.schmidts, strict=True))
-            self._in_kernel, _ = plan_in_kernel(order.terms, order.matrix, old_sites, threads)
+            self._in_kernel, *_ = plan_in_kernel(order.terms, order.matrix, old_sites, threads)
         route, *tensors = kernel.on_a_core(
             threads, kernel.run_part, self._in_kernel[0], action, given, numbers
         )
