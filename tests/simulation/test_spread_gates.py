@@ -1,5 +1,7 @@
 """What the nodes of a group do. harness/groups.py makes tiny gates seem worth spreading."""
 
+import gc
+import weakref
 from collections import Counter
 from contextlib import contextmanager
 from random import Random
@@ -24,6 +26,7 @@ from tests.simulation.harness.random_groups import random_groups
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork, draw_shots_workload
 from tests.simulation.harness.world import World
+from tests.simulation.test_members import member_at
 
 GATE_S = 60.0
 OWNERS = "m0", "m1"
@@ -161,6 +164,18 @@ def test_cancelling_or_suspending_stops_the_steps_everywhere(command):
         cluster.world.spawn(insist(cluster, command))
         cluster.until(lambda: not steps_of(cluster), within_s=5)
         assert cluster.world.tally["groups: RunStep was stopped"]
+
+
+@pytest.mark.parametrize("stage", ["fetching", "weighing", "gathering"])
+def test_bundles_go_with_their_attempt_and_wait_for_no_collector(stage):
+    with member_at(stage) as (_, member):
+        bundles = weakref.ref(group_of(member).bundles)
+        gc.disable()
+        try:
+            member.core.run_shares["r1"].close()
+            assert bundles() is None
+        finally:
+            gc.enable()
 
 
 def test_status_shows_a_spread_gate_as_one_task_that_gets_on():

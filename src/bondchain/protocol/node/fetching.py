@@ -72,6 +72,9 @@ class BlockFetcher:
     def call_off(self, token: int) -> None:
         self._wanted.pop(token, None)
 
+    def call_off_all(self) -> None:
+        self._wanted.clear()
+
     def take(self, holder: str, blocks: Blocks) -> None:
         if (wanted := self._wanted.get(blocks.token)) is None:
             return

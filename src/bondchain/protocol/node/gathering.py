@@ -95,6 +95,10 @@ class Gathers:
             for take in gather.takers:
                 take(site)
 
+    def call_off_all(self) -> None:
+        for gather in self.under_way:
+            gather.takers.clear()
+
     def held_bytes(self) -> int:
         return sum(each.gathering.size_bytes for each in self.under_way)
 

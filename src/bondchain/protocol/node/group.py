@@ -194,6 +194,11 @@ class GroupWork:
         has_task = any(task.run == self._attempt.run for task in self._node.running)
         return bool(has_task or self._saver.pinned_bytes or self.gathers.under_way)
 
+    def close(self) -> None:
+        """Fetches and gathers refer back to it, so its entries would wait for the garbage collector."""
+        self.fetching.call_off_all()
+        self.gathers.call_off_all()
+
     # Its tasks.
 
     @property

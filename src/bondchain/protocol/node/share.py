@@ -168,14 +168,19 @@ class RunShare:
         self.failure = self.failure or classify(error, place, self.held_bytes())
         if self.sites and isinstance(error, MemoryError):
             self.sites.let_go(failed_task_count=int(place is not None))
-        self._load_at_s, self.sites, self._site_table = math.inf, None, SiteTable()
+        self._let_go()
         self._node.has_news = True
 
     def close(self) -> None:
         """Let go of the sites now. A task that is still under way could keep them beyond the next load."""
-        self.sites, self._site_table = None, SiteTable()
+        self._let_go()
         self.links.by_peer.clear()
+
+    def _let_go(self) -> None:
+        if self.sites:
+            self.sites.group.close()
         self.group_links.close()
+        self._load_at_s, self.sites, self._site_table = math.inf, None, SiteTable()
 
     def report(self) -> RunReport:
         sites, plan = self.sites, self.attempt.plan
