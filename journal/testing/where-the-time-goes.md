@@ -91,3 +91,19 @@ A calm layer took 33 to 43 s, where its work over the cores is 23 s. **The end w
 
 Those four are mended. Does the whole job now end within half an hour, with the right answer, while a machine is lost every 450 s? What does a loss cost with groups, and what is the limit next?
 The leader's load and the waits among 45 groups show only at this size.
+
+**The first try, at 73bf2129, was stopped after 395 s,** since its checkpoints came too late for the job to end within half an hour.
+
+| Share of the cores' time | 0 to 30 s | 30 to 90 s | 100 to 215 s: calm | 240 to 370 s: after the loss |
+|---|---|---|---|---|
+| Computing | 11% | 38% | 63% | 56% |
+| Waiting for blocks, or other parts of the gate | 10% | 19% | 12% | 12% |
+| Waiting for an owner's order, or a neighbour | 60% | 25% | 7% | 12% |
+| Idle beside a task of their own machine | 3% | 8% | 9% | 9% |
+
+- A calm layer took 40 s, against 58 with lenders. Its gates took 19,000 core-seconds, against 15,000.
+- **The loss at 215 s threw 140 s away.** The silence and the loading took only 22 s. Checkpoints were committed at 52, 89 and 152 s, and none in the 165 s after the restart.
+  A shard was written in 4 s, and at worst in 16. But its copy, which gives way to gates, took 2.7 s typically, 21 s at the 90% and 57 s at worst. A commit waits for the worst of 120.
+- The layout changed 16 times in the first 90 s, and each time promised 34 to 96%.
+- The hosts took 12 to 36% from three machines. Their gates took 50 to 60 s and set the pace, while three spares idled.
+- Links sent 0.56 Gbit/s in the median, and no machine held more than 9.7 GiB.
