@@ -6,4 +6,6 @@
 
 **The options.** `run.py` could register itself with `State`, but a state that is unpickled in a new process could then not be read. `read` could call `bondchain.run`, which only hides the circle from the linter. Making `read` a function would remove the circle, and break users' programs.
 
+The calls go round too: a stage that follows an imported state reads that state, to see whether it ends the series (`going_on.py`). So a split into states with and without `read` would need two of each of the three classes, and every result would have to be converted on its way out.
+
 **Test.** A contract in `pyproject.toml` names that import, and forbids any other circle there.

@@ -19,9 +19,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     # Off by default, as is `cone_of`. For their gains and uses, see `keep_order` and `light_cone` in
     # frontend/options.py. Journal: journal/compiler/ordering.md and journal/compiler/light-cone.md.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
-    # Whole layers may be routed at once or as fans, terms may have cones of their own, idle sites may be
-    # left out, known bits are worked out, and native gates are fused under a noise model too.
-    # The compiler turns it off for many small cones, and tests do to compare with the plain route.
+    # Whole layers may be routed at once or as fans, and idle sites left out. It is off for small light cones.
     weaves: bool = True
     reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
     reads_entanglement: bool | UnsetType = UNSET  # Entropies or spectra, whoever has asked for the order.

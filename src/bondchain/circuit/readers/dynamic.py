@@ -58,18 +58,9 @@ _BLANK_GATES = {size: operations.matrix_gate(0, size, lambda: np.zeros(())) for 
 def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
     if inputs := [variable.name for variable in circuit.iter_input_vars()]:
         raise refusals.unbound("input", inputs)
-    options, parsed = converter.options, _read(circuit, converter, folds_known_bits=True)
-    if options.weaves:
-        return parsed
-    # A saved run's program may draw its known bits. That is sound unless it hides a phase or error bars.
-    may_be_dynamic = options.reads_only_means and options.max_bond is not None and not options.bra
-    return _read(circuit, converter, folds_known_bits=False) if parsed.events or may_be_dynamic else parsed
-
-
-def _read(circuit: QuantumCircuit, converter: GateConverter, folds_known_bits: bool) -> Parsed:
-    collector = _EventCollector(circuit, converter, set(), folds_known_bits)
+    collector = _EventCollector(circuit, converter, set())
     if finals := collector.finals_for_a_second_reading():
-        collector = _EventCollector(circuit, converter, finals, folds_known_bits)
+        collector = _EventCollector(circuit, converter, finals)
     joined, events, repeats = collector.finish()
     wiring = wiring_of(circuit, collector, converter.options)
     wiring = wiring.with_extra_bits(collector.cells.overwritten_bits, collector.qubit_of_bit)
@@ -130,7 +121,6 @@ class _EventCollector(CallCollector):
         circuit: QuantumCircuit,
         converter: GateConverter,
         finals: Set[Measurement],
-        folds_known_bits: bool,
     ) -> None:
         """Reads the circuit. `finals` are the measurements that are known to be final."""
         super().__init__(converter, circuit.num_qubits, converter.options.starts_from_zero)
@@ -139,7 +129,7 @@ class _EventCollector(CallCollector):
         self._matrices = Matrices()
         measuring = self._matrices.numbers(on_left(MEASURE))
         self._resetting = self._matrices.numbers(on_left(RESET))
-        self.cells = CellWriter(self._append, measuring, circuit.num_clbits, finals, folds_known_bits)
+        self.cells = CellWriter(self._append, measuring, circuit.num_clbits, finals)
         self._memory = self.cells.memory
         self._reads_entanglement = bool(converter.options.reads_entanglement)
         self._noise = noise.read_model(converter.options.noise, self._reads_entanglement)
@@ -336,10 +326,7 @@ class _EventCollector(CallCollector):
         if name and is_measurement:
             self._add_noise(name, qubits)
         self._adds_noise, earlier_noise_count = is_block, self._noise_count
-        if self._converter.options.weaves or name or not self._noise_places.is_native(operation):
-            super()._add_item(item, qubits, bit_of, repeats)
-        else:  # A saved run's program may have its parts one by one.
-            self.add(definition_of(operation), qubits, [], repeats)
+        super()._add_item(item, qubits, bit_of, repeats)
         self._adds_noise = True
         if self._noise_count > earlier_noise_count and is_too_wide_to_tell(operation):
             raise Refusal(

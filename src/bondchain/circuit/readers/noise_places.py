@@ -30,7 +30,7 @@ from bondchain.circuit.readers.dialects.definitions import WrittenGate
 from bondchain.circuit.readers.gates import algebra, inverses, kinds, modifiers
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import as_annotated, definition_of, has_vector, matrix_of
-from bondchain.circuit.readers.gates.exported import gate_called, has_standard_name, qiskits_name
+from bondchain.circuit.readers.gates.exported import gate_called, qiskits_name
 from bondchain.circuit.refusals import Refusal
 
 # Qiskit gives these gates a label of its own, for drawing.
@@ -84,12 +84,6 @@ class NoisePlaces:
         if _base_of(operation) is not None:
             return Place(parts=self._without_modifiers(operation))
         return Place(is_block=operation is not None and self._is_users_block(operation))
-
-    def is_native(self, operation: Any) -> bool:
-        """Is it a gate that we have supplied to the file, and that Qiskit does not have by that name?"""
-        if not kinds.is_from_file(operation) or (written := self._as_written(operation)).is_block:
-            return False
-        return not has_standard_name(written.name) and operation.name in self._written
 
     def _names_of(self, item: qk.CircuitInstruction, operation: Any) -> tuple[str | None, ...]:
         """The first that the model has counts. A label hides a name: so Aer's users keep a gate ideal."""

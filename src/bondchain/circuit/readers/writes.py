@@ -39,11 +39,9 @@ class CellWriter:
         measuring: tuple[int, ...],
         bit_count: int,
         finals: Set[Measurement],
-        folds_known_bits: bool,
     ) -> None:
         """`append` adds an event, and gives its number. `measuring` numbers a measurement's matrices."""
         self._append, self._measuring, self._finals = append, measuring, finals
-        self._folds_known_bits = folds_known_bits
         self.memory, self.search = Memory(), FinalitySearch()
         self.bit_count = bit_count  # The circuit's bits, and the extra ones so far.
         self.overwritten_bits: list[int] = []  # As in Wiring.
@@ -190,7 +188,7 @@ class CellWriter:
             copy = self._toss(_SURELY_ONE, value, value)
         if isinstance(copy, Register):
             self._hold(cell, copy.bits[0])
-            if isinstance(value, int) and self._folds_known_bits:
+            if isinstance(value, int):
                 self.memory.constants[copy.bits[0]] = value
 
     def _hold(self, cell: Cell, bit: int) -> None:
