@@ -41,7 +41,8 @@ class _Grouping:
 
     def propose(self, now_s, chain, workers, current, checkpoint=None):
         spell = f"{self._seed} {now_s // self._steady_s}"
-        able = [each for each in workers if self._balancer.may_spread and not each.is_guest]
+        may_spread = self._balancer.may_spread and not self._balancer.is_spread
+        able = [each for each in workers if may_spread and not each.is_guest]
         members = [each.name for each in able if self._is_member(each, spell)][: len(workers) - 1]
         owners = [each for each in workers if each.name not in members]
         self._balancer.previous_layout = _without_members(self._balancer.previous_layout)
@@ -54,13 +55,18 @@ class _Grouping:
         ranges = (
             replace(each, members=tuple(groups.get(each.node, ()))[:MOST_MEMBERS]) for each in layout.ranges
         )
-        layout = replace(layout, ranges=tuple(ranges))
+        layout = replace(layout, ranges=tuple(_with_inner_cuts(each, Random(spell)) for each in ranges))
         return Move(layout, move.reason if move else "forced") if move or layout != current else None
 
     def _is_member(self, worker, spell):
         if self._owners:
             return worker.machine not in self._owners
         return Random(f"{spell} {worker.name}").random() < 0.55
+
+
+def _with_inner_cuts(own, random):
+    cuts = sorted(random.randint(own.start, own.stop) for _ in own.members)
+    return replace(own, inner_cuts=random.choice([(), tuple(cuts)]))
 
 
 def _without_members(layout):

@@ -1,13 +1,15 @@
 """Which node gets which part of a gate. No bit depends on this file.
 
 A component that is more than a node's fair share is cut into slices, if that shortens the gate although each
-slice repeats the reduction. The costliest then goes first, to the node that would be done with it soonest.
-Half of the time to fetch what a node lacks counts, as the rest passes while it computes.
+slice repeats the reduction. The costliest then goes first, to the node that lacks the fewest of its bytes,
+for as long as that node stays below the *level* to which the gate would fill them all. So neighbouring
+components, which read the same blocks, stay together, and the small ones even out the loads.
 """
 
 import heapq
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from itertools import accumulate
 
 from msgspec import Struct
 
@@ -16,12 +18,16 @@ from bondchain.mps.spread.components import FIRST_SHARED, GatePart, GateTry, Pai
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.tensor import Place
 
+LUMP_SHARE = 0.003  # Of a gate's cost. Smaller components are dealt together until they have that much.
 MOST_SLICES = 8  # With so many, two thirds of what is left of a component is its reduction.
 LEAST_GAIN = 1.04  # Of each further slice, whose cores and bytes others could use.
-UNHIDDEN_SHARE = 0.5  # Of the time that fetching takes.
+UNHIDDEN_SHARE = 0.5  # Of the time that a slice's blocks and rows take.
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
-# Fetching that takes this share of a part's time goes in waves, of this share of the bytes and this size.
-WAVES_FROM, WAVE_SHARE, LEAST_WAVE_BYTES = 0.05, 0.15, 2**19
+LOAD_WEIGHT = 0.3  # What a second of load counts for below the level, beside a second of fetching.
+WEIGHING_SHARE = 0.6  # Of a component's work.
+WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
+WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
+LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
 
 class Hand(Struct, frozen=True):
@@ -51,16 +57,31 @@ def deal_parts(
     fits: Fits | None,
 ) -> list[GatePart] | None:
     """Each slice is a part, and so are all other components of one node. Memory counts if `fits` is given."""
-    whole = [GatePart(attempt, [own]) for own in sorted(components, key=lambda own: -own.all_terms)]
+    whole = sorted(_lumped(attempt, components), key=lambda part: -part.all_terms)
     typical = sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2]
     sliced = _cut_into_slices(whole, typical, min(len(hands), max(1, int(share * len(hands) + 0.25))))
     return _place(sliced, catalogues, hands, fits) or _place(whole, catalogues, hands, fits)
 
 
+def _lumped(attempt: GateTry, components: Sequence[PairComponent]) -> list[GatePart]:
+    """Most components are tiny, and would take longer to deal than to compute. Neighbours share blocks."""
+    least_terms, parts, lump = LUMP_SHARE * sum(own.all_terms for own in components), [], []
+    lump_terms = 0.0
+    for own in components:
+        if own.all_terms >= least_terms:
+            parts.append(GatePart(attempt, [own]))
+            continue
+        lump.append(own)
+        if (lump_terms := lump_terms + own.all_terms) >= least_terms:
+            parts.append(GatePart(attempt, lump))
+            lump, lump_terms = [], 0.0
+    return parts + [GatePart(attempt, lump)] * bool(lump)
+
+
 def _time_s(part: GatePart, hand: Hand) -> float:
     """With the rows that it exchanges, but not the blocks that it fetches."""
     if part.slice_count == 1:
-        return part.components[0].all_terms * part.attempt.s_per_term / hand.speed
+        return part.all_terms * part.attempt.s_per_term / hand.speed
     shared_bytes = part.shared_bytes(PartAction.MERGE) + part.shared_bytes(PartAction.SQUARE)
     exchanging_s = UNHIDDEN_SHARE * hand.fetching_s(shared_bytes * (1 - 1 / part.slice_count))
     return (part.weighing_s + part.writing_s) / hand.speed + exchanging_s
@@ -70,7 +91,7 @@ def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list
     """Cut the slowest component further and further, and keep the best. A first slice stands for all."""
 
     def time_s(part: GatePart) -> float:
-        (own,) = part.components
+        own = part.components[0]
         rows = own.rows / (part.slice_count if part.first_shared == PartAction.MERGE else 1)
         read_count = own.merge_terms / (own.rows * own.columns) * (rows + own.columns)
         return _time_s(part, hand) + UNHIDDEN_SHARE * hand.fetching_s(read_count * part.attempt.entry_bytes)
@@ -87,7 +108,8 @@ def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list
     for _ in range(2 * node_count):
         slowest = max(times, key=times.__getitem__)
         count, route = slowest.slice_count + 1, slowest.attempt.route
-        if count > min(MOST_SLICES, node_count) or not slowest.components[0].can_be_sliced(route):
+        can_be_sliced = len(slowest.components) == 1 and slowest.components[0].can_be_sliced(route)
+        if count > min(MOST_SLICES, node_count) or not can_be_sliced:
             break
         finer = min(
             (replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=time_s
@@ -103,65 +125,79 @@ class _Workload:
     """What one node has been dealt."""
 
     def __init__(self, hand: Hand, catalogues: Sequence[Catalogue]) -> None:
-        self.hand, self._catalogues = hand, catalogues
+        self.hand, self._lacking = hand, [own.bytes_lacking_at(hand.node) for own in catalogues]
         self._end_s = hand.load_s / hand.speed
         self.slices: list[GatePart] = []
-        self._whole: dict[PairComponent, _Blocks] = {}
+        self._whole: dict[GatePart, _Blocks] = {}
         self._fetched: _Blocks = {}  # For its whole components, which share their blocks.
 
-    def end_with_s(self, part: GatePart, blocks: _Blocks) -> float:
+    def price_s(self, part: GatePart, blocks: _Blocks, level_s: float) -> float:
         lacking_bytes = self._lacking_bytes(blocks, self._fetched if part.slice_count == 1 else {})
-        return self._end_s + _time_s(part, self.hand) + UNHIDDEN_SHARE * self.hand.fetching_s(lacking_bytes)
+        end_s = self._end_s + _time_s(part, self.hand)
+        return max(end_s, level_s) + LOAD_WEIGHT * end_s + self.hand.fetching_s(lacking_bytes)
 
     def parts_with(self, part: GatePart, blocks: _Blocks) -> list[GatePart]:
         if part.slice_count > 1:
             return [*self.slices, part, *self.rest(part.attempt, {})]
-        return [*self.slices, *self.rest(part.attempt, {part.components[0]: blocks})]
+        return [*self.slices, *self.rest(part.attempt, {part: blocks})]
 
     def add(self, part: GatePart, blocks: _Blocks) -> None:
-        self._end_s = self.end_with_s(part, blocks)
+        self._end_s += _time_s(part, self.hand)
         if part.slice_count > 1:
             self.slices.append(replace(part, node=self.hand.node))
         else:
-            self._whole[part.components[0]] = blocks
+            self._whole[part] = blocks
             self._fetched |= blocks
 
-    def rest(self, attempt: GateTry, more: dict[PairComponent, _Blocks]) -> list[GatePart]:
+    def rest(self, attempt: GateTry, more: dict[GatePart, _Blocks]) -> list[GatePart]:
         """Its whole components as one part, if it has any."""
         whole = self._whole | more
-        part = GatePart(attempt, sorted(whole, key=lambda own: own.number), self.hand.node)
-        return [replace(part, waves=self._waves(attempt, whole))] if whole else []
+        components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
+        return [GatePart(attempt, components, self.hand.node, waves=self._waves(whole))] if whole else []
 
-    def _waves(self, attempt: GateTry, whole: dict[PairComponent, _Blocks]) -> list[list[PairComponent]]:
-        """What needs the fewest bytes for its work goes first."""
-        total_bytes = self._lacking_bytes({key: 1 for blocks in whole.values() for key in blocks}, {})
-        computing_s = attempt.s_per_term * sum(own.all_terms for own in whole) / self.hand.speed
-        if total_bytes < 2 * LEAST_WAVE_BYTES or self.hand.fetching_s(total_bytes) < WAVES_FROM * computing_s:
+    def _waves(self, whole: dict[GatePart, _Blocks]) -> list[list[PairComponent]]:
+        """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.
+
+        A wave ends where its next component would not have come by the time that the node is free.
+        """
+        hand = self.hand
+        weighing_s = {part: WEIGHING_SHARE * _time_s(part, hand) for part in whole}
+        alone_s = {part: hand.fetching_s(self._lacking_bytes(blocks, {})) for part, blocks in whole.items()}
+        if sum(alone_s.values()) < WAVES_FROM * sum(weighing_s.values()):
             return []
-        waves, wave_bytes, fetched = list[list[PairComponent]]([[]]), 0.0, _Blocks()
-        for own in sorted(whole, key=lambda own: self._lacking_bytes(whole[own], {}) / own.all_terms):
-            lacking_bytes = self._lacking_bytes(whole[own], fetched)
-            ends_local_wave = waves[-1] and not wave_bytes and lacking_bytes
-            if ends_local_wave or wave_bytes > max(LEAST_WAVE_BYTES, WAVE_SHARE * total_bytes):
-                waves, wave_bytes = [*waves, []], 0.0
-            waves[-1].append(own)
-            wave_bytes += lacking_bytes
-            fetched |= whole[own]
+        least_s = max(hand.fetching_s(LEAST_WAVE_BYTES), WAVE_SHARE * sum(alone_s.values()))
+        ratios = {part: alone_s[part] / weighing_s[part] for part in whole}
+        ranks = {part: (max(LINK_MARGIN, ratios[part]), alone_s[part]) for part in whole}
+        waves, fetched = list[list[PairComponent]]([[]]), _Blocks()
+        come_s = wave_began_s = free_s = wave_s = 0.0
+        for part in sorted(whole, key=ranks.__getitem__):
+            fetching_s = hand.fetching_s(self._lacking_bytes(whole[part], fetched))
+            if waves[-1] and come_s + fetching_s > max(free_s, wave_began_s + least_s):
+                waves, wave_began_s, free_s, wave_s = [*waves, []], come_s, max(free_s, come_s) + wave_s, 0.0
+            waves[-1] += part.components
+            come_s, wave_s = come_s + fetching_s, wave_s + weighing_s[part]
+            fetched |= whole[part]
         return waves[:-1]
 
     def _lacking_bytes(self, blocks: _Blocks, fetched: _Blocks) -> float:
-        size_bytes = 0.0
-        for key, share in blocks.items():
-            if key not in fetched:
-                by_holder = self._catalogues[key[0]].bytes_by_holder[key[1]]
-                size_bytes += share * (sum(by_holder.values()) - by_holder.get(self.hand.node, 0))
-        return size_bytes
+        lacking = self._lacking
+        return sum(share * lacking[key[0]][key[1]] for key, share in blocks.items() if key not in fetched)
+
+
+def _level_s(firsts: Sequence[GatePart], hands: Sequence[Hand]) -> float:
+    """When the gate would be done if its work could be poured over the loads, or when its largest part is."""
+    work_s = sum(part.slice_count * _time_s(part, hands[0]) for part in firsts) * hands[0].speed
+    ordered = sorted(hands, key=lambda hand: hand.load_s / hand.speed)
+    loads, speeds = accumulate(hand.load_s for hand in ordered), accumulate(hand.speed for hand in ordered)
+    poured_s = min((work_s + load_s) / speed for load_s, speed in zip(loads, speeds, strict=True))
+    return max(poured_s, min(hand.load_s / hand.speed + _time_s(firsts[0], hand) for hand in hands))
 
 
 def _place(
     firsts: list[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand], fits: Fits | None
 ) -> list[GatePart] | None:
     workloads, slices = [_Workload(hand, catalogues) for hand in hands], []
+    level_s = _level_s(firsts, hands)
     for first in firsts:
         free = list(workloads)
         for index in range(first.slice_count):
@@ -171,7 +207,7 @@ def _place(
                 for side, pattern in enumerate(part.attempt.patterns)
                 for place, rows in part.wanted(side).items()
             }
-            ranked = sorted(free, key=lambda own: own.end_with_s(part, blocks))
+            ranked = sorted(free, key=lambda own: own.price_s(part, blocks, level_s))
             able = (own for own in ranked if not fits or fits(own.parts_with(part, blocks), own.hand))
             if not (chosen := next(able, None)):
                 return None
