@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from bondchain.mps.spread import plan
 from bondchain.mps.spread.bundles import Gathering, cut
-from bondchain.mps.spread.components import FIRST_SHARED, GatePart
+from bondchain.mps.spread.components import FIRST_SHARED, GatePart, Merging
 from bondchain.mps.spread.dealing import Hand
 from bondchain.mps.spread.header import spread_out
+from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import Chosen, Finished, Setback, plan_gate
 from tests.mps.oracles import program_of
@@ -39,6 +40,13 @@ def deal_at_random(rng, attempt, components, _catalogues, hands, *_):
             groups.append([GatePart(attempt, [own], any_node(), i, count, first) for i in range(count)])
         else:
             together.setdefault(rng.integers(1 + len(components) // 2), []).append(own)
+    lone = [key for key, some in together.items() if len(some) == 1 and rng.random() < 0.5]
+    groups += [[GatePart(attempt, together.pop(key), any_node())] for key in lone]
+    if len(groups) > 1 and rng.random() < 0.6:  # Any components can be merged together, if not to any gain.
+        team = [part for group in groups[-3:] for part in group]
+        kin = [group[0].components[0] for group in groups[-3:]]
+        for place, part in enumerate(team):
+            part.first_shared, part.kin = PartAction.MERGE, Merging(kin, place, len(team))
     for some in together.values():
         numbers = rng.integers(4, size=len(some))
         waves = [[own for own, n in zip(some, numbers, strict=True) if n == wave] for wave in range(3)]

@@ -79,3 +79,12 @@ def test_a_part_that_must_fetch_much_begins_before_it_has_all(holder, has_waves)
     first_count = order.waves[0].excerpt_count if order.waves else len(order.excerpts)
     sizes = [excerpt.size_bytes for excerpt in order.excerpts]
     assert (sum(sizes[:first_count]) < sum(sizes) / 2) == has_waves
+
+
+@pytest.mark.parametrize(("link_bytes_per_s", "audience_counts"), [(1e10, [2, 2]), (3e7, [])])
+def test_the_two_components_of_z2_share_their_merge_unless_the_link_is_slow(
+    link_bytes_per_s, audience_counts
+):
+    orders = planned(Z2, "far").deal(hands_of(2, link_bytes_per_s), 0).orders
+    assert len(orders) == 2
+    assert [len(exchange.audiences) for order in orders for exchange in order.exchanges] == audience_counts

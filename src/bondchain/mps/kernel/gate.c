@@ -72,7 +72,8 @@ typedef struct {
     Size task_doubles;
     bool may_share;
     Size first_of_turn; /* In the plan's order. */
-    const char *wanted_rows; /* If a slice merges only some rows of its component: a flag for each. */
+    bool is_merged_in_pieces;     /* By part.c, which then has for each left sector */
+    const int32_t *merged_states; /* where those of the present piece start and stop. */
     Size tile_rows, tiles_down, tiles_across;
     const int32_t *probed; /* If it probes only some of the old sites' blocks: see reweighting.c. */
     ExactSum *images;      /* What the old sites make of that probe. */
@@ -174,8 +175,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     int wanted = 0; /* A bit for each row of the gate. */
     for (int pq = 0; pq < 4; pq++) {
         const Strip *row = plan->strips + row_strip(sector, pq / 2);
-        if (are_merged(g, row, plan->strips + column_strip(plan, pq % 2, right_sector)))
-            wanted |= (!g->wanted_rows || g->wanted_rows[row->start + top]) << pq;
+        wanted |= are_merged(g, row, plan->strips + column_strip(plan, pq % 2, right_sector)) << pq;
     }
     if (!wanted) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
@@ -205,10 +205,11 @@ static void merge_task(Work work, void *input, Size index) {
     const Gate *g = input;
     Size tile = index % (g->tiles_down * g->tiles_across), sector = index / (g->tiles_down * g->tiles_across);
     Size top = tile / g->tiles_across * g->tile_rows, left = tile % g->tiles_across * MERGE_COLUMNS;
+    if (g->merged_states && (top < g->merged_states[2 * sector] || top >= g->merged_states[2 * sector + 1])) return;
     for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
 }
 
-/* Merge these components of the plan's order, or the wanted rows of one. */
+/* Merge these components of the plan's order, or a piece of them. */
 static void fill_matrices(Work work, Gate *g, Size first, Size end) {
     const Plan *plan = &g->plan;
     for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = !part_of(g, plan->order[i])->is_passed_over;
@@ -234,7 +235,7 @@ static void merge(Work work, Gate *g, Size first, Size end) {
         if (part->is_passed_over) continue;
         *s = (Split){take_matrix(&part->lasting, c->rows, c->columns), s->row_weights, .weights = s->weights};
     }
-    fill_matrices(work, g, first, end);
+    if (!g->is_merged_in_pieces) fill_matrices(work, g, first, end);
 }
 
 static void weigh_rows(const Gate *g) {

@@ -232,7 +232,7 @@ typedef struct GatePart {
     Outcome (*run)(struct GatePart *, Errand); /* In the part's precision. */
     Size bytes, scratch_bytes;                  /* All that it will allocate, and what its first errand does. */
     Scratch scratch;
-    void *plan_memory;
+    void *plan_memory[2];
 } GatePart;
 
 typedef struct Script {

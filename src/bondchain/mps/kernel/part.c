@@ -6,10 +6,11 @@
  *
  * One large component can go to several machines, each with a *slice* of its products. They exchange rows of its
  * matrix and of its Gram matrix. Each then reduces the whole, and finds its own strips of the vectors.
+ * Components that are made of the same products, as the two of Z2 are, can be merged together in the same way.
  *
  *     action          given                                  numbers
- *     MERGE           a flag for each row of the matrix      receives those rows
- *     TAKE_MERGED     the same                               has them, from another slice
+ *     MERGE           a piece: see `merge_piece`             receives its rows, of one component after another
+ *     TAKE_MERGED     a flag for each row of the matrix      has those rows
  *     SQUARE          a flag for each of the Gram matrix     receives those rows, from the diagonal on
  *     TAKE_SQUARED    the same                               has them
  *     WEIGH_WAVE      a flag for each component
@@ -19,7 +20,7 @@
  *     TAKE_VECTORS    the index of a slice                   has that one's vectors
  *     CHECK                                                  receives the tallies
  *
- * Actions come in this order. Slices take all but WEIGH_WAVE, and other parts only that, WEIGH and WRITE. The first
+ * Actions come in this order. Only slices take SQUARE, FIND and what belongs to them, and they have no waves. The first
  * five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE reads only the blocks
  * that reach its components, so the others need not have come. The last two need all slices' vectors. */
 
@@ -36,6 +37,7 @@ typedef struct {
 typedef struct {
     GatePart handle;
     Gate gate;
+    Plan all; /* Of all components that its blocks reach. */
     Slice slice;
     Split whole; /* A slice's component with all its kept vectors, once its own split has only some. */
     Work gap;
@@ -68,13 +70,38 @@ static void exchange_some_rows(Work work, void *input, Size start, Size stop) {
 }
 
 static Route exchange_rows(Work work, Errand e, Matrix m) {
-    Exchange x = {m, e.action >= SQUARE, e.action == TAKE_MERGED || e.action == TAKE_SQUARED,
-                  (Size *)take_doubles(&work, m.rows + 1), e.numbers};
+    Exchange x = {m, e.action >= SQUARE, e.action != SQUARE, (Size *)take_doubles(&work, m.rows + 1), e.numbers};
     x.offsets[0] = 0;
     for (Size i = 0; i < m.rows; i++)
         x.offsets[i + 1] = x.offsets[i] + (((char *)e.given)[i] ? 2 * (m.columns - x.is_upper * i) : 0);
     if (x.offsets[m.rows] * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
     return share_range(work, m.rows, 1, m.columns, exchange_some_rows, &x), SUCCESS;
+}
+
+/* A piece is, for each left sector, where its states start and stop. Those are whole tiles. Then come the first
+ * strips of the components whose rows are wanted. */
+static Route merge_piece(Work work, const PartUnderWay *p, Errand e) {
+    Gate g = p->gate;
+    g.plan = p->all, g.merged_states = e.given;
+    g.parts = (Part *)take_doubles(&work, g.plan.count * sizeof(Part) / sizeof(double));
+    for (Size k = 0; k < g.plan.count; k++) g.parts[k].is_passed_over = true;
+    Size length = e.given_bytes / sizeof(int32_t), real_count = 0;
+    for (Size i = g.plan.row_strip_count; i < length; i++) {
+        Size first = g.merged_states[i], rows = 0;
+        Component *c = first >= 0 && first < g.plan.strip_count ? g.plan.strips[first].component : NULL;
+        if (!c || !part_of(&g, c)->is_passed_over) return MISFIT;
+        for (Size j = 0; j < g.plan.row_strip_count; j++) {
+            Strip *strip = g.plan.strips + j;
+            Size top = g.merged_states[j / 2 * 2], stop = g.merged_states[j / 2 * 2 + 1];
+            if (top < 0 || top > stop || stop > strip->size || (stop % MERGE_ROWS && stop < strip->size)) return MISFIT;
+            if (strip->component == c) strip->start = rows - top, rows += stop - top;
+        }
+        Row row = {(Real *)e.numbers + real_count, (Real *)e.numbers + real_count + c->columns};
+        *part_of(&g, c) = (Part){{.matrix = {row, rows, c->columns, 2 * c->columns, 1, 1}}};
+        real_count += 2 * rows * c->columns;
+    }
+    if (length <= g.plan.row_strip_count || real_count * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
+    return fill_matrices(work, &g, 0, g.plan.count), SUCCESS;
 }
 
 static void square_rows(Work work, const Gate *g, const char *is_wanted) {
@@ -227,28 +254,31 @@ static Route check_slices(PartUnderWay *p, Errand e) {
 /* `last` is the action before this one, if the gate is open. */
 static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
     const Component *c = p->gate.plan.components;
-    if (e.action == WEIGH_WAVE) return p->is_sound && !p->slice.count && !p->is_open && e.given_bytes == p->gate.plan.count;
-    if (!p->is_sound || (!p->slice.count && e.action != WEIGH && e.action != WRITE)) return false;
-    if (e.action < WEIGH && e.given_bytes != (e.action < SQUARE ? c->rows : c->columns)) return false;
+    if (!p->is_sound) return false;
+    if (e.action == WEIGH_WAVE) return !p->slice.count && !p->is_open && e.given_bytes == p->gate.plan.count;
+    if (e.action <= TAKE_MERGED && (p->gate.plan.count > 1 || (p->is_open && last > TAKE_MERGED))) return false;
+    if (e.action > TAKE_MERGED && e.action != WEIGH && e.action != WRITE && !p->slice.count) return false;
+    if (e.action > MERGE && e.action < WEIGH && e.given_bytes != (e.action < SQUARE ? c->rows : c->columns)) return false;
     if (!p->is_open) return e.action == MERGE || e.action == SQUARE || e.action == WEIGH;
+    if (e.action <= TAKE_MERGED) return true;
     if (e.action == last) return e.action < WEIGH || e.action == TAKE_VECTORS;
     if (e.action == SQUARE || e.action == WEIGH) return last < e.action;
-    return e.action == last + 1 || (!p->slice.count && e.action == WRITE);
+    return e.action == last + 1 || (!p->slice.count && last == WEIGH && e.action == WRITE);
 }
 
 static Route take_action(PartUnderWay *p, Errand e) {
     Gate *g = &p->gate;
-    g->wanted_rows = e.action == MERGE ? e.given : NULL;
     if (e.action == WEIGH_WAVE) {
         choose_wave(g, e.given), merge(p->gap, g, 0, g->plan.count);
         return weigh_components(p->gap, g), SUCCESS;
     }
-    if (!p->is_open)
-        choose_wave(g, NULL), open_gate(p->gap, g), p->is_open = true;
-    else if (e.action == MERGE)
-        fill_matrices(p->gap, g, 0, 1);
+    if (!p->is_open) {
+        g->is_merged_in_pieces = e.action == MERGE, p->is_open = true;
+        choose_wave(g, NULL), open_gate(p->gap, g);
+    }
     if (e.action == SQUARE) square_rows(p->gap, g, e.given);
     switch (e.action) {
+    case MERGE: return merge_piece(p->gap, p, e);
     case WEIGH: return weigh_part(p->gap, g, e);
     case FIND: return find_slice(p, e);
     case WRITE: return p->slice.count ? write_slice(g, e) : write_part(p->gap, g, e);
@@ -307,6 +337,7 @@ GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const T
     g->settings.compensates = t->compensates, g->settings.finds_reweighting = true;
     g->probed = t->lists + t->component_count;
     if (!make_plan(&g->plan, left.table, right.table, matrix)) return free(p), NULL;
+    if (!make_plan(&p->all, left.table, right.table, matrix)) return free(g->plan.strips), free(p), NULL;
     g->plan.makes_bundles = true;
     if (t->slice_count > 1) p->slice = (Slice){t->slice, t->slice_count};
     p->is_sound = narrow_plan(&g->plan, t) && (!p->slice.count || can_be_sliced(&g->plan, t->route));
@@ -316,6 +347,6 @@ GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const T
     Demand demand = demand_of(g, t->route);
     g->needs = p->is_sound && p->slice.count ? needs_of_slice(&demand, p->slice.count) : needs_of_part(&demand);
     Size scratch_bytes = work_bytes(g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles, g->task_doubles);
-    p->handle = (GatePart){run_errand, g->needs.bytes, scratch_bytes, .plan_memory = g->plan.strips};
+    p->handle = (GatePart){run_errand, g->needs.bytes, scratch_bytes, .plan_memory = {g->plan.strips, p->all.strips}};
     return &p->handle;
 }

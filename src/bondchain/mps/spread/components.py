@@ -86,6 +86,11 @@ class PairComponent:
     def all_terms(self) -> float:
         return sum(self.terms.values())
 
+    def rows_of(self, states: dict[int, range]) -> RowRanges:
+        """Where these states of some left sectors lie in its matrix."""
+        strips = ((rows.start, states[a]) for (a, _), rows in self.row_strips.items() if a in states)
+        return tuple((start + own.start, start + own.stop) for start, own in strips)
+
     @cached_property
     def read_places(self) -> list[set[Place]]:
         return [self.places[side].union(*self.probed[side].values()) for side in (0, 1)]
@@ -141,6 +146,14 @@ def _share_out_probes(components: Sequence[PairComponent], patterns: tuple[Patte
             own.probed[side][strip] = places
 
 
+class Merging(NamedTuple):
+    """Some parts that share out the rows of these components, and one's place among them."""
+
+    components: Sequence[PairComponent]
+    place: int
+    part_count: int
+
+
 @dataclass(eq=False)
 class GatePart:
     """Some components, in the kernel's order, or one of `slice_count` slices of one."""
@@ -153,15 +166,22 @@ class GatePart:
     first_shared: PartAction = PartAction.FIND
     # A *wave* is some components that are weighed as soon as their blocks have come. The last is not listed.
     waves: Sequence[list[PairComponent]] = ()
+    # Its component and its *kin*, which are made of the same products, if their parts all merge together.
+    kin: Merging | None = None
 
     @cached_property
     def all_terms(self) -> float:
         return sum(own.all_terms for own in self.components)
 
+    @property
+    def merging(self) -> "Merging":
+        return self.kin or Merging(self.components, self.slice_index, self.slice_count)
+
     def cost_s(self, action: PartAction) -> float:
-        is_shared = action >= self.first_shared and action != PartAction.WEIGH
         terms = sum(own.terms[action] for own in self.components)
-        return self.attempt.s_per_term * terms / (self.slice_count if is_shared else 1)
+        if action >= self.first_shared and action != PartAction.WEIGH:
+            terms /= self.merging.part_count if action == PartAction.MERGE else self.slice_count
+        return self.attempt.s_per_term * terms
 
     @property
     def weighing_s(self) -> float:
@@ -172,8 +192,9 @@ class GatePart:
         return sum(map(self.cost_s, (PartAction.FIND, PartAction.WRITE)))
 
     def shared_bytes(self, action: PartAction) -> int:
-        """Of all the rows that its component's slices make in this action, and exchange."""
-        if action < self.first_shared or self.slice_count == 1:
+        """Of all its component's rows that are made in this action, if parts exchange them."""
+        part_count = self.merging.part_count if action == PartAction.MERGE else self.slice_count
+        if action < self.first_shared or part_count == 1:
             return 0
         (own,) = self.components
         entry_counts = {
@@ -190,7 +211,7 @@ class GatePart:
 
     def wanted(self, side: int) -> dict[Place, range]:
         """The rows that it reads of each block that it needs of the left or the right old site."""
-        places = (place for own in self.components for place in own.read_places[side])
+        places = (place for own in self.merging.components for place in own.read_places[side])
         if side == 0 and self.first_shared == PartAction.MERGE:
             return {place: self._own_states(place[0]) for place in places}
         sizes = self.attempt.patterns[side].left_sizes
@@ -202,11 +223,12 @@ class GatePart:
         left, right = self.attempt.patterns
         ranges = np.zeros((len(left.left_sizes), 2, 2), int)
         flags = np.zeros((2, len(right.right_sizes)), int)
-        for own in self.components:
+        components, place, part_count = self.merging
+        for own in components:
             for sector, qubit in own.probed[0]:
                 states = self._own_states(sector)
                 ranges[sector, qubit] = states.start, states.stop
-            for sector, qubit in list(own.probed[1])[self.slice_index :: self.slice_count]:
+            for sector, qubit in list(own.probed[1])[place::part_count]:
                 flags[qubit, sector] = 1
         return [*ranges.ravel().tolist(), *flags.ravel().tolist()]
 
@@ -215,45 +237,40 @@ class GatePart:
         """The doubles of each component's Weighing in kernel/part.c."""
         return [4 + own.most_kept + self.attempt.compensates * own.rows for own in self.components]
 
-    def pieces(self, action: PartAction) -> list[RowRanges]:
-        """The rows of the matrix, or of the Gram matrix, that this slice makes for the others."""
-        if not self.shared_bytes(action):
-            return []
-        (own,) = self.components
-        if action == PartAction.SQUARE:  # Each piece has an equal share of the upper triangle.
-            shares = (self.slice_index + np.arange(PIECE_COUNT + 1) / PIECE_COUNT) / self.slice_count
-            edges = np.rint(own.columns * (1 - np.sqrt(1 - shares))).astype(int).tolist()
-            return [((top, bottom),) for top, bottom in pairwise(edges) if top < bottom]
+    def squared_pieces(self) -> list[range]:
+        """The rows of the Gram matrix that it makes. Each piece has an equal share of the upper triangle."""
+        shares = (self.slice_index + np.arange(PIECE_COUNT + 1) / PIECE_COUNT) / self.slice_count
+        edges = np.rint(self.components[0].columns * (1 - np.sqrt(1 - shares))).astype(int).tolist()
+        return [range(top, bottom) for top, bottom in pairwise(edges) if top < bottom]
+
+    def merged_pieces(self) -> list[dict[int, range]]:
+        """The states that it merges in each piece, by their left sector."""
         merged = [(sector, self._own_states(sector)) for sector in self._left_sectors]
         tiles = [(a, top, min(top + MERGE_ROWS, own.stop)) for a, own in merged for top in own[::MERGE_ROWS]]
-        edges = [len(tiles) * index // PIECE_COUNT for index in range(PIECE_COUNT + 1)]
-        return [
-            tuple(
-                (rows.start + top, rows.start + bottom)
-                for sector, top, bottom in tiles[first:end]
-                for (own_sector, _), rows in own.row_strips.items()
-                if own_sector == sector
-            )
-            for first, end in pairwise(edges)
-            if first < end
-        ]
+        pieces: dict[int, dict[int, range]] = defaultdict(dict)
+        for number, (sector, top, bottom) in enumerate(tiles):
+            piece = pieces[number * PIECE_COUNT // len(tiles)]
+            piece[sector] = range(piece[sector].start if sector in piece else top, bottom)
+        return list(pieces.values())
 
     @property
     def _left_sectors(self) -> list[int]:
-        return sorted({sector for sector, _ in self.components[0].row_strips})
+        return sorted({sector for own in self.merging.components for sector, _ in own.row_strips})
 
     def _own_states(self, sector: int) -> range:
-        """The states of a left sector whose rows this slice merges. They are whole tiles of the merge."""
-        sizes = self.attempt.patterns[0].left_sizes
-        if self.slice_count == 1:
-            return range(sizes[sector])
-        earlier = sum(sizes[own] for own in self._left_sectors if own < sector)
-        total = sum(sizes[own] for own in self._left_sectors)
+        """The states of a left sector whose rows this part merges. They are whole tiles of the merge."""
+        sizes, (_, place, part_count) = self.attempt.patterns[0].left_sizes, self.merging
+        if part_count == 1 or sector not in (sectors := self._left_sectors):
+            return range(sizes[sector] * (place == 0))
+        earlier, total = (
+            sum(sizes[own] for own in sectors if own < sector),
+            sum(sizes[own] for own in sectors),
+        )
 
         def edge(index: int) -> int:
-            if index in (0, self.slice_count):
+            if index in (0, part_count):
                 return sizes[sector] if index else 0
-            even = index * total / self.slice_count - earlier
+            even = index * total / part_count - earlier
             return min([*range(0, sizes[sector], MERGE_ROWS), sizes[sector]], key=lambda top: abs(top - even))
 
-        return range(edge(self.slice_index), edge(self.slice_index + 1))
+        return range(edge(place), edge(place + 1))

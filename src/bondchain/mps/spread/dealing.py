@@ -14,7 +14,7 @@ from itertools import accumulate
 from msgspec import Struct
 
 from bondchain.mps.spread.bundles import Catalogue
-from bondchain.mps.spread.components import FIRST_SHARED, GatePart, GateTry, PairComponent
+from bondchain.mps.spread.components import FIRST_SHARED, GatePart, GateTry, Merging, PairComponent
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.tensor import Place
 
@@ -23,7 +23,7 @@ MOST_SLICES = 8  # With so many, two thirds of what is left of a component is it
 LEAST_GAIN = 1.04  # Of each further slice, whose cores and bytes others could use.
 UNHIDDEN_SHARE = 0.5  # Of the time that a slice's blocks and rows take.
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
-LOAD_WEIGHT = 0.3  # What a second of load counts for below the level, beside a second of fetching.
+LOAD_WEIGHT, FETCHING_WEIGHT = 0.1, 0.3  # What a second of each counts for, beside one above the level.
 WEIGHING_SHARE = 0.6  # Of a component's work.
 WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
 WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
@@ -60,7 +60,22 @@ def deal_parts(
     whole = sorted(_lumped(attempt, components), key=lambda part: -part.all_terms)
     typical = sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2]
     sliced = _cut_into_slices(whole, typical, min(len(hands), max(1, int(share * len(hands) + 0.25))))
-    return _place(sliced, catalogues, hands, fits) or _place(whole, catalogues, hands, fits)
+    parts = _place(sliced, catalogues, hands, fits) or _place(whole, catalogues, hands, fits)
+    return _with_kin(parts, typical) if parts and not fits else parts
+
+
+def _with_kin(parts: list[GatePart], hand: Hand) -> list[GatePart]:
+    """Each of the two components of Z2 needs all products of the merge. Their parts can make those once."""
+    components = list(dict.fromkeys(own for part in parts for own in part.components))
+    if len(components) != 2 or len(parts) < 2 or components[0].places != components[1].places:
+        return parts
+    if any(part.slice_count > 1 and part.first_shared != PartAction.MERGE for part in parts):
+        return parts
+    together = [
+        replace(part, first_shared=PartAction.MERGE, waves=(), kin=Merging(components, place, len(parts)))
+        for place, part in enumerate(parts)
+    ]
+    return min(parts, together, key=lambda some: max(_time_s(part, hand) for part in some))
 
 
 def _lumped(attempt: GateTry, components: Sequence[PairComponent]) -> list[GatePart]:
@@ -80,10 +95,11 @@ def _lumped(attempt: GateTry, components: Sequence[PairComponent]) -> list[GateP
 
 def _time_s(part: GatePart, hand: Hand) -> float:
     """With the rows that it exchanges, but not the blocks that it fetches."""
-    if part.slice_count == 1:
+    if part.merging.part_count == 1:
         return part.all_terms * part.attempt.s_per_term / hand.speed
-    shared_bytes = part.shared_bytes(PartAction.MERGE) + part.shared_bytes(PartAction.SQUARE)
-    exchanging_s = UNHIDDEN_SHARE * hand.fetching_s(shared_bytes * (1 - 1 / part.slice_count))
+    taken_bytes = part.shared_bytes(PartAction.MERGE) * (1 - 1 / part.merging.part_count)
+    taken_bytes += part.shared_bytes(PartAction.SQUARE) * (1 - 1 / part.slice_count)
+    exchanging_s = UNHIDDEN_SHARE * hand.fetching_s(taken_bytes)
     return (part.weighing_s + part.writing_s) / hand.speed + exchanging_s
 
 
@@ -127,14 +143,21 @@ class _Workload:
     def __init__(self, hand: Hand, catalogues: Sequence[Catalogue]) -> None:
         self.hand, self._lacking = hand, [own.bytes_lacking_at(hand.node) for own in catalogues]
         self._end_s = hand.load_s / hand.speed
+        self.fetched_s = 0.0
         self.slices: list[GatePart] = []
         self._whole: dict[GatePart, _Blocks] = {}
         self._fetched: _Blocks = {}  # For its whole components, which share their blocks.
 
     def price_s(self, part: GatePart, blocks: _Blocks, level_s: float) -> float:
-        lacking_bytes = self._lacking_bytes(blocks, self._fetched if part.slice_count == 1 else {})
+        fetching_s = self._fetching_s(part, blocks)
         end_s = self._end_s + _time_s(part, self.hand)
-        return max(end_s, level_s) + LOAD_WEIGHT * end_s + self.hand.fetching_s(lacking_bytes)
+        late_s = max(0.0, end_s + self.fetched_s + fetching_s - level_s)
+        return late_s + LOAD_WEIGHT * end_s + FETCHING_WEIGHT * fetching_s
+
+    def _fetching_s(self, part: GatePart, blocks: _Blocks) -> float:
+        return self.hand.fetching_s(
+            self._lacking_bytes(blocks, self._fetched if part.slice_count == 1 else {})
+        )
 
     def parts_with(self, part: GatePart, blocks: _Blocks) -> list[GatePart]:
         if part.slice_count > 1:
@@ -143,6 +166,7 @@ class _Workload:
 
     def add(self, part: GatePart, blocks: _Blocks) -> None:
         self._end_s += _time_s(part, self.hand)
+        self.fetched_s += self._fetching_s(part, blocks)
         if part.slice_count > 1:
             self.slices.append(replace(part, node=self.hand.node))
         else:
@@ -197,7 +221,7 @@ def _place(
     firsts: list[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand], fits: Fits | None
 ) -> list[GatePart] | None:
     workloads, slices = [_Workload(hand, catalogues) for hand in hands], []
-    level_s = _level_s(firsts, hands)
+    computed_s = _level_s(firsts, hands)
     for first in firsts:
         free = list(workloads)
         for index in range(first.slice_count):
@@ -207,6 +231,7 @@ def _place(
                 for side, pattern in enumerate(part.attempt.patterns)
                 for place, rows in part.wanted(side).items()
             }
+            level_s = computed_s + max(own.fetched_s for own in workloads)  # Nodes fetch side by side.
             ranked = sorted(free, key=lambda own: own.price_s(part, blocks, level_s))
             able = (own for own in ranked if not fits or fits(own.parts_with(part, blocks), own.hand))
             if not (chosen := next(able, None)):

@@ -1,7 +1,9 @@
 """The order for one part of a gate: what it is to fetch and to compute, and how much memory that takes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
+
+import numpy as np
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import for_kernel
@@ -9,8 +11,17 @@ from bondchain.mps.spread.bundles import Catalogue, Excerpt, Operand, blocks_in_
 from bondchain.mps.spread.components import GatePart, PairComponent
 from bondchain.mps.spread.dealing import Hand
 from bondchain.mps.spread.header import BundleName, SiteHeader
-from bondchain.mps.spread.orders import Exchange, PartAction, PartName, PartOrder, PartTerms, Wave
-from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel
+from bondchain.mps.spread.orders import (
+    Audience,
+    Exchange,
+    PartAction,
+    PartName,
+    PartOrder,
+    PartTerms,
+    RowRanges,
+    Wave,
+)
+from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel, row_flags
 from bondchain.mps.tensor import Array
 
 
@@ -30,7 +41,8 @@ class OrderWriter:
         orders = (self.order(PartName(0, 0, 0, 0), part, (), hand) for part in parts)
         return sum(order.memory_bytes for order in orders) <= hand.room_bytes
 
-    def order(self, name: PartName, part: GatePart, slices: Sequence[GatePart], hand: Hand) -> PartOrder:
+    def order(self, name: PartName, part: GatePart, parts: Sequence[GatePart], hand: Hand) -> PartOrder:
+        """`parts` are all of the deal."""
         attempt, truncation = part.attempt, self._truncation
         terms = PartTerms(
             attempt.max_bond, float(truncation.cutoff), truncation.threshold or 0.0, attempt.is_single,
@@ -59,8 +71,8 @@ class OrderWriter:
             new_bundles=self.new_bundles(name),
             weighing_length=sum(part.weighing_lengths),
             shape=(sum(own.rows for own in part.components), sum(own.columns for own in part.components)),
-            slice_nodes=tuple(own.node for own in slices),
-            exchanges=tuple(_exchanges(part, slices)),
+            slices=_audience(part.components[0], parts),
+            exchanges=tuple(_exchanges(part, parts)),
             waves=tuple(waves),
         )
 
@@ -94,15 +106,39 @@ class OrderWriter:
         merged, squared, vectors = map(
             part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE, PartAction.FIND)
         )
+        merged += len(part.merging.components[1:]) * merged // part.merging.part_count
         report_doubles = sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._headers[1].site.schmidt)
         peaks = merging_bytes + (merged or squared), scratch_bytes + merged + squared, kernel_bytes + vectors
         return max(peaks) + 16 * report_doubles
 
 
-def _exchanges(part: GatePart, slices: Sequence[GatePart]) -> list[Exchange]:
-    found = []
-    for action in filter(part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE)):
-        pieces = tuple(part.pieces(action))
-        taken_count = sum(len(other.pieces(action)) for other in slices if other is not part)
-        found.append(Exchange(action, pieces, part.cost_s(action) / max(1, len(pieces)), taken_count))
-    return found
+def _audience(component: PairComponent, parts: Sequence[GatePart]) -> Audience:
+    numbers = [number for number, part in enumerate(parts) if part.components[0] is component]
+    return Audience(min(numbers, default=0), tuple(parts[n].node for n in numbers), component.columns)
+
+
+def _exchanges(part: GatePart, parts: Sequence[GatePart]) -> Iterator[Exchange]:
+    """One that has no rows to make has an empty piece, to begin the matrix that it takes the others' into."""
+    own, merged = part.components[0], part.merging.components
+    if part.shared_bytes(PartAction.MERGE):
+        others = [other for other in parts if other.components[0] in merged and other is not part]
+        sectors, pieces = range(len(part.attempt.patterns[0].left_sizes)), []
+        for states in part.merged_pieces() or [{}]:
+            edges = [
+                edge
+                for a in sectors
+                for edge in ((states[a].start, states[a].stop) if a in states else (0, 0))
+            ]
+            given = np.array([*edges, *(each.first_strip for each in merged)], np.int32).tobytes()
+            pieces.append((given, tuple(each.rows_of(states) for each in merged)))
+        count = sum(bool(own.rows_of(states)) for other in others for states in other.merged_pieces())
+        audiences, piece_s = tuple(_audience(each, parts) for each in merged), part.cost_s(PartAction.MERGE)
+        yield Exchange(PartAction.MERGE, audiences, tuple(pieces), piece_s / len(pieces), count)
+    if part.shared_bytes(PartAction.SQUARE):
+        count = sum(
+            len(other.squared_pieces()) for other in parts if other.components[0] is own and other is not part
+        )
+        ranges: list[RowRanges] = [((rows.start, rows.stop),) for rows in part.squared_pieces()] or [()]
+        pieces = [(row_flags(own.columns, rows), (rows,)) for rows in ranges]
+        piece_s = part.cost_s(PartAction.SQUARE) / len(pieces)
+        yield Exchange(PartAction.SQUARE, (_audience(own, parts),), tuple(pieces), piece_s, count)

@@ -60,13 +60,23 @@ class PartTerms(Struct, frozen=True, array_like=True):
     probed: tuple[int, ...]  # Its terms of the images, as `wanted` in kernel/reweighting.c.
 
 
+class Audience(Struct, frozen=True, array_like=True):
+    """All the parts of one component, whose numbers are in a row."""
+
+    first_part: int
+    nodes: tuple[str, ...]
+    columns: int
+
+
 class Exchange(Struct, frozen=True, array_like=True):
-    """An action that the slices of a component share out by rows."""
+    """An action that some parts share out by rows."""
 
     action: PartAction
-    pieces: tuple[RowRanges, ...]  # What this slice makes. It sends each to all others,
-    piece_s: float  # at this cost each,
-    taken_count: int  # and it gets so many from them.
+    audiences: tuple[Audience, ...]
+    # What this part makes: for each piece, what the kernel is given, and the rows that go to each audience.
+    pieces: tuple[tuple[bytes, tuple[RowRanges, ...]], ...]
+    piece_s: float  # The cost of each.
+    taken_count: int  # How many pieces it gets from the others.
 
 
 class Wave(Struct, frozen=True, array_like=True):
@@ -94,7 +104,7 @@ class PartOrder(Struct, frozen=True, array_like=True):
     new_bundles: tuple[BundleName, BundleName]
     weighing_length: int  # The doubles of its components' Weighings.
     shape: tuple[int, int]  # The rows of all its components, and their columns.
-    slice_nodes: tuple[str, ...]  # Of all its component's slices, whose parts are numbered in a row.
+    slices: Audience  # Itself among them.
     exchanges: tuple[Exchange, ...]
     waves: tuple[Wave, ...]  # All but the last.
 
@@ -107,7 +117,7 @@ class SharedRows(Struct, frozen=True, eq=False, array_like=True):
     numbers: Array  # Flat bytes.
     action: PartAction
     ranges: RowRanges  # Vectors have none.
-    slice_index: int  # Of its maker.
+    slice_index: int  # Of the maker of vectors.
 
 
 class PartChoice(Struct, frozen=True, array_like=True):

@@ -3,6 +3,7 @@
 A part works through an *agenda* of actions, and of inputs that it must wait for:
 
     components   blocks, [WEIGH_WAVE, blocks, ...]  WEIGH, choice, WRITE
+    with kin     blocks, MERGE ..., rows, WEIGH, choice, WRITE
     a slice      blocks, [MERGE ..., rows,] [SQUARE ..., rows,]  WEIGH, choice, FIND, WRITE, [vectors, CHECK]
 
 A step takes in whatever has come, and then takes at most one action.
@@ -22,6 +23,8 @@ from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.spread.bundles import Operand, place
 from bondchain.mps.spread.header import BundleName, count_in_slice
 from bondchain.mps.spread.orders import (
+    Audience,
+    Exchange,
     PartAction,
     PartChoice,
     PartFailed,
@@ -35,7 +38,7 @@ from bondchain.mps.spread.orders import (
     SharedRows,
     Tally,
 )
-from bondchain.mps.tensor import Array
+from bondchain.mps.tensor import Array, sector_slices
 
 NO_ROUTE_PASSED, OUT_OF_MEMORY = 3, 4  # Of kernel/kernel.h's Route.
 IMAGE_DOUBLES = 4  # An ExactSum of kernel/kernel.h. Each old site has one for each state of the gate's bond.
@@ -76,6 +79,13 @@ class _FailedCheck(Exception):
     pass
 
 
+def row_flags(row_count: int, ranges: RowRanges) -> bytes:
+    flags = np.zeros(row_count, bool)
+    for top, bottom in ranges:
+        flags[top:bottom] = True
+    return flags.tobytes()
+
+
 def plan_in_kernel(
     terms: PartTerms,
     matrix: bytes,
@@ -110,13 +120,11 @@ class Part:
         last_count = len(order.excerpts) - len(self._waves_of_excerpts)
         self._waves_of_excerpts += [len(order.waves)] * last_count
         self._agenda.append(_Due(_BLOCKS - len(order.waves), last_count))
-        for action, pieces, piece_s, taken_count in map(astuple, order.exchanges):
-            # A slice that has no rows to make still has to begin the matrix that it takes the others' into.
-            self._agenda += [
-                _Chore(piece_s, partial(self._state.make_rows, action, own)) for own in pieces or [()]
-            ]
-            self._agenda.append(_Due(action, taken_count))
-            weighing_s -= piece_s * len(pieces)
+        for exchange in order.exchanges:
+            making = partial(self._state.make_rows, exchange)
+            self._agenda += [_Chore(exchange.piece_s, partial(making, *piece)) for piece in exchange.pieces]
+            self._agenda.append(_Due(exchange.action, exchange.taken_count))
+            weighing_s -= exchange.piece_s * len(exchange.pieces)
         self._agenda += [_Chore(weighing_s, self._state.weigh), _Due(_CHOICE, 1)]
         self._unallocated_bytes = order.scratch_bytes
 
@@ -232,20 +240,29 @@ class _Computation:
             own = [(excerpt, blocks) for excerpt, blocks in given if excerpt.bundle.site == site]
             place(entries, operand.row_factors, own, self._threads)
 
-    def make_rows(self, action: PartAction, ranges: RowRanges) -> list[SharedRows]:
-        columns, is_upper = self._order.shape[1], action == PartAction.SQUARE
-        entry_count = sum(columns - is_upper * row for own in ranges for row in range(*own))
-        numbers = np.empty(entry_count * self._entry_bytes, np.uint8)
-        self._act(action, self._flags(action, ranges), numbers)
-        others = [i for i in range(self._order.terms.slice_count) if i != self._order.terms.slice_index]
-        return [self._rows_for(index, numbers, action, ranges) for index in others if ranges]
+    def make_rows(
+        self, exchange: Exchange, given: bytes, all_ranges: Sequence[RowRanges]
+    ) -> list[SharedRows]:
+        action, made = exchange.action, []
+        is_upper, shares = action == PartAction.SQUARE, list(zip(exchange.audiences, all_ranges, strict=True))
+        sizes = [
+            self._entry_bytes
+            * sum(audience.columns - is_upper * row for own in ranges for row in range(*own))
+            for audience, ranges in shares
+        ]
+        numbers = np.empty(sum(sizes), np.uint8)
+        self._act(action, given, numbers)
+        for (audience, ranges), where in zip(shares, sector_slices(sizes), strict=True):
+            made += self._rows_for(audience, numbers[where], action, ranges) if ranges else []
+        if action == PartAction.MERGE:
+            self.take_rows([rows for rows in made if rows.to == self._order.name])
+        return [rows for rows in made if rows.to != self._order.name]
 
     def take_rows(self, given: list[SharedRows]) -> None:
         for rows in given:
-            is_of_vectors = rows.action == PartAction.FIND
-            which = (
-                struct.pack("n", rows.slice_index) if is_of_vectors else self._flags(rows.action, rows.ranges)
-            )
+            which = row_flags(self._order.shape[rows.action == PartAction.SQUARE], rows.ranges)
+            if rows.action == PartAction.FIND:
+                which = struct.pack("n", rows.slice_index)
             self._act(rows.action.taking, which, rows.numbers)
 
     def weigh_wave(self, flags: bytes) -> None:
@@ -267,9 +284,9 @@ class _Computation:
         count = count_in_slice(choice.kept[0], terms.slice_index, terms.slice_count)
         numbers = np.empty(count * self._order.shape[1] * self._entry_bytes, np.uint8)
         self._act(PartAction.FIND, _packed(choice), numbers)
-        rows = {index: self._rows_for(index, numbers, PartAction.FIND, ()) for index in checkers}
-        self._own_vectors = [rows.pop(terms.slice_index)] if terms.slice_index in rows else []
-        return list(rows.values())
+        rows = self._rows_for(self._order.slices, numbers, PartAction.FIND, ())
+        self._own_vectors = [rows[index] for index in checkers if index == terms.slice_index]
+        return [rows[index] for index in checkers if index != terms.slice_index]
 
     def write(self, choice: PartChoice, is_last: bool) -> PartWritten | None:
         self._tallies = np.empty(self._order.shape[0] if choice.tally else 0)
@@ -285,16 +302,14 @@ class _Computation:
     def end(self) -> PartWritten:
         return PartWritten(self._order.name, PartTimes(), self._tallies.tobytes())
 
-    def _rows_for(self, index: int, numbers: Array, action: PartAction, ranges: RowRanges) -> SharedRows:
-        name, own_index = self._order.name, self._order.terms.slice_index
-        to = replace(name, part=name.part - own_index + index)
-        return SharedRows(to, self._order.slice_nodes[index], numbers, action, ranges, own_index)
-
-    def _flags(self, action: PartAction, ranges: RowRanges) -> bytes:
-        flags = np.zeros(self._order.shape[action == PartAction.SQUARE], bool)
-        for top, bottom in ranges:
-            flags[top:bottom] = True
-        return flags.tobytes()
+    def _rows_for(
+        self, to: Audience, numbers: Array, action: PartAction, ranges: RowRanges
+    ) -> list[SharedRows]:
+        name, index = self._order.name, self._order.terms.slice_index
+        parts = enumerate(to.nodes, to.first_part)
+        return [
+            SharedRows(replace(name, part=part), node, numbers, action, ranges, index) for part, node in parts
+        ]
 
     def _act(self, action: PartAction, given: bytes, numbers: Array) -> list[Array]:
         order, threads = self._order, self._threads
@@ -311,7 +326,7 @@ class _Computation:
             raise MemoryError("no room for a part of a gate")
         if route > OUT_OF_MEMORY:
             raise ValueError(f"{action.name} does not fit {order.name}")
-        if action in (PartAction.SQUARE, PartAction.WEIGH, PartAction.TAKE_MERGED):
+        if action in (PartAction.SQUARE, PartAction.WEIGH):
             self._old_entries = []
         return [tensor[2] for tensor in tensors if tensor]
 

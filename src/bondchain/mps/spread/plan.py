@@ -128,8 +128,7 @@ class SpreadGate:
             orders, needs = [], Counter[str]()
             for number, part in enumerate(parts):
                 name = PartName(left.index, left.clock, try_number, number)
-                slices = parts[number - part.slice_index :][: part.slice_count]
-                orders.append(ordering.order(name, part, slices, by_node[part.node]))
+                orders.append(ordering.order(name, part, parts, by_node[part.node]))
                 needs[part.node] += orders[-1].memory_bytes
             if parts and all(size_bytes <= by_node[node].room_bytes for node, size_bytes in needs.items()):
                 self._parts = {order.name: part for order, part in zip(orders, parts, strict=True)}
