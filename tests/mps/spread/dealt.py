@@ -41,7 +41,10 @@ def deal_at_random(rng, attempt, components, _catalogues, hands, *_):
         else:
             together.setdefault(rng.integers(1 + len(components) // 2), []).append(own)
     lone = [key for key, some in together.items() if len(some) == 1 and rng.random() < 0.5]
-    groups += [[GatePart(attempt, together.pop(key), any_node())] for key in lone]
+    groups += [
+        [GatePart(attempt, together.pop(key), any_node(), 0, 1, FIRST_SHARED[2 * rng.integers(2)])]
+        for key in lone
+    ]
     if len(groups) > 1 and rng.random() < 0.6:  # Any components can be merged together, if not to any gain.
         team = [part for group in groups[-3:] for part in group]
         kin = [group[0].components[0] for group in groups[-3:]]

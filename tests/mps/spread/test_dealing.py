@@ -76,12 +76,11 @@ def test_only_nodes_that_would_idle_get_slices(gate, node_count, share, link_byt
 @pytest.mark.parametrize(("holder", "has_waves"), [("far", True), ("n0", False)])
 def test_a_part_that_must_fetch_much_begins_before_it_has_all(holder, has_waves):
     (order,) = planned(MANY_COMPONENTS, holder).deal(hands_of(1, 1e8), 0).orders
-    first_count = order.waves[0].excerpt_count if order.waves else len(order.excerpts)
     sizes = [excerpt.size_bytes for excerpt in order.excerpts]
-    assert (sum(sizes[:first_count]) < sum(sizes) / 2) == has_waves
+    assert (sum(sizes[: order.batch_sizes[0]]) < sum(sizes) / 2) == has_waves
 
 
-@pytest.mark.parametrize(("link_bytes_per_s", "audience_counts"), [(1e10, [2, 2]), (3e7, [])])
+@pytest.mark.parametrize(("link_bytes_per_s", "audience_counts"), [(1e10, [2, 2]), (3e7, [1, 1])])
 def test_the_two_components_of_z2_share_their_merge_unless_the_link_is_slow(
     link_bytes_per_s, audience_counts
 ):

@@ -21,8 +21,8 @@
  *     CHECK                                                  receives the tallies
  *
  * Actions come in this order. Only slices take SQUARE, FIND and what belongs to them, and they have no waves. The first
- * five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE reads only the blocks
- * that reach its components, so the others need not have come. The last two need all slices' vectors. */
+ * five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE and MERGE read only
+ * the blocks and rows that reach their own, so the others need not have come. The last two need all slices' vectors. */
 
 typedef struct {
     double count, is_by_gram, weight, rest;
@@ -251,16 +251,18 @@ static Route check_slices(PartUnderWay *p, Errand e) {
 
 /* ---- Calls ---- */
 
-/* `last` is the action before this one, if the gate is open. */
+/* `last` is the action before this one, or else MERGE. */
 static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
     const Component *c = p->gate.plan.components;
+    bool is_in_pieces = p->gate.is_merged_in_pieces;
     if (!p->is_sound) return false;
-    if (e.action == WEIGH_WAVE) return !p->slice.count && !p->is_open && e.given_bytes == p->gate.plan.count;
-    if (e.action <= TAKE_MERGED && (p->gate.plan.count > 1 || (p->is_open && last > TAKE_MERGED))) return false;
-    if (e.action > TAKE_MERGED && e.action != WEIGH && e.action != WRITE && !p->slice.count) return false;
-    if (e.action > MERGE && e.action < WEIGH && e.given_bytes != (e.action < SQUARE ? c->rows : c->columns)) return false;
-    if (!p->is_open) return e.action == MERGE || e.action == SQUARE || e.action == WEIGH;
-    if (e.action <= TAKE_MERGED) return true;
+    if (e.action == WEIGH_WAVE)
+        return !p->slice.count && !p->is_open && !is_in_pieces && e.given_bytes == p->gate.plan.count;
+    if (e.action == MERGE) return p->gate.plan.count == 1 && !p->is_open && last != WEIGH_WAVE;
+    if (e.action == TAKE_MERGED) return is_in_pieces && !p->is_open && e.given_bytes == c->rows;
+    if (e.action != WEIGH && e.action != WRITE && !p->slice.count) return false;
+    if (e.action < WEIGH && e.given_bytes != c->columns) return false;
+    if (!p->is_open) return e.action == SQUARE || e.action == WEIGH;
     if (e.action == last) return e.action < WEIGH || e.action == TAKE_VECTORS;
     if (e.action == SQUARE || e.action == WEIGH) return last < e.action;
     return e.action == last + 1 || (!p->slice.count && last == WEIGH && e.action == WRITE);
@@ -272,10 +274,8 @@ static Route take_action(PartUnderWay *p, Errand e) {
         choose_wave(g, e.given), merge(p->gap, g, 0, g->plan.count);
         return weigh_components(p->gap, g), SUCCESS;
     }
-    if (!p->is_open) {
-        g->is_merged_in_pieces = e.action == MERGE, p->is_open = true;
-        choose_wave(g, NULL), open_gate(p->gap, g);
-    }
+    if (e.action == MERGE && !g->is_merged_in_pieces) g->is_merged_in_pieces = true, merge(p->gap, g, 0, 1);
+    if (e.action > TAKE_MERGED && !p->is_open) choose_wave(g, NULL), open_gate(p->gap, g), p->is_open = true;
     if (e.action == SQUARE) square_rows(p->gap, g, e.given);
     switch (e.action) {
     case MERGE: return merge_piece(p->gap, p, e);

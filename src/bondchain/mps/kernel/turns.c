@@ -198,7 +198,7 @@ static Work share_out_memory(Work work, Gate *g, Work *for_merging) {
 
 /* Probe the old sites, and merge the components that last. */
 static void open_gate(Work for_merging, Gate *g) {
-    bool merges_now = g->needs.manner != TWICE;
+    bool merges_now = g->needs.manner != TWICE && !g->is_merged_in_pieces;
     if (finds_reweighting(g))
         share(for_merging, 2 + merges_now, opening_task, g);
     else if (merges_now)

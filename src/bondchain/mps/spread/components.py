@@ -163,7 +163,7 @@ class GatePart:
     node: str = ""
     slice_index: int = 0
     slice_count: int = 1
-    first_shared: PartAction = PartAction.FIND
+    first_shared: PartAction = PartAction.FIND  # With MERGE, even a lone part merges as its blocks come.
     # A *wave* is some components that are weighed as soon as their blocks have come. The last is not listed.
     waves: Sequence[list[PairComponent]] = ()
     # Its component and its *kin*, which are made of the same products, if their parts all merge together.
@@ -193,8 +193,7 @@ class GatePart:
 
     def shared_bytes(self, action: PartAction) -> int:
         """Of all its component's rows that are made in this action, if parts exchange them."""
-        part_count = self.merging.part_count if action == PartAction.MERGE else self.slice_count
-        if action < self.first_shared or part_count == 1:
+        if action < self.first_shared or (self.slice_count == 1 and action != PartAction.MERGE):
             return 0
         (own,) = self.components
         entry_counts = {

@@ -14,7 +14,14 @@ from itertools import accumulate
 from msgspec import Struct
 
 from bondchain.mps.spread.bundles import Catalogue
-from bondchain.mps.spread.components import FIRST_SHARED, GatePart, GateTry, Merging, PairComponent
+from bondchain.mps.spread.components import (
+    FIRST_SHARED,
+    PIECE_COUNT,
+    GatePart,
+    GateTry,
+    Merging,
+    PairComponent,
+)
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.tensor import Place
 
@@ -27,6 +34,7 @@ LOAD_WEIGHT, FETCHING_WEIGHT = 0.1, 0.3  # What a second of each counts for, bes
 WEIGHING_SHARE = 0.6  # Of a component's work.
 WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
 WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
+LONE_SHARE = 0.85  # A component with so much of a node's work is merged in pieces, as its blocks come.
 LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
 
@@ -174,10 +182,19 @@ class _Workload:
             self._fetched |= blocks
 
     def rest(self, attempt: GateTry, more: dict[GatePart, _Blocks]) -> list[GatePart]:
-        """Its whole components as one part, if it has any."""
-        whole = self._whole | more
+        """Its whole components. One that is nearly all its work has no others to hide its fetching behind."""
+        whole, hand, parts = self._whole | more, self.hand, []
+        for part, blocks in list(whole.items())[:1]:
+            lacking_bytes = self._lacking_bytes({key: own for key, own in blocks.items() if key[0] == 0}, {})
+            is_slow = hand.fetching_s(lacking_bytes) > WAVES_FROM * _time_s(part, hand)
+            is_lone = len(part.components) == 1 and part.all_terms > LONE_SHARE * sum(
+                own.all_terms for own in whole
+            )
+            if is_lone and is_slow and lacking_bytes > PIECE_COUNT * LEAST_WAVE_BYTES:
+                parts.append(replace(part, node=hand.node, first_shared=PartAction.MERGE))
+                del whole[part]
         components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
-        return [GatePart(attempt, components, self.hand.node, waves=self._waves(whole))] if whole else []
+        return parts + [GatePart(attempt, components, hand.node, waves=self._waves(whole))] * bool(whole)
 
     def _waves(self, whole: dict[GatePart, _Blocks]) -> list[list[PairComponent]]:
         """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.
@@ -187,7 +204,7 @@ class _Workload:
         hand = self.hand
         weighing_s = {part: WEIGHING_SHARE * _time_s(part, hand) for part in whole}
         alone_s = {part: hand.fetching_s(self._lacking_bytes(blocks, {})) for part, blocks in whole.items()}
-        if sum(alone_s.values()) < WAVES_FROM * sum(weighing_s.values()):
+        if sum(alone_s.values()) <= WAVES_FROM * sum(weighing_s.values()):
             return []
         least_s = max(hand.fetching_s(LEAST_WAVE_BYTES), WAVE_SHARE * sum(alone_s.values()))
         ratios = {part: alone_s[part] / weighing_s[part] for part in whole}

@@ -22,7 +22,9 @@ from bondchain.mps.spread.orders import (
     Wave,
 )
 from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel, row_flags
-from bondchain.mps.tensor import Array
+from bondchain.mps.tensor import Array, Place
+
+_Wanted = tuple[dict[Place, range], ...]  # For each old site, some rows of some blocks.
 
 
 class OrderWriter:
@@ -49,11 +51,13 @@ class OrderWriter:
             attempt.route, attempt.compensates, part.slice_index, part.slice_count,
             tuple(own.first_strip for own in part.components), tuple(part.probed),
         )  # fmt: skip
-        operands, excerpts, waves = self._inputs(part)
+        operands, excerpts, batch_sizes = self._inputs(part)
         old_sites = [(own, own.allocate(False), s) for own, s in zip(operands, self._schmidts, strict=True)]
         _, kernel_bytes, scratch_bytes = plan_in_kernel(terms, self._matrix, old_sites, hand.threads)
         fetched_bytes = sum(own.size_bytes for own in excerpts if own.holder != hand.node)
-        merging_bytes = scratch_bytes + fetched_bytes if waves else max(scratch_bytes, fetched_bytes)
+        merging_bytes = (
+            scratch_bytes + fetched_bytes if batch_sizes[1:] else max(scratch_bytes, fetched_bytes)
+        )
         merging_bytes += sum(own.size_bytes for own in operands)
         return PartOrder(
             name=name,
@@ -73,33 +77,26 @@ class OrderWriter:
             shape=(sum(own.rows for own in part.components), sum(own.columns for own in part.components)),
             slices=_audience(part.components[0], parts),
             exchanges=tuple(_exchanges(part, parts)),
-            waves=tuple(waves),
+            waves=tuple(_waves(part)),
+            batch_sizes=tuple(batch_sizes),
         )
 
-    def _inputs(self, part: GatePart) -> tuple[list[Operand], list[Excerpt], list[Wave]]:
-        missing = part.wanted(0), part.wanted(1)
+    def _inputs(self, part: GatePart) -> tuple[list[Operand], list[Excerpt], list[int]]:
+        """Gives also the size of each batch of excerpts."""
+        wanted, excerpts, batch_sizes = (part.wanted(0), part.wanted(1)), list[Excerpt](), list[int]()
         patterns = [
-            part.attempt.patterns[side]._replace(places=tuple(sorted(missing[side]))) for side in (0, 1)
+            own._replace(places=tuple(sorted(wanted[side]))) for side, own in enumerate(part.attempt.patterns)
         ]
-        targets, excerpts, waves = list(map(blocks_in_tensor, patterns)), list[Excerpt](), []
-        weighed: set[PairComponent] = set()
-        for wave in *part.waves, None:
-            earlier_count = len(excerpts)
-            for side, catalogue in enumerate(self.catalogues):
-                places = set().union(*(own.places[side] for own in wave)) if wave else set(missing[side])
-                wanted = {place: missing[side].pop(place) for place in places & missing[side].keys()}
-                excerpts += catalogue.excerpts(wanted, targets[side], len(excerpts))
-            if wave:
-                weighed.update(wave)
-                flags = bytes(own in weighed for own in part.components)
-                waves.append(
-                    Wave(flags, len(excerpts) - earlier_count, replace(part, components=wave).weighing_s)
-                )
+        targets = list(map(blocks_in_tensor, patterns))
+        for batch in _batches(part, wanted):
+            for side in 1, 0:
+                excerpts += self.catalogues[side].excerpts(batch[side], targets[side], len(excerpts))
+            batch_sizes.append(len(excerpts) - sum(batch_sizes))
         operands = [
             Operand(pattern.table(), part.attempt.is_single, header.spread.row_factors)
             for pattern, header in zip(patterns, self._headers, strict=True)
         ]
-        return operands, excerpts, waves
+        return operands, excerpts, batch_sizes
 
     def _most_bytes(self, part: GatePart, merging_bytes: int, scratch_bytes: int, kernel_bytes: int) -> int:
         """With the rows that it sends and is sent. Other slices may be an action ahead."""
@@ -112,6 +109,31 @@ class OrderWriter:
         return max(peaks) + 16 * report_doubles
 
 
+def _batches(part: GatePart, wanted: _Wanted) -> Iterator[_Wanted]:
+    """What each wave needs, or each piece of the merge. The last gets all that is left."""
+    left, right = map(dict, wanted)
+    for wave in part.waves:
+        places = [set().union(*(own.places[side] for own in wave)) for side in (0, 1)]
+        yield tuple(
+            {own: rest.pop(own) for own in places[side] & rest.keys()}
+            for side, rest in enumerate([left, right])
+        )
+    for states in part.merged_pieces()[:-1] if part.first_shared == PartAction.MERGE else ():
+        rows = {place: states[place[0]] for place in left if place[0] in states}
+        yield rows, right
+        left, right = left | {place: range(own.stop, left[place].stop) for place, own in rows.items()}, {}
+    yield left, right
+
+
+def _waves(part: GatePart) -> Iterator[Wave]:
+    weighed: set[PairComponent] = set()
+    for wave in part.waves:
+        weighed.update(wave)
+        yield Wave(
+            bytes(own in weighed for own in part.components), replace(part, components=wave).weighing_s
+        )
+
+
 def _audience(component: PairComponent, parts: Sequence[GatePart]) -> Audience:
     numbers = [number for number, part in enumerate(parts) if part.components[0] is component]
     return Audience(min(numbers, default=0), tuple(parts[n].node for n in numbers), component.columns)
@@ -120,7 +142,7 @@ def _audience(component: PairComponent, parts: Sequence[GatePart]) -> Audience:
 def _exchanges(part: GatePart, parts: Sequence[GatePart]) -> Iterator[Exchange]:
     """One that has no rows to make has an empty piece, to begin the matrix that it takes the others' into."""
     own, merged = part.components[0], part.merging.components
-    if part.shared_bytes(PartAction.MERGE):
+    if part.first_shared == PartAction.MERGE:
         others = [other for other in parts if other.components[0] in merged and other is not part]
         sectors, pieces = range(len(part.attempt.patterns[0].left_sizes)), []
         for states in part.merged_pieces() or [{}]:

@@ -83,7 +83,6 @@ class Wave(Struct, frozen=True, array_like=True):
     """Some of a part's components, which can be weighed before the others' blocks have come."""
 
     flags: bytes  # For each of the part's components: does it belong to this wave or an earlier one?
-    excerpt_count: int  # How many more of the order's excerpts it needs.
     cost_s: float
 
 
@@ -107,6 +106,7 @@ class PartOrder(Struct, frozen=True, array_like=True):
     slices: Audience  # Itself among them.
     exchanges: tuple[Exchange, ...]
     waves: tuple[Wave, ...]  # All but the last.
+    batch_sizes: tuple[int, ...]  # How many more of the excerpts each of its first actions needs.
 
 
 class SharedRows(Struct, frozen=True, eq=False, array_like=True):

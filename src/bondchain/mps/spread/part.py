@@ -2,9 +2,10 @@
 
 A part works through an *agenda* of actions, and of inputs that it must wait for:
 
-    components   blocks, [WEIGH_WAVE, blocks, ...]  WEIGH, choice, WRITE
-    with kin     blocks, MERGE ..., rows, WEIGH, choice, WRITE
-    a slice      blocks, [MERGE ..., rows,] [SQUARE ..., rows,]  WEIGH, choice, FIND, WRITE, [vectors, CHECK]
+    several components   blocks, [WEIGH_WAVE, blocks, ...]  WEIGH, choice, WRITE
+    a large one          blocks, MERGE, ...  [rows,]  WEIGH, choice, WRITE
+    a slice              blocks, [MERGE, ..., rows,]  [SQUARE, ..., rows,]  WEIGH, choice, FIND, WRITE,
+                         [vectors, CHECK]
 
 A step takes in whatever has come, and then takes at most one action.
 """
@@ -44,7 +45,10 @@ NO_ROUTE_PASSED, OUT_OF_MEMORY = 3, 4  # Of kernel/kernel.h's Route.
 IMAGE_DOUBLES = 4  # An ExactSum of kernel/kernel.h. Each old site has one for each state of the gate's bond.
 COPYING_S_PER_BYTE = 2e-10
 FINDING_SHARE = 0.7  # Of what a slice does after the choice.
-_CHOICE, _BLOCKS = -1, -2  # Kinds of input. Blocks count down from wave to wave, and rows go by their action.
+_CHOICE, _BLOCKS = (
+    -1,
+    -2,
+)  # Kinds of input. Blocks count down from batch to batch, and rows go by their action.
 _NOTHING = np.empty(0, np.uint8)
 
 
@@ -109,27 +113,24 @@ class Part:
     def __init__(self, order: PartOrder) -> None:
         self.order, self._state = order, _Computation(order)
         self._inputs: dict[int, list[Any]] = defaultdict(list)
-        self._agenda = deque[_Due | _Chore]()
-        self._waves_of_excerpts: list[int] = []
-        weighing_s = order.weighing_s
-        for number, wave in enumerate(order.waves):
-            work = _Chore(wave.cost_s, partial(self._state.weigh_wave, wave.flags), is_wave=True)
-            self._agenda += [_Due(_BLOCKS - number, wave.excerpt_count), work]
-            self._waves_of_excerpts += [number] * wave.excerpt_count
-            weighing_s -= wave.cost_s
-        last_count = len(order.excerpts) - len(self._waves_of_excerpts)
-        self._waves_of_excerpts += [len(order.waves)] * last_count
-        self._agenda.append(_Due(_BLOCKS - len(order.waves), last_count))
+        self._batches = [number for number, size in enumerate(order.batch_sizes) for _ in range(size)]
+        weigh_wave = self._state.weigh_wave
+        agenda: list[_Due | _Chore] = [
+            _Chore(wave.cost_s, partial(weigh_wave, wave.flags), is_wave=True) for wave in order.waves
+        ]
         for exchange in order.exchanges:
             making = partial(self._state.make_rows, exchange)
-            self._agenda += [_Chore(exchange.piece_s, partial(making, *piece)) for piece in exchange.pieces]
-            self._agenda.append(_Due(exchange.action, exchange.taken_count))
-            weighing_s -= exchange.piece_s * len(exchange.pieces)
-        self._agenda += [_Chore(weighing_s, self._state.weigh), _Due(_CHOICE, 1)]
+            agenda += [_Chore(exchange.piece_s, partial(making, *piece)) for piece in exchange.pieces]
+            agenda.append(_Due(exchange.action, exchange.taken_count))
+        weighing_s = order.weighing_s - sum(each.cost_s for each in agenda if isinstance(each, _Chore))
+        agenda += [_Chore(weighing_s, self._state.weigh), _Due(_CHOICE, 1)]
+        for number, size in enumerate(order.batch_sizes):
+            agenda.insert(2 * number, _Due(_BLOCKS - number, size))
+        self._agenda = deque(agenda)
         self._unallocated_bytes = order.scratch_bytes
 
     def take_blocks(self, number: int, blocks: Sequence[Array]) -> None:
-        self._inputs[_BLOCKS - self._waves_of_excerpts[number]].append((self.order.excerpts[number], blocks))
+        self._inputs[_BLOCKS - self._batches[number]].append((self.order.excerpts[number], blocks))
 
     def take_rows(self, rows: SharedRows) -> None:
         self._inputs[rows.action].append(rows)
