@@ -21,6 +21,9 @@ from bondchain.protocol.node.intake import REFUSED_FOR_S
 from bondchain.protocol.node.link import UNASKED_PAYLOAD_BYTES
 from bondchain.protocol.tasks import FindRoomForBlocks
 
+LEAST_TIMED_S = 0.5  # The clock moves by ticks.
+FADING = 0.95
+
 TakeBlocks = Callable[[int, list[Array]], None]  # Of the excerpt with this number.
 
 
@@ -30,6 +33,8 @@ class _Awaited(Struct):
     lacking_count: int  # Of excerpts.
     lacking_bytes: int  # Of those that other nodes hold.
     refused_since_s: float | None = None
+    sent_s: float = 0.0
+    size_bytes: int = 0  # What was lacking then.
 
 
 class BlockFetcher:
@@ -38,6 +43,9 @@ class BlockFetcher:
         self._wanted: dict[int, _Awaited] = {}  # By token.
         self._tokens = count()
         self._refused: list[FindRoomForBlocks] = []  # They are tried again at the next tick.
+        # The best that long fetches have lately shown. A busy machine's own measurement is often half of
+        # that.
+        self.bytes_per_s = 0.0
 
     def fetch(
         self,
@@ -82,6 +90,8 @@ class BlockFetcher:
         wanted.lacking_bytes -= blocks.cargo.size_bytes * (holder != self._node.name)
         if not wanted.lacking_count:
             del self._wanted[blocks.token]
+            if (took_s := self._node.clock.now_s - wanted.sent_s) >= LEAST_TIMED_S:
+                self.bytes_per_s = max(wanted.size_bytes / took_s, FADING * self.bytes_per_s)
         pieces = iter(blocks.cargo.pieces)
         for number, piece_count in blocks.piece_counts:
             wanted.take(number, list(islice(pieces, piece_count)))
@@ -115,5 +125,6 @@ class BlockFetcher:
 
     def _send(self, wanted: _Awaited) -> None:
         fetches, wanted.fetches = wanted.fetches, {}
+        wanted.sent_s, wanted.size_bytes = self._node.clock.now_s, wanted.lacking_bytes
         for holder, fetch in fetches.items():
             self._links.send(holder, fetch)

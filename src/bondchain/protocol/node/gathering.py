@@ -48,14 +48,14 @@ class Gathers:
         self.waiting: dict[int, TrackedSite] = {}  # The sites that are made whole in place, or moved.
         self.done: list[TrackedSite] = []  # Those that wait no more. The caller takes them.
 
-    def gather(self, order: Gather, take: TakeSite | None, is_awaited: bool) -> None:
+    def gather(self, order: Gather, take: TakeSite | None) -> None:
         """With no `take`, the value is no longer wanted, and its holders are only told so."""
         same = self._under_way_for(order.site)
         if take and not same:
             self._begin(
                 SiteHeader(order.site, order.spread),
                 take,
-                -order.site.layer - 1 if is_awaited else UNHURRIED,
+                -order.site.layer - 1 if order.reading_layers else UNHURRIED,
                 order.spread.bundles,
             )
             return

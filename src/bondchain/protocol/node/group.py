@@ -55,7 +55,7 @@ class GroupWork:
         self.gathers = Gathers(attempt, self.bundles, self.fetching)
         self.spread_gates = SpreadGates(attempt, program, gates, links, self.bundles)
         self._hurried: tuple[str, ...] = ()
-        self._must_rest = self._is_checkpoint_awaited = False
+        self._must_rest = False
         # Of its last standing.
         self._serial, self._told_s, self._was_idle = 0, -math.inf, False
         self._told: tuple[str, int] | None = None
@@ -147,7 +147,7 @@ class GroupWork:
             case groups.Gather(checkpoint_serials=serials, reading_layers=layers):
                 snapshots = self._saver.expect(serials)
                 take = partial(self._give, snapshots, layers) if snapshots or layers else None
-                self.gathers.gather(payload, take, is_awaited=bool(layers) or self._is_checkpoint_awaited)
+                self.gathers.gather(payload, take)
 
     def _give(self, snapshots: list[Snapshot], layers: tuple[int, ...], site: Site) -> None:
         self._saver.give_expected(snapshots, site)
@@ -156,7 +156,6 @@ class GroupWork:
 
     def follow(self, assignment: Assignment) -> None:
         self._hurried, self._must_rest = assignment.hurried, assignment.must_rest
-        self._is_checkpoint_awaited = assignment.is_checkpoint_awaited
 
     def tick(self) -> None:
         self.fetching.tick()
@@ -182,7 +181,7 @@ class GroupWork:
         return Standing(
             self._serial,
             node.pace.speed,
-            node.link.bytes_per_s if node.link else UNMEASURED_BYTES_PER_S,
+            max(node.link.bytes_per_s, self.fetching.bytes_per_s) if node.link else UNMEASURED_BYTES_PER_S,
             node.other_work_s,
             free_bytes + self.member.held_bytes(owner),
             self._is_emptying or self.member.held_bytes() > self.member.held_bytes(owner),

@@ -144,7 +144,7 @@ class FrameReader:
         data = np.empty(sum(sizes), np.uint8)
         if gives_way:
             for portion in portions(data.data):
-                INWARD.give_way(len(portion))
+                INWARD.let_gather_give_way(len(portion))
                 self._receive(portion, is_cargo=True)
         elif data.size:
             with INWARD.crossing():

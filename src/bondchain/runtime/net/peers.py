@@ -391,7 +391,7 @@ class CargoPeer(Peer):
         if not isinstance(carrier := message.packet.payload, Carrier):
             return
         if carrier.cargo.urgency == UNHURRIED:
-            self._send_cargo(stream, message, carrier, OUTWARD.give_way)
+            self._send_cargo(stream, message, carrier, OUTWARD.let_gather_give_way)
             return
         with OUTWARD.crossing(), self._precedence.sending(carrier.cargo.urgency) as give_way:
             self._send_cargo(stream, message, carrier, lambda _: give_way())

@@ -52,6 +52,7 @@ class RightOfWay:
     def __init__(self) -> None:
         self._has_ended = threading.Condition()
         self._crossing_count, self._next_chunk_s = 0, -math.inf
+        self.is_checkpoint_awaited = False  # Of any run on this node.
 
     @contextmanager
     def crossing(self) -> Iterator[None]:
@@ -75,6 +76,11 @@ class RightOfWay:
                 self._next_chunk_s = max(now_s, self._next_chunk_s) + takes_s
                 wait_s = min(self._next_chunk_s - now_s, LONGEST_WAIT_S)
                 self._has_ended.wait_for(lambda: not self._crossing_count, wait_s)
+
+    def let_gather_give_way(self, size_bytes: int) -> None:
+        """The same for each portion of a checkpoint's gather, until somebody begins to wait for that."""
+        if not self.is_checkpoint_awaited:
+            self.give_way(size_bytes)
 
 
 OUTWARD, INWARD = RightOfWay(), RightOfWay()  # A process has one link.
