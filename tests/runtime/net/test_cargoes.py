@@ -10,10 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.protocol.groups import UNHURRIED, Blocks, Cargo, Knock
-from bondchain.runtime.net import precedence
+from bondchain.runtime.net import encoding, precedence
 from bondchain.runtime.net.encoding import PORTION_BYTES, FrameWriter, portions_of
-from bondchain.runtime.net.peers import Peers, may_hear, receive_messages
+from bondchain.runtime.net.peers import SERVICE, Peers, may_hear, receive_messages
 from bondchain.runtime.net.slow_link import AHEAD_S, SlowLink, Wire
+from bondchain.runtime.net.stream import call
 from bondchain.schemas.link_speed import LinkSpeed
 from tests.runtime.net.test_peers import SENDER, envelope, is_delivered, listen
 from tests.trusts import trust_of
@@ -96,6 +97,20 @@ def test_a_cargo_gives_way_to_a_more_urgent_one_that_moves(monkeypatch):
         order.append(2)
     later.join()
     assert order == [3, 2, 1]
+
+
+def test_a_cargo_whose_sender_has_fallen_silent_holds_up_no_copy(monkeypatch):
+    monkeypatch.setattr(encoding, "INWARD", inward := precedence.RightOfWay())
+    stream = call(SENDER, listen(partial(receive_messages, print)), SERVICE)
+    with stream.socket:
+        for piece in *FrameWriter().pieces(blocks(2**22)), memoryview(bytes(1000)):
+            stream.write(piece)
+        deadline_s = time.monotonic() + 60
+        while not (inward._crossings and inward._is_free()):
+            assert time.monotonic() < deadline_s
+            time.sleep(0.01)
+        monkeypatch.setattr(encoding, "STALLED_AFTER_S", 60.0)
+        assert not inward._is_free()
 
 
 def test_a_guest_neither_says_nor_hears_anything_in_the_lanes_of_groups():

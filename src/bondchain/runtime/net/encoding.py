@@ -6,6 +6,7 @@ cargo's pieces may be small or strided. Its stream's thread copies those togethe
 
 import math
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from itertools import accumulate
 from typing import Any
 
@@ -15,11 +16,12 @@ import numpy as np
 from bondchain.protocol.groups import UNHURRIED, Cargo
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.precedence import INWARD
-from bondchain.runtime.net.stream import Charge, Stream, frame
+from bondchain.runtime.net.stream import Charge, Stream, frame, silent_s
 from bondchain.system.shortage import packed
 
 INLINE_BYTES = 2**17  # Smaller arrays are cheaper to copy into the msgpack than to send by themselves.
 PORTION_BYTES = 2**20  # Between two portions of a cargo, others may get their turn on the link.
+STALLED_AFTER_S = 0.25  # An array of which nothing has come for so long holds up no copy.
 _NUMBER_TYPES = {dtype.str: dtype for dtype in map(np.dtype, "?bhilqBHILQfdFD")}
 VALUE_BYTES = 96  # The most that one value of msgpack takes once it is decoded, although it may be one byte.
 VALUES_PER_CHARGE = 2**12  # Counting them takes a millisecond.
@@ -134,7 +136,7 @@ class FrameReader:
         if inline is not None:
             _bytes_of(array)[:] = inline
         else:
-            with INWARD.crossing():
+            with INWARD.crossing(self._is_moving):
                 self._receive(_bytes_of(array), is_cargo=False)
         return array
 
@@ -147,7 +149,7 @@ class FrameReader:
                 INWARD.let_gather_give_way(len(portion))
                 self._receive(portion, is_cargo=True)
         elif data.size:
-            with INWARD.crossing():
+            with INWARD.crossing(self._is_moving):
                 self._receive(data.data, is_cargo=True)
         starts = accumulate(sizes, initial=0)
         return Cargo(
@@ -156,6 +158,11 @@ class FrameReader:
                 for (dtype, shape), start in zip(forms, starts, strict=False)
             ]
         )
+
+    def _is_moving(self) -> bool:
+        with suppress(OSError):  # Another thread may close it at any moment.
+            return silent_s(self.stream.socket) < STALLED_AFTER_S
+        return False
 
     def _receive(self, data: memoryview, is_cargo: bool) -> None:
         if self._receive_array:

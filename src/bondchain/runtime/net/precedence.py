@@ -51,31 +51,34 @@ class RightOfWay:
 
     def __init__(self) -> None:
         self._has_ended = threading.Condition()
-        self._crossing_count, self._next_chunk_s = 0, -math.inf
+        self._crossings: list[Callable[[], bool]] = []
+        self._next_chunk_s = -math.inf
         self.is_checkpoint_awaited = False  # Of any run on this node.
 
     @contextmanager
-    def crossing(self) -> Iterator[None]:
-        """For as long as a site or a cargo waits for the link."""
+    def crossing(self, is_moving: Callable[[], bool] = lambda: True) -> Iterator[None]:
+        """For as long as a site or a cargo waits for the link. If its sender dies, that takes minutes."""
         with self._has_ended:
-            self._crossing_count += 1
+            self._crossings.append(is_moving)
         try:
             yield
         finally:
             with self._has_ended:
-                self._crossing_count -= 1
-                if not self._crossing_count:
+                self._crossings.remove(is_moving)
+                if self._is_free():
                     self._next_chunk_s = -math.inf
                     self._has_ended.notify_all()
 
     def give_way(self, size_bytes: int) -> None:
         """Call it for each chunk of a copy. It waits until no site crosses, or until the chunk's turn."""
         with self._has_ended:
-            if self._crossing_count:
+            if not self._is_free():
                 now_s, takes_s = time.monotonic(), size_bytes / COPY_BYTES_PER_S_BESIDE_SITES
                 self._next_chunk_s = max(now_s, self._next_chunk_s) + takes_s
-                wait_s = min(self._next_chunk_s - now_s, LONGEST_WAIT_S)
-                self._has_ended.wait_for(lambda: not self._crossing_count, wait_s)
+                self._has_ended.wait_for(self._is_free, min(self._next_chunk_s - now_s, LONGEST_WAIT_S))
+
+    def _is_free(self) -> bool:
+        return not any(is_moving() for is_moving in self._crossings)
 
     def let_gather_give_way(self, size_bytes: int) -> None:
         """The same for each portion of a checkpoint's gather, until somebody begins to wait for that."""

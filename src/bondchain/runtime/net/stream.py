@@ -49,7 +49,7 @@ _LENGTH_BYTES = 8
 _NO_AUTO_CHAIN = 0x8  # OpenSSL's mode in which the authority's certificate is not sent: everybody has it.
 _TCP_ESTABLISHED, _TCP_CLOSE_WAIT = b"\x01", b"\x08"  # The first byte of Linux's TCP_INFO is the state.
 _TCP_BYTES_ACKED = slice(120, 128)  # Its field of that name.
-_TCP_BYTES_RECEIVED = slice(128, 136)  # Likewise.
+_TCP_BYTES_RECEIVED, _TCP_LAST_DATA_RECV = slice(128, 136), slice(52, 56)  # Likewise.
 
 
 def _address_of(pointer: object) -> int:
@@ -268,6 +268,12 @@ def received_bytes(connection: socket.socket) -> int:
     """How many have reached this host, read or not."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_BYTES_RECEIVED.stop)
     return int.from_bytes(info[_TCP_BYTES_RECEIVED], sys.byteorder)
+
+
+def silent_s(connection: socket.socket) -> float:
+    """Since any bytes last reached this host."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_LAST_DATA_RECV.stop)
+    return int.from_bytes(info[_TCP_LAST_DATA_RECV], sys.byteorder) / 1000
 
 
 def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:
