@@ -121,7 +121,7 @@ Release 0.3 added these:
 | [tls.md](network/tls.md) | One transport, TLS 1.3, with a certificate for each machine |
 | [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [lending.md](network/lending.md) | A borrower recalls what is not delivered, and deals its parts a few at a time |
-| [groups.md](network/groups.md) | Headers travel and blocks stay: the design that is to replace lending |
+| [groups.md](network/groups.md) | Headers travel and blocks stay, in place of lending |
 | [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
 | Spreading the work: `balancing/` | |

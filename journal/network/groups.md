@@ -1,6 +1,7 @@
 # Groups: headers travel, and blocks stay
 
-**This is a design. Only its first step is built:** [a gate needs no whole site](../gate/no-whole-sites.md). The rest is to replace [lending](lending.md), in the change that makes it the default.
+Groups have replaced [lending](lending.md), whose last commit is 2092df1c. That commit also has this file as it was before the work began: a design, with a message for each step.
+This entry is about the nodes. `protocol/groups.py` has their messages, and `protocol/node/group.py` the words.
 
 ## The problem
 
@@ -15,135 +16,64 @@ A prototype, which is not in this repository, let machines fetch blocks from eac
 | U(1) at 2,048, 10 | 117, 98 | 121, 53 | 57, 44 |
 | Dense at 512, 12, in slices | 35, 31 | 93, 35 | 49, 27 |
 
-## Words
+## What was built otherwise than designed
 
-| | |
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Who copies blocks out of a bundle? | The stream's thread, a megabyte at a time, from strided views | A task on the holder | A holder then needs no thread and no memory to answer. So a fetch never waits behind a gate, and no promise of memory waits for another |
+| How many links to a peer? | Four lanes: sites, parts, blocks, gathers | Two | An order must not wait behind a reading's site of 1.5 GiB, nor a gate's blocks behind a checkpoint's. On 18 machines, small payloads of groups took 0.02 s, and at most 0.6 s |
+| Is a peer cut off, whose cargo is not acknowledged? | The lane of parts says, on which the sender knocks | The cargo's own link | A small cargo may wait behind more urgent ones for other peers. That took up to 37 s, and would have ended the attempt |
+| What keeps a leaver? | Its bundles and parts, and the count of `Compute` and `Gather` | The count of all payloads | Others may still fetch from it after they have reported. Sums over lanes could then agree by chance, with a site on its way |
+| When is a gather over, for the holder? | When it has served the fetch | A message from the gatherer | The cargo keeps the entries for as long as they are needed |
+| How does an owner know its members? | They tell it, ten times a second while they work | The leader's orders | That also says that a member has loaded the program, and how far its parts are |
+| Who gathers a site? | One node of its group, by a fixed sharing out of the range | The holder of most of it, or the owner | The same node then reads it, saves it and loads it again. See below |
+| Where does a header wait for its partner? | In the native loop, with a tensor that stands in | Beside the loop | The loop already tells when a small partner has come as far |
+| What does a gate do that fits nowhere? | It waits while anything could free memory, and is then dealt all the same | Failing at once | The books are estimates. The node's budget measures, and its refusal is what the rules for memory know |
+
+## What each change gained
+
+These are from one host of 32 threads on 16 cores, unless they name the 18 machines. The cases are:
+
+    H  BONDCHAIN_LINK=1,0.2 python -m benchmarks.large_bonds hubbard --qubits 52 --bond 4096 --layers 12 -- --nodes 32 --threads 1
+    U  python -m benchmarks.lending hot_region --bond 4096 --layers 10 --nodes 16 --threads 2 --link 2,0.2
+
+RESULTS
+
+- **The last reading, shared out among the group.** At first each owner gathered all of its range. With the range cut evenly by count, a short Hubbard chain on six nodes read in 0.5 s, and not 1.5.
+  That did nothing for U, whose ten large sites among 120 fell to two nodes: 3.8 s. Cut by bytes, it takes 1.6 s.
+- **Members load what they saved,** and send only headers. RESTART
+- **Blocks go by the work that waits for them.** A holder first served the reader with the costliest part, to its end, so the other reader's first wave came last. On the 18 machines, members waited 3 to 10 s for that.
+  Each excerpt now has its own urgency. This was not timed by itself.
+- **Measured speeds count, the more the longer a gate is.** Lending had taken speeds within a factor of 1.7 for equal, since short parts are timed badly. On the 18 machines, equal members differed by 1.2 to 1.4,
+  and each gate waited 2 to 14 s for the slower. This was not timed by itself either.
+
+## What stands in the way
+
+**H is bound by the host's cores.** Its nodes compute for two thirds of the time, and spend another sixth on TLS, copies and Python. They wait for blocks for 5%.
+
+**U is bound by its chain of gates.** It has two or three large gates in a layer, for 14 nodes. A layer took 1.87 s, where one node of 32 threads takes 1.0:
+
+| | Seconds |
 |---|---|
-| *Group* | The owner of a range, and its *members*. A node is in one group of a run, so a member owns no sites |
-| *Bundle* | What one part wrote of one new site: one immutable array with its own table, as `WRITE` in `kernel/loan.c` makes it. It stays with its *holder* |
-| *Header* | A `Site` without entries, and a list of its bundles. It is what is owned, placed and sent |
-| *Spread site* | One that is a header and bundles. All others are whole, as today |
-| To *gather* | To fetch all bundles of a spread site, and make it whole on one node |
+| The owner takes the last report, plans and deals | 0.1 |
+| Blocks cross. A slice needs all of the right site | 0.35 |
+| Weighing, in which each slice repeats the reduction | 1.05 |
+| Writing | 0.35 |
 
-## What the three tracks agree on first
+Twice the speed of lending needs 1.25 s. That is less than the last two rows, so no change to the nodes' messages can reach it. With fewer slices, the job took 37 s and not 32.
 
-These types are written before the work is split. They go in `mps/spread/header.py` and `protocol/groups.py`.
+**A byte costs 1.5 ns of CPU time** at its two ends together, and the Python around its messages as much again at these sizes. No single function has a tenth of that. At the target's sizes it is about 1% of the cores.
 
-    BundleName   site, clock, try, part        Within one attempt. `try` counts every new dealing of the gate.
-    Bundle       name, holder, table, slice    The slice, as (index, count), says which states of the new bond it has.
-    Spread       bundles, row_factors          The factors are compensation's, or None.
+## What we guessed wrong
 
-    TrackedSite  + spread: Spread | None       With it, `site.tensor.data` is empty, but has its type.
-                 + gather_count: int           How many gathers have begun from this value.
-    Range        + members: tuple[str, ...] = ()
-
-All messages are payloads of the attempt's links (`protocol/node/link.py`). So each comes exactly once, belongs to one attempt, and waits for room. No offers, lists, time-outs or recalls are needed.
-
-| Message | From, to | It holds |
-|---|---|---|
-| `Compute` | Owner, member | The gate's name and rank, `PartTerms`, the matrix, both old tables and Schmidt values, the bundles that the part reads, and the nodes of its other slices |
-| `Fetch`, `Blocks` | Reader, holder, and back | A bundle's name, places, rows and a precision; then those entries |
-| `Rows` | Slice, slice | Rows of the matrix, of the Gram matrix or of the vectors |
-| `Weighed` | Member, owner | The weighings and the images, or that a check has failed; its times |
-| `Write`, `Drop` | Owner, member | The `GateChoice`; or that this try is over, and its bundles with it |
-| `Written` | Member, owner | The tallies and the tables of its two bundles, or that a check has failed; its times; its free memory |
-| `Release`, `Gathered` | Any node, holder | A site and a clock, the first with `gather_count` |
-
-`Blocks` and `Rows` go on a second link to each peer, with the stream that cargoes have today (`runtime/net/peers.py`). Otherwise a `Write` would wait behind hundreds of megabytes.
-They give way by the gate's rank, which is its layer and then its size, and no longer by their own size (`runtime/net/precedence.py`).
-
-## One gate
-
-1. `GateQueue` has both sites. If the gate is not foreseen to gain 1.25 times, it runs whole, after any spread site has been gathered. So do fans, recipes, gates in suspect layers, and a pair that is wiped out.
-2. A whole old site becomes one bundle that its owner holds, with no copy. The owner replays the gate on the headers (`kernel/script.c`), finds the components, and deals them.
-3. Each member is granted the part's memory, fetches its blocks, merges, and sends `Weighed`.
-4. The owner replays again. It sends `Write`, or else `Drop` and the next try's `Compute`.
-5. Members write, keep their bundles, and send `Written`. The owner adds up the tallies and images, and replays a last time. That can fail too (`charge_residual`), which leads back to step 4's `Drop`.
-6. The new headers go to `NodeSites._place`. The owner sends `Release` for both old sites.
-
-**Dealing.** The largest component goes first, to the node with the least load plus half the time of the bytes that it lacks. Loads count all of the group's gates, and go by measured speed (`protocol/node/pace.py`).
-A component is sliced if it exceeds 1.25 times a fair share. The owner computes too.
-
-**Memory.** A weighed part holds its memory until all parts of its gate are weighed. If members admitted parts by themselves, two gates could wait for each other for ever. So the owner keeps the books:
-it deals a gate only once every part fits beside that member's bundles and other parts (`Loan.bytes`, and the fetched blocks). This is why a node is in only one group.
-A gate that does not fit into an idle group fails the attempt as out of memory, like a whole one today.
-
-**Freeing.** A holder frees a site's bundles once it has the `Release`, and as many `Gathered` as that counts. They may come in any order. A site that is gathered for a whole gate is released at once.
-Copies that a member has fetched go with its part. All else goes with the attempt's `RunShare`.
-
-**Gathering.** `Saver.offer` and `Readings.offer` take a site's value today. For a spread site they begin a gather, and take the value when it is whole. Shards, digests and readings then stay as they are.
-A checkpoint's gather goes to the member that holds most of the site, which writes the shard, so that the group's disks and links share the work. That site must fit that one machine, though its gate need not.
-A spread site is always too large to be retained. After its last gate it is gathered at its owner. A restart loads whole sites at their owners, and their first gates spread them.
-
-**Leaving.** Members are `participants` of the `AttemptPlan`, so their silence pauses the run, and their loss ends the attempt. A member leaves as an owner does: a new layout no longer names it, and it stays until it is empty.
-Its parts end, or are dropped and dealt again if it is `hurried`. Whoever places a header that names a node outside the layout has those bundles moved, even if the site is parked. A move is a fetch by the new holder, then a new
-header, then a `Release` to the old one. `NodeSites.is_empty` counts bundles and parts. A guest, a machine that fails often, and a node of a run in quarantine are never members, and no header is sent to a guest.
-
-## The tracks
-
-### A. Arithmetic: `mps/spread/`, from `mps/loans/`
-
-| Today | Then |
-|---|---|
-| `parts.py`, `steps.py` | They stay, without tokens, digests, fresh steps and parcels. A step takes arrays |
-| `owner.py`, `rounds.py` | `plan.py`: a pure object from two headers and the reports to the next orders, or the new headers |
-| `assembly.py`, `CutGate.sent_site` | `bundles.py`: cut blocks out of a bundle, and put fetched ones together as a part's tensor or a whole one |
-| `slicing.py`, `protocol/node/dealing.py` | `dealing.py` |
-| `checks.py`, `parcels.py` | They go. Members are trusted as owners are, and TLS guards the bytes |
-
-The kernel needs four changes.
-
-- `read_tensor` in `module.c` must take a header, for `advance_lent` and `plan_loan`. Neither reads an old entry, but both insist on having them. `BlockTensor.nbytes` and `fill` must go by the table.
-- `script.c` must give the new tables and Schmidt values without allocating the sites, and give compensation's factors instead of applying them. Whoever puts blocks together applies them, **in the kernel and in the site's own precision**, before any conversion.
-  NumPy would keep denormals that the kernel flushes.
-- **Slices must exchange their vectors,** as a third kind of `Rows`. Each then runs the whole gate's `passes_probe`, so the owner's `do_slices_pass` and its margin go. `tally_residual_of_slice` then takes the vectors instead of finding them all.
-  Until then a slice can find them all, as that function does. Without one of the two, a sliced gate has no check.
-- For streaming, `is_in_order` in `loan.c` must allow an action to be repeated on further rows. That comes last, and so does one reducer for all slices.
-
-`tests/mps/loans/test_any_dealing.py` is the test to carry over: chains of gates on bundles, with no gather between them. A part reads the blocks of `GatePart.places`, which include those that it only probes.
-
-### B. Nodes: `protocol/node/`, `runtime/`
-
-`borrower.py`, `lender.py`, `accounts.py`, `lent_gate.py`, `dealing.py` and `protocol/loans.py` go, with their part of `node.py`, and the `LoanTask`s. They belong to the node. Their successors belong to `NodeSites`, and so end with the attempt:
-
-| File | Its job |
-|---|---|
-| `spread_gates.py` | The owner: steps 2 to 6, and the books of load and memory. It stands in for the thread of a `RunGate`, and shows its progress |
-| `member.py` | Parts, as tasks that name their run and place, so that failures are blamed as for any gate |
-| `bundles.py` | What the node holds: serving, counting and freeing. Its bytes count in `held_bytes` |
-| `gathering.py` | Gathers and moves |
-
-`packets.py` refuses all the new payloads from a guest. `link.py` and `sites.py` must weigh a header by its own bytes, and `share.py` must report a spread site's fill.
-This track can begin on today's `Held` and `OwnGate`, with untouched pages as the entries of a header.
-
-### C. The leader, the model, and the tests' eyes
-
-- `Layout` checks that no node is named twice. `by_node` stays the owners, and all who list participants need the members too. The store gets a new version, and an old layout has no members.
-- `placement/groups.py` replaces `placement/lenders.py` and `run/lending.py`. It cuts ranges and gives out members together, at 2 to 6 nodes for each large gate. A group's range needs at least two bonds, or it idles in every second layer.
-  `Assignment.lenders`, `Orders.lendings`, `Partner` and `failed_lenders` go. `shares.py` still grants members last, and `--no-lend` means no members.
-- `mps/lent_cost.py` becomes the cost of a spread gate, for the balancer, `plan` and `benchmarks/target_model.py`. It loses `OWN_SHARE`, and each node's link carries only its own parts.
-  Spreading must also pay for the restart that each further machine's loss now costs.
-- P119 to P121 go, and P123 is worded for members.
-
-The simulator's census (`tests/simulation/promises/census.py`) must look into bundles:
-
-| It requires | At |
-|---|---|
-| Every bundle that a live header or a gather names is held by the node that it names | Every step |
-| A header's bundles, put together, have the reference's bits at that clock | Each new header |
-| No two tries of a gate both give headers, and no part reads a bundle of a try that was dropped | Each `Fetch` |
-| No node holds more than its memory, and none holds a bundle that no header or gather names for long | Every step; the end |
-| A member that is drained, given notice or taken by another job leaves with no restart | The end |
-
-`harness/loans.py` already spreads tiny gates at random, and `harm/lenders.py` picks its moment by the kind of message. They carry over, with the moments: fetching, between slices' rows, weighed, written before the
-last replay, gathering and moving. Each meets a kill, a pause, a cut and a drain. The planted bugs should be a `Release` that ignores gathers, a name without its try, and a member that leaves with an idle site's bundle.
-
-## The order of landing
-
-A can land at once beneath lending, but for the deletion of `checks.py` and `parcels.py`. B and C land together with those deletions. The vectors' exchange, streaming and one reducer follow, and each is timed by itself.
+- **That a gate's progress is what its parts have done, over what was foreseen.** Parts that took longer than that showed no progress, and status called a busy run paused. The share now closes part of the gap with each step.
+- **That a reading's gather may give way as a checkpoint's does.** It then ran at 25 MB/s beside the reading's own pieces.
+- **That a cargo which has begun to arrive is using the link.** If its sender dies, the reader waits until TCP gives up, which takes ten minutes, and all that time copies would give way to it. They now give way only to bytes that come.
+- **That copies starved beside groups.** On the 18 machines a gather took 25 s, a write 5 and a copy 25 to 30. Those of 95 s were four shards of one writer, which all went to one machine.
+- **That a fetch could be started from a provisional header,** at the cut. All parts of a gate end at about the same time, and only then have bundles, so it would save little more than the owner's 0.1 s. It was not built.
 
 ## What is not known
 
-- **Series.** A local reading at every layer would gather every site at every layer, which is lending's traffic again. Such a reading is a sum over blocks, so holders could report their shares, as they do for the reweighting. Until then the model must count the gathers.
-- **Images** take 64 bytes for each state of the bond, from each part: 2 MB at 32,768. Most are zeros, and a part could send only its sectors.
-- **Components took 15 to 40% more CPU time apart than together** in the prototype, at small bonds. No model has that.
+- **A series** gathers every spread site at every point, which is half a layer's traffic or more. Z and ZZ are sums over blocks, so holders could report their shares instead.
+- **Shards of blocks** would spare a checkpoint its gather, which is a third of its bytes and of its time.
+- **A part that is late is waited for.** Only the next gate's dealing knows that its node is slow.
