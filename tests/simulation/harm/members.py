@@ -20,7 +20,7 @@ def _any_part(is_so):
 
 
 def _awaits_rows(part):
-    return len(part.order.slice_nodes) > 1 and not (part.task or part.lacking_count or part.is_weighed)
+    return len(part.order.slices.nodes) > 1 and not (part.task or part.lacking_count or part.is_weighed)
 
 
 def _has_written(cluster, share):

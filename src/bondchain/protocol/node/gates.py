@@ -325,5 +325,6 @@ def _take_from(held: dict[int, TrackedSite], sites: list[Site]) -> list[TrackedS
     """Remove these sites from where they were held, and give them their new values."""
     tracked_sites = [held.pop(site.index) for site in sites]
     for tracked, site in zip(tracked_sites, sites, strict=True):
-        tracked.site = tracked.site if tracked.spread else site
+        if not tracked.spread:  # The loop has only had its stand-in.
+            tracked.site = site
     return tracked_sites
