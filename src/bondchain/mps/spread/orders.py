@@ -1,6 +1,7 @@
 """What a gate's owner and its parts tell each other. Only `SharedRows` holds an array."""
 
 from enum import IntEnum
+from itertools import accumulate
 
 from msgspec import Struct
 
@@ -107,6 +108,15 @@ class PartOrder(Struct, frozen=True, array_like=True):
     exchanges: tuple[Exchange, ...]
     waves: tuple[Wave, ...]  # All but the last.
     batch_sizes: tuple[int, ...]  # How many more of the excerpts each of its first actions needs.
+
+    @property
+    def waiting_s(self) -> list[float]:
+        """For each excerpt, the cost of the weighing that cannot be done without it."""
+        costs_s = [own.cost_s for own in self.waves] or [
+            own.piece_s for own in self.exchanges for _ in own.pieces
+        ]
+        batches = zip(self.batch_sizes, accumulate(costs_s, initial=0.0), strict=False)
+        return [max(0.0, self.weighing_s - done_s) for size, done_s in batches for _ in range(size)]
 
 
 class SharedRows(Struct, frozen=True, eq=False, array_like=True):

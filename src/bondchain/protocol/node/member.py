@@ -181,9 +181,4 @@ class Parts:
 
 def _urgencies(order: PartOrder, layer: int) -> list[float]:
     """For each excerpt. The lowest layer goes first, and in it whatever the most work waits for."""
-    waiting_s, left_s = list[float](), order.weighing_s
-    for wave in order.waves:
-        waiting_s += [left_s] * wave.excerpt_count
-        left_s -= wave.cost_s
-    waiting_s += [max(0.0, left_s)] * (len(order.excerpts) - len(waiting_s))
-    return [each_s / (1 + each_s) - layer for each_s in waiting_s]
+    return [each_s / (1 + each_s) - layer for each_s in order.waiting_s]
