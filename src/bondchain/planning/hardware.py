@@ -99,9 +99,9 @@ def gate_times(outlook: Outlook, costs_s: Array, layers: Array, hardware: Hardwa
     for band, sizes_bytes in enumerate(outlook.sizes_bytes[1:] if hardware.node_count > 1 else ()):
         around = slice(max(0, band - 1), band + 1)  # A single layer has gates on only half the bonds.
         per_layer = gates[around].sum(axis=0) / max(1, widths[around].sum())
-        upcoming = UpcomingGates(per_layer, costs_s[band], sizes_bytes[1:], outlook.fills[band + 1, 1:])
+        upcoming = UpcomingGates(per_layer, costs_s[band], sizes_bytes, outlook.fills[band + 1, 1:])
         planner = GroupPlanner(upcoming, hardware.threads, hardware.link)
-        if hardware.lends and (plan := planner.plan(hardware.node_count, sizes_bytes)):
+        if hardware.lends and (plan := planner.plan(hardware.node_count)):
             gate_s[band], is_spread[band] = planner.gate_times_s(plan), True
         else:
             busy_s = costs_s[band] * (gates[band] > 0)

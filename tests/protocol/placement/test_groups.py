@@ -94,6 +94,34 @@ def test_fast_members_make_up_for_slow_owners() -> None:
     assert not any(slow.issuperset(each.group) for each in driver.layout.ranges if each.members)
 
 
+def test_a_node_that_is_slow_only_by_the_clock_gives_its_place_to_a_spare_and_nobody_else_moves() -> None:
+    driver = planned(WIDE_CHAIN, crew(100))
+    old = driver.layout
+    slow = {old.ranges[9].node, old.ranges[20].members[0]}
+    noise = np.random.default_rng(0).uniform(0.93, 1.07, 100)
+    driver.workers = [
+        replace(each, speed=(1.8 if each.name in slow else 3.0) * own if each.name in old.range_of else None)
+        for each, own in zip(driver.workers, noise, strict=True)
+    ]
+    driver.run(WIDE_CHAIN, for_s=200)
+    assert old.range_of.keys() - driver.layout.range_of.keys() == slow and len(driver.reasons) <= 3
+    assert len(set(old.ranges) - set(driver.layout.ranges)) == 2
+
+
+def test_bonds_that_grow_fast_and_out_of_step_get_their_last_layout_at_once() -> None:
+    workers = [replace(each, threads=8) for each in crew(96, LinkSpeed(1e-3, 1.25e8))]
+    driver, widest = Driver(brickwork(120, 400), workers, cap=32768), peak(120, 32768, 90, 0.04).bonds
+    driver.balancer.may_spread, rng = True, np.random.default_rng(0)
+    layouts = set()
+    for layer in range(10, 44):
+        layers = layer + np.repeat(rng.integers(-2, 3, 20), 6)
+        bonds = np.minimum(widest, np.append(1.4**layers, 1)).astype(int)
+        driver.run(ChainState(layers, bonds, layer + 6, fills=np.full(120, 0.04)), for_s=2)
+        if bonds.max() > 1000:
+            layouts.add(driver.layout)
+    assert group_sizes(driver).count(2) >= 40 and len(layouts) == 1
+
+
 def test_no_move_is_made_in_the_last_layers_and_the_members_stay_for_the_last_gates() -> None:
     driver = planned(WIDE_CHAIN, crew(100))
     for layer in range(397, 400):

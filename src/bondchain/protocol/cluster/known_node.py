@@ -27,7 +27,15 @@ class KnownNode(Struct):
         return self.identity.memory_bytes if measured is None else measured
 
     def as_worker(self) -> Worker:
-        who, timings, link = self.identity, self.report.timings, self.report.link
+        who, report = self.identity, self.report
         return Worker(
-            who.name, who.machine, who.threads, self.memory_bytes, timings, link, who.arithmetic, who.guest
+            who.name,
+            who.machine,
+            who.threads,
+            self.memory_bytes,
+            report.timings,
+            report.link,
+            who.arithmetic,
+            who.guest,
+            report.speed,
         )

@@ -429,6 +429,7 @@ class Node:
             pings=dict(self._pings),
             term_proof=self.orders.term_proof,
             core_share=self._core_share.recent(now_s),
+            speed=self._context.pace.speed if self._context.pace.is_proven else None,
             slow_sync_s=tick.slow_sync_s,
             hung_write_s=tick.hung_write_s,
             hung_read_s=tick.hung_read_s,

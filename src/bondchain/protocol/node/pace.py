@@ -27,6 +27,10 @@ class Pace:
     def speed(self) -> float:
         return (self._cost_s + PRIOR_S * self._typical_speed) / (self._wall_s + PRIOR_S)
 
+    @property
+    def is_proven(self) -> bool:
+        return self._wall_s > FADING_WORK_S / 3
+
     def tick(self, step_s: float, computing: Iterable[ComputeTask]) -> None:
         timed = list(filter(_is_timed, computing))
         for task in timed:

@@ -19,14 +19,13 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
 from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.placement.coming_bonds import ComingBonds
+from bondchain.protocol.placement.coming_bonds import ComingBonds, Levelling
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
 from bondchain.protocol.placement.group_options import GroupOptions, fit_for_groups
@@ -34,7 +33,13 @@ from bondchain.protocol.placement.groups import GroupPlanner
 from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even, rooms_bytes
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
 from bondchain.protocol.placement.spares import Whereabouts, with_spares
-from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
+from bondchain.protocol.placement.speeds import (
+    ClockedSpeeds,
+    Speeds,
+    Worker,
+    room_for_state_bytes,
+    total_threads,
+)
 from bondchain.schemas.link_speed import LinkSpeed
 
 HOT_SPOT_LAYERS = 4  # A great imbalance is expected to last so many layers, even if it has only just begun.
@@ -88,9 +93,10 @@ class Balancer:
         self.reads_locally = False  # Then those read too.
         self.member_threads = 0  # How many more would help it as members, as `useful_threads` last found.
         self._groups_pause_s = 0.0
-        self._speeds, self._fronts = Speeds(), Fronts()
+        self._speeds, self._clocked_speeds, self._fronts = Speeds(), ClockedSpeeds(), Fronts()
         self._forecaster = Forecaster(program, truncation, self._speeds.real_s)
         self._coming = ComingBonds(self._forecaster.gate_counts, saturated_bond(truncation))
+        self._levelling = Levelling(saturated_bond(truncation))
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
         self._first_plan_s, self._last_plan_s = math.inf, -math.inf
         self._last_size = 0.0  # See `_size`.
@@ -127,7 +133,7 @@ class Balancer:
             busy_cores = max(busy_cores, reading_s.sum() / reading_s.max() / 2)
             self.work_left_s += reading_s.sum()
         threads = max(1, math.ceil(min(busy_cores / BUSY_ENOUGH, self.work_left_s / LEAST_WORK_S)))
-        planner = self._group_planner(chain, dimensions)
+        planner = self._group_planner(chain)
         node_count = math.ceil(planner.useful_nodes()) if planner else 0
         self.member_threads = max(0, node_count * round(self._threads) - threads)
         return threads
@@ -167,7 +173,9 @@ class Balancer:
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
         self._shortages, self._has_stood_still = Shortages(self._site_count), False
-        kept = checkpoint and with_spares(checkpoint, workers, chain, may_have_members=not is_off)
+        clocked = self._clocked_speeds.update((), 0.0)
+        fastest_first = sorted(workers, key=lambda worker: -clocked.get(worker.name, 1.0))
+        kept = checkpoint and with_spares(checkpoint, fastest_first, chain, may_have_members=not is_off)
         if kept and (self._balance or len(kept.ranges) == len(workers)):
             return Move(kept, forced_by)
         if self._balance:
@@ -195,8 +203,8 @@ class Balancer:
         speeds = self._speeds.update(workers, elapsed_s, dearest_gate_s)
         by_name = dict(zip((worker.name for worker in workers), speeds.tolist(), strict=True))
         dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
-        dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
-        if groups := self._group_options(chain, dimensions, workers, by_name, old):
+        by_name |= self._clocked_speeds.update(workers, elapsed_s) if old and old.members else {}
+        if groups := self._group_options(chain, workers, by_name, old):
             # A move gains nothing in the layers that are under way.
             layer_s, layer_count = groups.best.pace_s, self._depth - int(chain.layers.min())
             left_s = layer_s * max(0, layer_count - LAYERS_UNDER_WAY)
@@ -205,6 +213,7 @@ class Balancer:
         if old and old.members:
             forced_by = forced_by or _NO_USE_FOR_MEMBERS
 
+        dimensions = np.maximum(dimensions, self._coming_dimensions(chain))
         threads = np.array([worker.threads for worker in workers])
         is_chosen, forecast = self._choose_workers(chain, dimensions, workers, speeds * threads, old)
 
@@ -260,22 +269,22 @@ class Balancer:
             fault = f"{present.slowest} has too much work"
         return Move(better.layout, f"{fault}: expecting to save {gain:.0%}")
 
-    def _group_planner(self, chain: ChainState, dimensions: Array) -> GroupPlanner | None:
+    def _group_planner(self, chain: ChainState) -> GroupPlanner | None:
         """None if the run is to have no members. Sites that are guessed to be dense seem to need some."""
         if not (self.may_spread and self._balance and chain.is_measured) or self.is_reading(chain):
             return None
-        return GroupPlanner(self._forecaster.upcoming(chain, dimensions), self._threads, self._link)
+        upcoming = self._forecaster.upcoming(chain, self._levelling.dimensions(chain))
+        return GroupPlanner(upcoming, self._threads, self._link)
 
     def _group_options(
         self,
         chain: ChainState,
-        dimensions: Array,
         workers: list[Worker],
         speeds: dict[str, float],
         old: Layout | None,
     ) -> GroupOptions | None:
         """None if owners alone would do nearly as well."""
-        self._groups_pause_s, planner = 0.0, self._group_planner(chain, dimensions)
+        self._groups_pause_s, planner = 0.0, self._group_planner(chain)
         has_members = bool(old and old.members)
         if not (planner and planner.may_gain(len(workers), has_members)):
             return None
@@ -283,10 +292,9 @@ class Balancer:
             return None
         self._groups_pause_s = min(planner.largest_s / self._threads / PLANS_PER_GATE, LONGEST_PAUSE_S)
         speeds = {each.name: speeds[each.name] * each.threads / self._threads for each in fit}
-        grown_bytes = replace(chain, bonds=np.maximum(chain.bonds, dimensions)).sizes_bytes
+        grown_bytes = planner.held_bytes
         plan = planner.plan(
             len(fit),
-            grown_bytes,
             room_bytes := float(rooms_bytes(fit, grown_bytes, chain.footprint).min()),
             lone_speed=float(np.quantile(list(speeds.values()), 0.25)),
             lone_count=len(workers),
@@ -298,9 +306,7 @@ class Balancer:
             f"{sum(plan.sizes)} of the {len(workers)} nodes that it is given share its large gates, in "
             f"{len(plan.sizes)} groups (links of {self._link})"
         )
-        return GroupOptions(
-            planner, plan, speeds, chain.sizes_bytes, grown_bytes, room_bytes, self._link, old
-        )
+        return GroupOptions(planner, plan, speeds, chain.sizes_bytes, room_bytes, self._link, old)
 
     def _choose_workers(
         self, chain: ChainState, dimensions: Array, workers: list[Worker], cores: Array, old: Layout | None

@@ -241,7 +241,7 @@ class Forecaster:
         return UpcomingGates(
             per_layer=(self._gates_below(stops) - self._gates_below(starts)) / np.maximum(stops - starts, 1),
             cost_s=self._real_s(chain.gate_costs_s(dimensions)),
-            size_bytes=site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs)[1:],
+            held_bytes=site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs),
             fills=(fills[:-1] + fills[1:]) / 2,
         )
 

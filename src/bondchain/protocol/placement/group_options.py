@@ -23,6 +23,7 @@ from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.link_speed import LinkSpeed
 
 LEAST_SIZE_SHARE = 0.5  # Of a typical node's threads and memory. A smaller one would hold up its group.
+LAGGING = 0.85  # Of the typical speed. A slower node gives its place to a spare.
 DOUBT = 1.08  # Other cuts and sizes often seem so much better only because the model is rough.
 
 
@@ -48,14 +49,13 @@ class GroupOptions:
         plan: GroupPlan,
         speeds: dict[str, float],
         sizes_bytes: Array,
-        grown_bytes: Array,
         room_bytes: float,
         link: LinkSpeed,
         now: Layout | None,
     ) -> None:
         """`speeds` has each node that may be used, where 1 is typical. The layout `now` may name others."""
         self._planner, self._speeds, self._link = planner, speeds, link
-        self._sizes_bytes, self._grown_bytes, self._room_bytes = sizes_bytes, grown_bytes, room_bytes
+        self._sizes_bytes, self._room_bytes = sizes_bytes, room_bytes
         self._now = now = now or Layout((Range("", 0, len(sizes_bytes)),))
         self._places = np.repeat(np.arange(len(now.ranges)), np.diff(_cuts_of(now)))  # By site.
         self.present = self._option(now)
@@ -99,7 +99,7 @@ class GroupOptions:
         """They share out the bytes that the range will have. Any nodes without a share are the last."""
         if size == 1:
             return ()
-        sizes_bytes, ones = self._grown_bytes[start:stop], np.ones(size)
+        sizes_bytes, ones = self._planner.held_bytes[start:stop], np.ones(size)
         cuts = Partitioner(sizes_bytes, np.zeros(stop - start - 1), sizes_bytes, ones, np.inf * ones).best()
         inner = sorted(set(cuts[1:-1]) - {0})
         return tuple(start + each for each in inner) + (stop,) * (size - 1 - len(inner))
@@ -108,7 +108,14 @@ class GroupOptions:
         self, cuts: list[int], sizes: list[int], do_members_stay: bool
     ) -> tuple[list[list[str]], list[str]]:
         """By range, the nodes that it takes over from the group with most of its bytes. And all others."""
-        free = dict.fromkeys(sorted(self._speeds, key=lambda name: -self._speeds[name]))
+        by_speed, least_speed = (
+            sorted(self._speeds, key=lambda name: -self._speeds[name]),
+            LAGGING * median(self._speeds.values()),
+        )
+        needed = sum(sizes)
+        free = dict.fromkeys(
+            by_speed[:needed] + [name for name in by_speed[needed:] if self._speeds[name] >= least_speed]
+        )
         pairs = zip(np.repeat(range(len(sizes)), np.diff(cuts)).tolist(), self._places.tolist(), strict=True)
         overlaps = Counter[tuple[int, int]]()
         for pair, size_bytes in zip(pairs, self._sizes_bytes.tolist(), strict=True):

@@ -36,11 +36,11 @@ NODES_PER_SPARE, SPARES_WORTH = 32, 0.04
 
 
 class UpcomingGates(NamedTuple):
-    """The gates of the next few layers. All arrays are by bond."""
+    """The gates of the next few layers. The arrays are by bond, but for the sizes of the sites."""
 
     per_layer: Array
     cost_s: Array  # The core time of one.
-    size_bytes: Array  # Of its right site.
+    held_bytes: Array
     fills: Array
 
 
@@ -52,13 +52,18 @@ class GroupPlan(NamedTuple):
 
 class GroupPlanner:
     def __init__(self, gates: UpcomingGates, threads: float, link: LinkSpeed) -> None:
-        self._threads, self._link = threads, link
+        self._threads, self._link, self.held_bytes = threads, link, gates.held_bytes
         # These arrays are by site, for the bond on its right. That has at most one gate in two layers.
         turns = np.append(np.minimum(1.0, 2 * gates.per_layer), 0)
         self._cost_s = np.append(gates.cost_s, 0) * (turns > 0)
-        self._work_s, self._size_bytes = turns * self._cost_s, np.append(gates.size_bytes, 0) * (turns > 0)
+        self._work_s, self._size_bytes = (
+            turns * self._cost_s,
+            np.append(gates.held_bytes[1:], 0) * (turns > 0),
+        )
         self._sites_bytes = turns * self._size_bytes
-        self._crossing_bytes = np.pad(np.minimum(turns[:-1], turns[1:]) * gates.size_bytes, 1)  # By position.
+        self._crossing_bytes = np.pad(
+            np.minimum(turns[:-1], turns[1:]) * gates.held_bytes[1:], 1
+        )  # By position.
         self._fill = float(np.append(gates.fills, 0)[self._cost_s.argmax()])
 
     def useful_nodes(self) -> float:
@@ -103,7 +108,6 @@ class GroupPlanner:
     def plan(
         self,
         node_count: int,
-        held_bytes: Array,
         room_bytes: float = np.inf,
         lone_speed: float = 1.0,
         lone_count: int = 0,
@@ -111,18 +115,18 @@ class GroupPlanner:
     ) -> GroupPlan | None:
         """None if as many owners alone, or `lone_count`, would do nearly as well, unless it `has_members`.
 
-        An owner must have room for all its sites, whose sizes are `held_bytes`: it loads and reads them
-        whole. One that has no members to make up for it is taken to have `lone_speed`.
+        An owner must have room for all its sites, which some gates and readings need whole.
+        One that has no members to make up for it is taken to have `lone_speed`.
         """
         if not self.may_gain(node_count, has_members):
             return None
-        edges = self._edges(node_count, held_bytes, room_bytes)
+        edges = self._edges(node_count, room_bytes)
         sizes = GROUP_SIZES[:node_count]
         # By a range's first segment, its further segments and the size of its group.
         nodes = self._nodes(sizes, np.where(sizes > 1, 1, lone_speed))
         loads = self._loads(edges, MOST_SEGMENTS)
         times_s = layer_s(loads, self._fill, nodes) * np.where(sizes > 1, _width_price(loads), 1)
-        range_bytes = _over_ranges(np.add.reduceat(held_bytes, edges[:-1]), np.add, MOST_SEGMENTS)
+        range_bytes = _over_ranges(np.add.reduceat(self.held_bytes, edges[:-1]), np.add, MOST_SEGMENTS)
         times_s[range_bytes > room_bytes] = np.inf
         if not np.isfinite(times_s[:, 0, 0]).all():
             return None
@@ -152,11 +156,11 @@ class GroupPlanner:
     def _nodes(self, counts: Array, speeds: Array | float) -> Nodes:
         return Nodes(counts, speeds, self._threads, self._link.bytes_per_s, self._link.delay_s)
 
-    def _edges(self, node_count: int, held_bytes: Array, room_bytes: float) -> Array:
+    def _edges(self, node_count: int, room_bytes: float) -> Array:
         """The positions between segments. A bond with much work is one by itself."""
         of_node_s = self._work_s.sum() / node_count / SEGMENTS_PER_NODE
         weights = self._work_s / max(of_node_s, LEAST_SEGMENT_SHARE * self._work_s.max())
-        weights = np.minimum(weights + SEGMENTS_PER_NODE * held_bytes / room_bytes, 1)
+        weights = np.minimum(weights + SEGMENTS_PER_NODE * self.held_bytes / room_bytes, 1)
         is_edge = (
             np.diff(np.floor(np.append(0, weights).cumsum() + 1e-9)) > 0
         )  # By site: one is on its right.

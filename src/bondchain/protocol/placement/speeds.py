@@ -9,7 +9,9 @@ node that has run only a few gates lately is taken for nearly typical. What it d
 count: that was other work, and a first layout cut by it was no better than an even one.
 """
 
+import math
 from collections.abc import Iterable, Sequence
+from statistics import median
 
 import numpy as np
 from msgspec import Struct
@@ -27,6 +29,7 @@ IDLE_FADING = 30
 # Every node is credited with this much work at the typical speed, so that a few timings prove little.
 PRIOR_S, PRIOR_GATES = 0.03, 2
 WARM_UP_S = 0.6  # First gates are erratic, so the credit is larger until each core has been timed this long.
+CLOCKED_MEMORY_S, CLOCKED_NOISE = 30.0, 1.1  # Of speeds by the clock. Equal nodes differ by this factor.
 
 
 class Worker(Struct, frozen=True):
@@ -40,6 +43,7 @@ class Worker(Struct, frozen=True):
     link: LinkSpeed | None = None  # As it has measured it.
     arithmetic: str = ""  # Its fingerprint.
     is_guest: bool = False
+    speed: float | None = None  # At long gates, by the clock: see node/pace.py.
 
     def place_in_line(self) -> tuple[int, str, int, str]:
         """To sort by: the nodes of one machine side by side, and n9 before n10."""
@@ -95,6 +99,29 @@ class Speeds:
         self._totals = dict(zip(names, totals, strict=True))
         self._recent = dict(zip(names, recent, strict=True))
         return recent
+
+
+class ClockedSpeeds:
+    """How fast nodes get through long gates. Unlike CPU time, that shows what a machine's host withholds.
+
+    A node that has been given no more work is remembered as it last was.
+    """
+
+    def __init__(self) -> None:
+        self._logs: dict[str, float] = {}  # By node, beside the median one, for each thread.
+
+    def update(self, workers: Sequence[Worker], elapsed_s: float) -> dict[str, float]:
+        """For those that have been measured. 1 is typical."""
+        logs = {
+            each.name: math.log(each.speed / each.threads)
+            for each in workers
+            if each.speed and each.speed > 0
+        }
+        typical, weight = median(logs.values() or [0.0]), 1 - math.exp(-elapsed_s / CLOCKED_MEMORY_S)
+        for name, log in logs.items():
+            self._logs[name] = weight * (log - typical) + (1 - weight) * self._logs.get(name, 0.0)
+        noise = math.log(CLOCKED_NOISE)
+        return {name: math.exp(log) if abs(log) > noise else 1.0 for name, log in self._logs.items()}
 
 
 def _core_s(timings: Array) -> Array:

@@ -343,7 +343,7 @@ class Checkpoints:
             self._is_due(draft, progress, at_once=False)
             and run_ahead.is_near(plan.pending_checkpoints[-1].layer, progress, draft.saved.newest_layer)
             and not draft.run.failure_history.has_run_out_of_memory
-            and has_room_for_both(progress.state_bytes, plan.layout.by_node, roster)
+            and has_room_for_both(progress.state_bytes, plan.layout.range_of, roster)
         )
 
     def _next_headway(self, plan: AttemptPlan) -> _Headway:
@@ -438,7 +438,7 @@ class Checkpoints:
     ) -> None:
         roster, gate_index = self._roster, int(self._program.layer_starts[pending.layer])
         shards = sorted(shards, key=lambda shard: shard.sites)
-        threads = sum(node.threads for node in roster.identities(draft.plan.layout.by_node))
+        threads = sum(node.threads for node in roster.identities(draft.plan.layout.range_of))
         manifest = Manifest(pending.serial, pending.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
         assert all(len(set(machines)) >= roster.machines.copy_count for machines in copies.values())

@@ -61,9 +61,9 @@ def warning(
     )
 
 
-def has_room_for_both(state_bytes: float, owners: Collection[str], roster: Roster) -> bool:
-    """Could the disks take two more checkpoints? `owners` are the nodes that must write them."""
-    machines = {who.machine for who in roster.identities(owners)}
+def has_room_for_both(state_bytes: float, writers: Collection[str], roster: Roster) -> bool:
+    """Could the disks take two more checkpoints? `writers` are the nodes that must write them."""
+    machines = {who.machine for who in roster.identities(writers)}
     own_bytes = MOST_PENDING * roster.machines.copy_count * state_bytes / max(1, len(machines))
     has_each_room = all(free_bytes(roster, machine) >= own_bytes for machine in machines)
     return has_each_room and MOST_PENDING * state_bytes <= _room_bytes(roster)

@@ -279,10 +279,6 @@ class TimeLeft:
     def observe(self) -> None:
         """Call it only once the sites are loaded."""
         progress = self._progress
-        if (
-            not progress.is_measured
-        ):  # A site that is guessed to be dense makes its neighbours' gates seem dear.
-            return
         if self._are_gates_done:
             begun = sum(task.done for task in progress.long_tasks if task.work == "reading")
             done = progress.reading_done + begun * LEAST_STEP_SHARE / len(progress.clocks)
@@ -342,6 +338,9 @@ class TimeLeft:
         step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4
         # Long gates count as far as they have got. One that begins again takes nothing back.
         clocks = np.maximum(self._weighed_clocks, progress.clocks + progress.shares_of_next_gates())
+        if not chain.is_measured:  # A site that is guessed to be dense makes its neighbours' gates seem dear.
+            self._weighed_clocks = clocks
+            return
         if self._layer_times_s:  # The first clocks count the gates from before this attempt or this leader.
             self._work_done_s += (
                 float((clocks - self._weighed_clocks) @ (step_costs_s + self._step_costs_s)) / 2

@@ -67,7 +67,11 @@ class LinkWaits:
     def _waits_now(self, reports: Reports) -> bool:
         """Small payloads are answered in time even on a slow link, and show only by keeping nodes idle."""
         roster = self._roster
-        for name, report in reports.items():
+        # Among many nodes that compute, some always wait for an answer.
+        do_most_work = 2 * sum(each.busy and not each.unanswered_s for each in reports.values()) > len(
+            reports
+        )
+        for name, report in () if do_most_work else reports.items():
             if any(peer in reports and roster.responsive(peer) for peer in report.unanswered_s):
                 return True
             link = roster.nodes[name].report.link
