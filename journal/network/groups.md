@@ -37,11 +37,9 @@ These are from one host of 32 threads on 16 cores, unless they name the 18 machi
     H  BONDCHAIN_LINK=1,0.2 python -m benchmarks.large_bonds hubbard --qubits 52 --bond 4096 --layers 12 -- --nodes 32 --threads 1
     U  python -m benchmarks.lending hot_region --bond 4096 --layers 10 --nodes 16 --threads 2 --link 2,0.2
 
-RESULTS
-
 - **The last reading, shared out among the group.** At first each owner gathered all of its range. With the range cut evenly by count, a short Hubbard chain on six nodes read in 0.5 s, and not 1.5.
   That did nothing for U, whose ten large sites among 120 fell to two nodes: 3.8 s. Cut by bytes, it takes 1.6 s.
-- **Members load what they saved,** and send only headers. RESTART
+- **Members load what they saved,** and send only headers. Otherwise a restart would send all of a range through its owner's link, twice. On 96 machines, loading took 10 s. The other way was not timed there.
 - **Blocks go by the work that waits for them.** A holder first served the reader with the costliest part, to its end, so the other reader's first wave came last. On the 18 machines, members waited 3 to 10 s for that.
   Each excerpt now has its own urgency. This was not timed by itself.
 - **Measured speeds count, the more the longer a gate is.** Lending had taken speeds within a factor of 1.7 for equal, since short parts are timed badly. On the 18 machines, equal members differed by 1.2 to 1.4,
@@ -67,7 +65,8 @@ Twice the speed of lending needs 1.25 s. That is less than the last two rows, so
 ## What we guessed wrong
 
 - **That a gate's progress is what its parts have done, over what was foreseen.** Parts that took longer than that showed no progress, and status called a busy run paused. The share now closes part of the gap with each step.
-- **That a reading's gather may give way as a checkpoint's does.** It then ran at 25 MB/s beside the reading's own pieces.
+- **That gathers may give way as copies do,** down to 25 MB/s whenever a cargo waits. On 96 machines, the groups with a slow machine always had one waiting. So the very gathers that a checkpoint waited for took 35 to 48 s,
+  where the median was 15. A gather now only comes after the blocks of the site's next gate, and takes the link whenever those do not move.
 - **That a cargo which has begun to arrive is using the link.** If its sender dies, the reader waits until TCP gives up, which takes ten minutes, and all that time copies would give way to it. They now give way only to bytes that come.
 - **That copies starved beside groups.** On the 18 machines a gather took 25 s, a write 5 and a copy 25 to 30. Those of 95 s were four shards of one writer, which all went to one machine.
 - **That a fetch could be started from a provisional header,** at the cut. All parts of a gate end at about the same time, and only then have bundles, so it would save little more than the owner's 0.1 s. It was not built.

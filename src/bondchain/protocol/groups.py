@@ -15,7 +15,6 @@
 All are payloads of an attempt's links (node/link.py), so each comes exactly once. They come in any order.
 """
 
-import math
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -31,7 +30,6 @@ from bondchain.mps.tensor import Array
 # `Gather`s.
 Lane = Literal["sites", "parts", "blocks", "gathers"]
 CARGO_LANES: tuple[Lane, ...] = ("blocks", "gathers")
-UNHURRIED = -math.inf  # The urgency of a cargo that nobody waits for.
 
 
 class Cargo:

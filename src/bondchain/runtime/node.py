@@ -57,7 +57,6 @@ from bondchain.runtime.hang_alarm import HangAlarm
 from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
-from bondchain.runtime.net.precedence import INWARD, OUTWARD
 from bondchain.runtime.net.slow_link import SlowLink, slowed_if_wanted
 from bondchain.runtime.net.stream import GuestLimit, Service, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
@@ -282,8 +281,6 @@ class NodeProcess:
     def _next_tick(self) -> Tick:
         now_s = time.monotonic()
         self._fetch_streams.tick()
-        is_awaited = any(each.is_checkpoint_awaited for each in self._node.orders.assignments)
-        INWARD.is_checkpoint_awaited = OUTWARD.is_checkpoint_awaited = is_awaited
         self._link_meter.tick(self._node.orders.link_partners, is_busy=self._node.has_work)
         if now_s - self._measured_s >= MEASURE_EVERY_S:
             self._measured_s = now_s

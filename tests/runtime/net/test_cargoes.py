@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from bondchain.protocol.groups import UNHURRIED, Blocks, Cargo, Knock
+from bondchain.protocol.groups import Blocks, Cargo, Knock
 from bondchain.runtime.net import encoding, precedence
 from bondchain.runtime.net.encoding import PORTION_BYTES, FrameWriter, portions_of
 from bondchain.runtime.net.peers import SERVICE, Peers, may_hear, receive_messages
@@ -30,7 +30,7 @@ KNOCK = on_lane("parts", Knock())
 
 def blocks(*pieces, lane="blocks"):
     arrays = [np.zeros(each, np.uint8) if isinstance(each, int) else each for each in pieces]
-    return on_lane(lane, Blocks(0, (), Cargo(arrays, UNHURRIED if lane == "gathers" else 0.0)))
+    return on_lane(lane, Blocks(0, (), Cargo(arrays)))
 
 
 @pytest.mark.parametrize("lane", ["blocks", "gathers"])

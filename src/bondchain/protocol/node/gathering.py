@@ -20,7 +20,7 @@ from bondchain.mps.spread.bundles import Gathering, excerpt_of_all
 from bondchain.mps.spread.header import Bundle, SiteHeader
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.groups import UNHURRIED, Gather
+from bondchain.protocol.groups import Gather
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
@@ -49,13 +49,16 @@ class Gathers:
         self.done: list[TrackedSite] = []  # Those that wait no more. The caller takes them.
 
     def gather(self, order: Gather, take: TakeSite | None) -> None:
-        """With no `take`, the value is no longer wanted, and its holders are only told so."""
+        """Its blocks go after those of the site's next gate, and before those of any later one.
+
+        With no `take`, the value is no longer wanted, and its holders are only told so.
+        """
         same = self._under_way_for(order.site)
         if take and not same:
             self._begin(
                 SiteHeader(order.site, order.spread),
                 take,
-                -order.site.layer - 1 if order.reading_layers else UNHURRIED,
+                -order.site.layer,
                 order.spread.bundles,
             )
             return

@@ -15,6 +15,7 @@ from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
 
 TICK_EVERY_S = 0.1  # Nothing waits for an acknowledgement here, so several payloads can share one.
+LATE_AFTER_S = 1.0  # So a shorter silence is nothing to report.
 KNOCK_EVERY_S = 0.5  # Cargoes are acknowledged, and asked about, only so often too.
 
 
@@ -86,7 +87,8 @@ class GroupLinks:
             sent, received = traffic.get(peer[0], (0, 0))
             traffic[peer[0]] = sent + self._sent[peer], received + self._received[peer]
         for name, wait_s in parts.unanswered_s().items():
-            unanswered_s[name] = max(wait_s, unanswered_s.get(name, 0.0))
+            if wait_s > LATE_AFTER_S:
+                unanswered_s[name] = max(wait_s, unanswered_s.get(name, 0.0))
 
     def _awaiting_cargoes(self) -> list[tuple[str, int]]:
         links = (each for lane in CARGO_LANES for each in self.lanes[lane].by_peer.items())

@@ -67,7 +67,15 @@ def with_spares(
             if spares and len(group) < len(own.group) and own.group[at] not in group[1:]:
                 group.insert(at, spares.pop(0).name)
     ranges = (
-        Range(node, own.start, own.stop, tuple(members), own.inner_cuts * (len(members) == len(own.members)))
+        Range(node, own.start, own.stop, tuple(members), _inner_cuts(own, members))
         for own, (node, *members) in zip(old.ranges, groups, strict=True)
     )
     return Layout(tuple(ranges), old.swings)
+
+
+def _inner_cuts(old: Range, members: list[str]) -> tuple[int, ...]:
+    """In a group that has shrunk, those that are left keep their shares, and take over the rest."""
+    if len(members) == len(old.members) or not old.inner_cuts:
+        return old.inner_cuts
+    kept = [cut for name, cut in zip(old.members, old.inner_cuts, strict=True) if name in members]
+    return tuple(kept if len(kept) == len(members) else old.inner_cuts[: len(members)])

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from bondchain.protocol.groups import UNHURRIED, Cargo
+from bondchain.protocol.groups import Cargo
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.precedence import INWARD
 from bondchain.runtime.net.stream import Charge, Stream, frame, silent_s
@@ -90,7 +90,7 @@ class FrameWriter:
     def _set_aside(self, array: np.ndarray | Cargo) -> tuple[object, ...]:
         """What stands for an array in the msgpack: its type, its shape, and its bytes unless they follow."""
         if isinstance(array, Cargo):
-            return array.urgency == UNHURRIED, [(piece.dtype.str, piece.shape) for piece in array.pieces]
+            return tuple((piece.dtype.str, piece.shape) for piece in array.pieces)
         data = _bytes_of(np.ascontiguousarray(array))
         if array.nbytes <= INLINE_BYTES or not self._is_packet:
             return array.dtype.str, array.shape, data
@@ -129,7 +129,7 @@ class FrameReader:
 
     def _read_array(self, kind: type, description: Any) -> np.ndarray | Cargo:
         if kind is Cargo:
-            return self._read_cargo(*description)
+            return self._read_cargo(description)
         dtype, shape, inline = description
         self._take(math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize)
         array = np.empty(shape, _NUMBER_TYPES[dtype])
@@ -140,15 +140,11 @@ class FrameReader:
                 self._receive(_bytes_of(array), is_cargo=False)
         return array
 
-    def _read_cargo(self, gives_way: bool, forms: list[tuple[str, list[int]]]) -> Cargo:
+    def _read_cargo(self, forms: list[tuple[str, list[int]]]) -> Cargo:
         sizes = [math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize for dtype, shape in forms]
         self._take(sum(sizes))
         data = np.empty(sum(sizes), np.uint8)
-        if gives_way:
-            for portion in portions(data.data):
-                INWARD.let_gather_give_way(len(portion))
-                self._receive(portion, is_cargo=True)
-        elif data.size:
+        if data.size:
             with INWARD.crossing(self._is_moving):
                 self._receive(data.data, is_cargo=True)
         starts = accumulate(sizes, initial=0)

@@ -26,7 +26,7 @@ from functools import partial
 from bondchain.config.certificates import Holder
 from bondchain.protocol.cluster.roster import MOST_GUEST_NODES
 from bondchain.protocol.effects import CallRefused, HungUp
-from bondchain.protocol.groups import CARGO_LANES, UNHURRIED, Carrier
+from bondchain.protocol.groups import CARGO_LANES, Carrier
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter, ReceiveArray, portions_of
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
@@ -390,23 +390,15 @@ class CargoPeer(Peer):
         assert isinstance(message, Envelope)
         if not isinstance(carrier := message.packet.payload, Carrier):
             return
-        if carrier.cargo.urgency == UNHURRIED:
-            self._send_cargo(stream, message, carrier, OUTWARD.let_gather_give_way)
-            return
         with OUTWARD.crossing(), self._precedence.sending(carrier.cargo.urgency) as give_way:
-            self._send_cargo(stream, message, carrier, lambda _: give_way())
-
-    def _send_cargo(
-        self, stream: Stream, message: Message, carrier: Carrier, give_way: Callable[[int], None]
-    ) -> None:
-        for portion in portions_of(carrier.cargo):
-            give_way(len(portion))
-            if not self._is_due(message):
-                raise ConnectionAbortedError("its attempt is over")
-            if self._wire:
-                self._wire.wait_for_turn(len(portion))
-            _write_all(stream, portion)
-            self._has_moved = True
+            for portion in portions_of(carrier.cargo):
+                give_way()
+                if not self._is_due(message):
+                    raise ConnectionAbortedError("its attempt is over")
+                if self._wire:
+                    self._wire.wait_for_turn(len(portion))
+                _write_all(stream, portion)
+                self._has_moved = True
 
 
 def _write_all(stream: Stream, data: memoryview) -> None:

@@ -3,8 +3,8 @@
 TCP would share the link evenly, so all cargoes would arrive late, and those of the longest parts last. So
 each gives way to any that is more urgent (protocol/node/member.py), for as long as that keeps moving.
 
-A gate waits for each site and cargo, and nothing waits for a checkpoint. So its gathers and its copies give
-way to both. They never stand still, or a link that is always busy would keep the run from being saved.
+A gate waits for each site and cargo, and nothing waits for a checkpoint. So its copies give way to both. They
+never stand still, or a link that is always busy would keep the run from being saved.
 """
 
 import math
@@ -53,7 +53,6 @@ class RightOfWay:
         self._has_ended = threading.Condition()
         self._crossings: list[Callable[[], bool]] = []
         self._next_chunk_s = -math.inf
-        self.is_checkpoint_awaited = False  # Of any run on this node.
 
     @contextmanager
     def crossing(self, is_moving: Callable[[], bool] = lambda: True) -> Iterator[None]:
@@ -79,11 +78,6 @@ class RightOfWay:
 
     def _is_free(self) -> bool:
         return not any(is_moving() for is_moving in self._crossings)
-
-    def let_gather_give_way(self, size_bytes: int) -> None:
-        """The same for each portion of a checkpoint's gather, until somebody begins to wait for that."""
-        if not self.is_checkpoint_awaited:
-            self.give_way(size_bytes)
 
 
 OUTWARD, INWARD = RightOfWay(), RightOfWay()  # A process has one link.
