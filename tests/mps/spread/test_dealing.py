@@ -87,3 +87,10 @@ def test_the_two_components_of_z2_share_their_merge_unless_the_link_is_slow(
     orders = planned(Z2, "far").deal(hands_of(2, link_bytes_per_s), 0).orders
     assert len(orders) == 2
     assert [len(exchange.audiences) for order in orders for exchange in order.exchanges] == audience_counts
+
+
+@pytest.mark.parametrize("handicap", [{"speed": 0.3}, {"load_s": 10.0}])
+def test_a_slow_or_busy_node_gets_no_slice(handicap):
+    *others, last = hands_of(3)
+    orders = planned(DENSE).deal([*others, replace(last, **handicap)], 0).orders
+    assert sorted(order.node for order in orders) == ["n0", "n1"]

@@ -28,6 +28,9 @@ from bondchain.mps.tensor import Place
 LUMP_SHARE = 0.003  # Of a gate's cost. Smaller components are dealt together until they have that much.
 MOST_SLICES = 8  # With so many, two thirds of what is left of a component is its reduction.
 LEAST_GAIN = 1.04  # Of each further slice, whose cores and bytes others could use.
+LAGGING = (
+    1.3  # Slices wait for each other, so a node that takes so many times as long may be better left out.
+)
 UNHIDDEN_SHARE = 0.5  # Of the time that a slice's blocks and rows take.
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
 LOAD_WEIGHT, FETCHING_WEIGHT = 0.1, 0.3  # What a second of each counts for, beside one above the level.
@@ -67,9 +70,18 @@ def deal_parts(
     """Each slice is a part, and so are all other components of one node. Memory counts if `fits` is given."""
     whole = sorted(_lumped(attempt, components), key=lambda part: -part.all_terms)
     typical = sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2]
-    sliced = _cut_into_slices(whole, typical, min(len(hands), max(1, int(share * len(hands) + 0.25))))
-    parts = _place(sliced, catalogues, hands, fits) or _place(whole, catalogues, hands, fits)
-    return _with_kin(parts, typical) if parts and not fits else parts
+    counts = _node_counts(sum(part.all_terms for part in whole) * attempt.s_per_term, hands, share)
+    deals = [_place(_cut_into_slices(whole, typical, count), catalogues, hands, fits) for count in counts]
+    if not (best := min(filter(None, deals), key=lambda deal: deal[0], default=None)):
+        best = _place(whole, catalogues, hands, fits)
+    return best and (best[1] if fits else _with_kin(best[1], typical))
+
+
+def _node_counts(cost_s: float, hands: Sequence[Hand], share: float) -> list[int]:
+    """For how many nodes a gate may be cut: its share, or those of them that are neither slow nor busy."""
+    count = min(len(hands), max(1, int(share * len(hands) + 0.25)))
+    ends_s = sorted((hand.load_s + cost_s / count) / hand.speed for hand in hands)[:count]
+    return sorted({count, sum(end_s <= LAGGING * ends_s[0] for end_s in ends_s)}, reverse=True)
 
 
 def _with_kin(parts: list[GatePart], hand: Hand) -> list[GatePart]:
@@ -156,6 +168,10 @@ class _Workload:
         self._whole: dict[GatePart, _Blocks] = {}
         self._fetched: _Blocks = {}  # For its whole components, which share their blocks.
 
+    @property
+    def done_s(self) -> float:
+        return self._end_s + UNHIDDEN_SHARE * self.fetched_s if self.slices or self._whole else 0.0
+
     def price_s(self, part: GatePart, blocks: _Blocks, level_s: float) -> float:
         fetching_s = self._fetching_s(part, blocks)
         end_s = self._end_s + _time_s(part, self.hand)
@@ -236,7 +252,8 @@ def _level_s(firsts: Sequence[GatePart], hands: Sequence[Hand]) -> float:
 
 def _place(
     firsts: list[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand], fits: Fits | None
-) -> list[GatePart] | None:
+) -> tuple[float, list[GatePart]] | None:
+    """Gives about when the gate would end, and its parts."""
     workloads, slices = [_Workload(hand, catalogues) for hand in hands], []
     computed_s = _level_s(firsts, hands)
     for first in firsts:
@@ -256,4 +273,5 @@ def _place(
             chosen.add(part, blocks)
             free.remove(chosen)
             slices += chosen.slices[-1:] * (part.slice_count > 1)
-    return [*slices, *(part for own in workloads for part in own.rest(firsts[0].attempt, {}))]
+    rest = (part for own in workloads for part in own.rest(firsts[0].attempt, {}))
+    return max(own.done_s for own in workloads), [*slices, *rest]

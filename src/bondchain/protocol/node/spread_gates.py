@@ -198,6 +198,9 @@ class SpreadGates:
         if (deal := gate.plan.deal(hands, try_number, share)) is None:
             if self.dealt or any(each.is_emptying for each in standings.values()):
                 return False
+            if self._fits_whole(gate, hands[0]):  # A part needs a copy of its blocks, and a whole gate none.
+                self._run_whole(gate.pair)
+                return True
             deal = gate.plan.deal([replace(hand, room_bytes=math.inf) for hand in hands], try_number, share)
             assert deal is not None
         whole_s = (hands[0].load_s + gate.plan.cost_s) / hands[0].speed
