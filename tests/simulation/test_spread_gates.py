@@ -141,6 +141,8 @@ def catch_a_member(cluster):
 
 
 def finish(cluster):
+    for machine in cluster.machines.values():
+        machine.slowness = 0.03
     while cluster.run.phase != "done" and cluster.world.now_s < 30 * GATE_S:
         cluster.world.run_for(1.0)
     cluster.finish()

@@ -36,6 +36,10 @@ from bondchain.schemas.long_task import LongTask
 # are spread, it takes less to keep them so.
 SHORTEST_SPREAD_S, SHORTEST_KEPT_SPREAD_S = 0.04, 0.015
 LEAST_SPREAD_GAIN = 1.25  # Less may be an error of the estimate.
+DEALS_AT_ONCE = (
+    4  # Each keeps the node from answering for some milliseconds. The rest wait for the next news.
+)
+RETRY_AFTER_S = 0.5  # Or when a gate ends. Finding that one does not fit takes far longer than dealing it.
 WAITING_SHARE = 0.25  # A gate may wait for so much of its time for members that have yet to be heard.
 
 
@@ -84,6 +88,7 @@ class SpreadGates:
         self._standings: dict[tuple[str, int], Standing] = {}  # By name, and the version at which it joined.
         self._last_gates: dict[int, tuple[int, float]] = {}  # By bond: the layer and the cost.
         self._has_news = False  # By which a waiting gate might now be dealt.
+        self._retry_s = 0.0
         # The caller takes these two: sites to be placed again, and sites to be made whole first.
         self.done: list[TrackedSite] = []
         self.to_make_whole: list[TrackedSite] = []
@@ -175,14 +180,16 @@ class SpreadGates:
 
     @property
     def may_deal(self) -> bool:
-        return self._has_news and bool(self.waiting)
+        return self._has_news and bool(self.waiting) and self._node.clock.now_s >= self._retry_s
 
     def deal(self) -> None:
         """The lowest layer goes first, and in it the costliest gate. None overtakes one that must wait."""
         self._has_news = False
         self.waiting.sort(key=lambda gate: (gate.pair.left.layer, -gate.pair.cost_s))
-        while self.waiting and self._try_to_deal(self.waiting[0]):
-            del self.waiting[0]
+        for gate in self.waiting[:DEALS_AT_ONCE]:
+            if not self._try_to_deal(gate):
+                return
+            self.waiting.remove(gate)
 
     def _try_to_deal(self, gate: _GroupGate) -> bool:
         (left, right, cost_s), node = gate.pair, self._node
@@ -190,13 +197,10 @@ class SpreadGates:
         has_waited = node.clock.now_s - gate.since_s >= WAITING_SHARE * cost_s / node.pace.speed
         if len(standings) <= len(self._attempt.members) and not has_waited:
             return False
-        hands, try_number, share = (
-            self._hands(standings, gate),
-            left.try_count + 1,
-            self._share_of(gate),
-        )
+        hands, try_number, share = self._hands(standings, gate), left.try_count + 1, self._share_of(gate)
         if (deal := gate.plan.deal(hands, try_number, share)) is None:
             if self.dealt or any(each.is_emptying for each in standings.values()):
+                self._retry_s = node.clock.now_s + RETRY_AFTER_S
                 return False
             if self._fits_whole(gate, hands[0]):  # A part needs a copy of its blocks, and a whole gate none.
                 self._run_whole(gate.pair)
@@ -204,10 +208,10 @@ class SpreadGates:
             deal = gate.plan.deal([replace(hand, room_bytes=math.inf) for hand in hands], try_number, share)
             assert deal is not None
         whole_s = (hands[0].load_s + gate.plan.cost_s) / hands[0].speed
-        would_be_whole = not (left.spread or right.spread or gate.name)
+        is_of_little_use = LEAST_SPREAD_GAIN * deal.duration_s > whole_s
         if (
-            would_be_whole
-            and LEAST_SPREAD_GAIN * deal.duration_s > whole_s
+            is_of_little_use
+            and not (left.spread or right.spread or gate.name)
             and self._fits_whole(gate, hands[0])
         ):
             self._run_whole(gate.pair)
@@ -234,9 +238,7 @@ class SpreadGates:
         for part in (part for other in self.dealt.values() for part in other.parts.values()):
             loads_s[part.order.node] += part.left_s
             booked_bytes[part.order.node] += part.order.memory_bytes
-        loads_s[node.name] += (
-            self._gates.waiting_cost_s + node.other_work_s - standings[node.name].other_work_s
-        )
+        loads_s[node.name] += self._gates.waiting_cost_s
         return [
             Hand(
                 name,
@@ -293,7 +295,7 @@ class SpreadGates:
     def _end_try(self, gate: _GroupGate) -> TryName:
         assert gate.name is not None
         del self.dealt[gate.name]
-        self._has_news = True
+        self._has_news, self._retry_s = True, 0.0
         for header in gate.headers:
             self._bundles.of_whole_sites.pop(header.spread.bundles[0].name, None)
         return gate.name
