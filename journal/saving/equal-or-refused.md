@@ -21,6 +21,7 @@ A refused job loses nothing: `result` reads it, and `--keep-program` lets it go 
 ## What was kept, and why
 
 - A seed that the sender has drawn may differ. A folder draws it from its keys, which may be new.
+- A start state's losses are compared too. No digest covers them, and a first version would have answered for a truncated state with the errors of an exact one.
 - The same upload is the same circuit, even if a new leader's processor rounds its program otherwise. Without that, a call that is repeated in a failover could be refused.
 - Status withholds a verdict that the result might not share. To give the ledger's would sometimes be wrong.
 

@@ -277,14 +277,14 @@ def test_a_single_point_is_an_ordinary_run(is_a_file, tmp_path):
     assert turn(after=first).series.values[:, 0] == pytest.approx(np.cos([0.4, 0.8]))
 
 
-def test_a_folder_that_holds_a_single_point_as_a_sweep_is_resumed(tmp_path):
+def test_a_folder_that_holds_a_single_point_as_a_sweep_is_found_as_a_sweep(tmp_path):
     (step := QuantumCircuit(2)).rx(Parameter("turn"), 0)
     (path := tmp_path / "step.qasm").write_text(qasm3.dumps(step))
     in_folder = partial(run, path, 4, dir=tmp_path / "run", nodes=1, shots=50)
     as_sweep = in_folder(parameters=[[1.5]])
-    assert in_folder(parameters={"turn": 1.5}).plain_samples == as_sweep[0].plain_samples
-    with pytest.raises(BadInput, match="own `dir`"):
-        in_folder(parameters={"turn": 1.4})
+    assert in_folder(parameters=[[1.5]])[0].plain_samples == as_sweep[0].plain_samples
+    with pytest.raises(BadInput, match="`bondchain result r1"):
+        in_folder(parameters={"turn": 1.5})
 
 
 def test_a_repeated_command_finds_the_state_that_it_saved_and_no_other(tmp_path):

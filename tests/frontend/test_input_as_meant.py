@@ -57,7 +57,7 @@ def test_a_cluster_refuses_two_observables_in_one_string_but_takes_any_name(clus
         assert ada.run(given, 2, {"a=Z0, b": "Z0 Z1"}).values == pytest.approx(1)
 
 
-def test_it_checks_what_is_written_by_hand_but_not_the_names_of_an_earlier_client(cluster, tmp_path):
+def test_the_server_checks_observables_unless_it_is_told_that_their_names_were_apart(cluster, tmp_path):
     ada, asked = Researcher(cluster, tmp_path), submission(request=Request(("n0,tot = n0 + n1",)))
 
     def post(fields):
@@ -67,7 +67,9 @@ def test_it_checks_what_is_written_by_hand_but_not_the_names_of_an_earlier_clien
     as_client = msgspec.to_builtins(asked)
     by_hand = {name: as_client[name] for name in ("key", "name", "truncation", "request")}
     assert "several observables" in post(by_hand).text
-    assert ada.client.wait(post(as_client).json()["run"]).observables == pytest.approx({"n0,tot": 1})
+    assert "several observables" in post(as_client).text
+    told = post(by_hand | {"has_separate_names": True})
+    assert ada.client.wait(told.json()["run"]).observables == pytest.approx({"n0,tot": 1})
 
 
 def test_a_state_is_saved_to_a_string_and_read_beside_the_files_of_a_mac(cluster, tmp_path):

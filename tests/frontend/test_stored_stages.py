@@ -40,16 +40,17 @@ def test_a_key_is_refused_for_other_parameters_from_a_pipe(ada):
     assert other.returncode and "key" in other.stderr
 
 
-def test_a_stored_job_keeps_the_default_limit_that_it_got(ada):
+def test_a_stage_that_was_stored_with_a_larger_limit_is_found_only_with_that_limit(ada):
     first, path = run(kicks(1), 32, tolerance=1e-3, keep_state=True), ada.file("more.qasm", kicks(1))
 
     def submit(job):
         return remote.submit(ada.client, job, job.submission("more", Tuning()))
 
     stored = submit(dataclasses.replace(make_job(path, 1024, (), after=first), past=UNSET))
-    assert submit(make_job(path, None, (), after=first)) == stored
-    with pytest.raises(BadInput, match="key"):
-        submit(make_job(path, 32, (), after=first))
+    assert submit(make_job(path, 1024, (), after=first)) == stored
+    for limit in None, 32:  # The first stands for the earlier run's.
+        with pytest.raises(BadInput, match="key"):
+            submit(make_job(path, limit, (), after=first))
 
 
 def test_a_stored_stage_opens_although_a_new_one_is_refused(tmp_path):

@@ -18,6 +18,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.order import order_at
 from bondchain.results.error_bars import with_error_bars
+from tests import command
 from tests.circuit.programs import assert_same_state, compiled, compiled_bytes
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -110,7 +111,7 @@ def test_a_series_is_read_in_both_orders(step_count, host):
     np.testing.assert_allclose(result.series.values, expected, atol=1e-6)
 
 
-def test_a_folder_whose_run_was_not_woven_is_found_again(tmp_path, monkeypatch):
+def test_a_folder_whose_run_was_not_woven_is_refused_and_can_still_be_read(tmp_path, monkeypatch):
     def run(circuit):
         return bondchain.run(circuit, 16, dir=tmp_path / "run", progress=False)
 
@@ -118,9 +119,10 @@ def test_a_folder_whose_run_was_not_woven_is_found_again(tmp_path, monkeypatch):
         patch.setattr(arranging, "LEAST_WOVEN_SITES", 99)
         first = run(uneven_steps(4))
     assert compiled(uneven_steps(4)).header.gate_count < first.gate_count
-    assert run(uneven_steps(4)).state_digest == first.state_digest
-    with pytest.raises(BadInput, match="another circuit"):
-        run(uneven_steps(5))
+    with pytest.raises(BadInput, match="`bondchain result r1"):
+        run(uneven_steps(4))
+    command.bondchain("result", "r1", "--dir", tmp_path / "run", "--out", tmp_path / "out.json", check=True)
+    assert bondchain.load(tmp_path / "out.json").state_digest == first.state_digest
 
 
 def test_a_series_by_layers_reads_the_start_in_its_own_order():
