@@ -1,5 +1,8 @@
 """The local reading against plain NumPy, on truncated states, and driven the way a cluster drives it."""
 
+from bisect import bisect_left, bisect_right
+from concurrent.futures import ThreadPoolExecutor
+
 import msgspec
 import numpy as np
 import pytest
@@ -10,13 +13,14 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.native import Kernel
 from bondchain.mps.tensor import BlockTensor
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
-from bondchain.mps.views import Wanted, view_of
+from bondchain.mps.views import view_of
 from bondchain.readout import local, view_pool
 from bondchain.readout.point import PAIR_LETTERS, unpack
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
-from bondchain.readout.step_queue import read
+from bondchain.readout.step_queue import StepQueue, read
 from bondchain.readout.steps import Purpose, Views
+from bondchain.reference.loop import run_reference
 from tests.mps.oracles import PAULIS, brickwork, program_of, random_strings, untimed
 from tests.mps.symmetries import KINDS, evolved, start_bits, symmetric_brickwork
 from tests.readout.test_reading import read_in_any_order
@@ -193,34 +197,53 @@ def test_the_kernel_refuses_a_view_whose_arrays_do_not_fit(field):
         local.kernel.read_views([tuple(view)], 1, 7, 1, 2**30)
 
 
+def read_in_the_loop(program, reader, sites, rng, threads=1):
+    """Sites come out at random, and the loop is asked at random what it has found. Also counts its views."""
+    layers, queue, view_count = reader.layers[:-1], StepQueue(reader, range(QUBITS)), 0
+    loop = TileLoop(program, Truncation(6), threads, [(layer, reader.wanted_at(layer)) for layer in layers])
+    read_counts, finished_count = [0] * QUBITS, 0
+    while finished_count < QUBITS:
+        for site in sites:
+            first = max(read_counts[site.index], bisect_left(layers, site.layer))
+            read_counts[site.index] = stop = bisect_right(layers, next_layer := program.next_step(site)[0])
+            for layer in layers[first:stop]:
+                queue.add(reader.begin(layer, site))
+            if next_layer < program.depth:
+                loop.put(site, 99, 99, 99, 0, stop)
+            finished_count += next_layer == program.depth
+        pace = TilePace(rng.choice([0, 1e-4, np.inf]) if threads == 1 else 1e-3, 0, 0, np.inf, 0)
+        with ThreadPoolExecutor(threads) as pool:
+            stays = [pool.submit(loop.advance, pace, Spent(), QUBITS) for _ in range(threads)]
+            by_layer = [loop.take_found() for _ in range(rng.integers(3))]
+            sites = [site for stay in stays for site in stay.result()]
+        loop.call_back(range(index := rng.integers(QUBITS), index + rng.integers(2)))
+        sites += loop.take(QUBITS)
+        for layer, found in (item for each in (*by_layer, loop.take_found()) for item in each.items()):
+            view_count += len(found.lefts) + len(found.rights)
+            queue.add(reader.pieces_of(layer, found))
+    points = {}
+    while queue.ready_count:
+        queue.finish(step := queue.take(), done := reader.run(step))
+        points |= {done.point.layer: untimed(done.point)} if done.point else {}
+    assert queue.is_empty
+    return points, view_count
+
+
+@pytest.mark.parametrize("threads", [1, 3])
 @pytest.mark.parametrize("kind", [None, *KINDS])
-def test_the_rows_of_the_native_loop_are_those_of_its_views(kind):
-    gates = symmetric_brickwork(kind, QUBITS, 12) if kind else brickwork(QUBITS, 12)
-    program, layers = program_of(QUBITS, gates), [3, 4, 5, 9]
-    start = evolved(kind, QUBITS, [], Truncation(6))
-    request = Request(("Z3",), entropies=True, every_layers=1)
-    reader = Reader(program, request)
-
-    def loop_at_the_end(wanted):
-        loop = TileLoop(program, Truncation(6), 1, layers, wanted)
-        for site in start:
-            loop.put(site, 99, 99, 99, 0, next_reading=0)
-        assert len(loop.advance(TilePace(np.inf, 0, 0, np.inf, 0), Spent(), QUBITS)) == QUBITS
-        return loop
-
-    views, rows = (
-        loop_at_the_end(Wanted.NOTHING).take_views(),
-        loop_at_the_end(reader.wanted_in_rows).take_rows(),
-    )
-    assert sorted(rows) == layers
-    for number, layer in enumerate(layers):
-        plan = reader.reading(Purpose.SERIES, layer).plan
-        found = plan.short.read_views(Views(alone=views[number]), 1).found
-        own = reader.found_in_rows(layer, rows[layer]).body.found
-        assert untimed(plan.point(layer, own)) == untimed(plan.point(layer, found))
-
-
-@pytest.mark.parametrize("more", [{"observables": ("Z0 Z1",)}, {"spectra": (3,)}, {"exact_readout": True}])
-def test_rows_do_not_serve_a_series_that_needs_more(more):
-    program = program_of(QUBITS, brickwork(QUBITS, 4))
-    assert not Reader(program, replace(Request(("Z3",), every_layers=1), **more)).wanted_in_rows
+def test_what_the_native_loop_reads_has_the_bits_of_a_reading_outside_it(kind, threads):
+    rng, half_count, view_count = np.random.default_rng(threads), 0, 0
+    for _ in range(6):
+        gates = symmetric_brickwork(kind, QUBITS, 16) if kind else brickwork(QUBITS, 16)
+        share = rng.choice([1, 0.7])  # Without some gates, one old value serves several readings.
+        program = program_of(QUBITS, [gate for gate in gates if rng.random() < share])
+        pairs = [f"X{left} Y{left + 1}" for left in range(QUBITS - 1) if rng.random() < 0.7]
+        spectra = tuple(rng.choice(QUBITS - 1, rng.integers(2)).tolist())
+        request = Request(("Z3", *pairs), entropies=True, spectra=spectra, every_layers=int(rng.integers(1, 4)))
+        reader = Reader(program, replace(request, probes=bool(rng.integers(2))))
+        start, expected = evolved(kind, QUBITS, [], Truncation(6)), []
+        run_reference(program, Truncation(6), reader.request, start=start, on_point=expected.append)
+        points, count = read_in_the_loop(program, reader, start, rng, threads)
+        assert points == {point.layer: untimed(point) for point in expected[:-1]}
+        half_count, view_count = half_count + 2 * len(pairs) * len(points), view_count + count
+    assert 0 < view_count < half_count / 3, "the loop should read most pairs itself, and leave some"

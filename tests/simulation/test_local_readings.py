@@ -12,7 +12,7 @@ from tests.simulation.harness.simulation import READINGS_FROM, simulate
 
 @pytest.mark.parametrize("first_seed", range(READINGS_FROM, READINGS_FROM + 60, 15))
 def test_faults_change_only_the_speed_of_a_local_reading(monkeypatch, first_seed):
-    move, add, add_views, seen = Reading.move, Readings.add, Readings.add_views, Counter()
+    move, add, add_found, seen = Reading.move, Readings.add, Readings.add_found, Counter()
 
     def counted_move(reading, step, threads):
         seen[reading.plan.is_local, type(step.piece.body).__name__] += 1
@@ -23,30 +23,31 @@ def test_faults_change_only_the_speed_of_a_local_reading(monkeypatch, first_seed
         seen["pair"] += any(isinstance(each.body, Views) and each.body.lefts for each in pieces)
         add(readings, pieces)
 
-    def counted_views(readings, by_reading):
-        seen["kept"] += len(by_reading)
-        add_views(readings, by_reading)
+    def counted_found(readings, by_layer):
+        seen["kept"] += sum(bool(each.new or each.lefts or each.rights) for each in by_layer.values())
+        seen["pairs in the loop"] += sum(bool(each.of_pairs) for each in by_layer.values())
+        add_found(readings, by_layer)
 
     monkeypatch.setattr(Reading, "move", counted_move)
     monkeypatch.setattr(Readings, "add", counted_add)
-    monkeypatch.setattr(Readings, "add_views", counted_views)
+    monkeypatch.setattr(Readings, "add_found", counted_found)
     for seed in range(first_seed, first_seed + 15):
         simulate(seed)
     assert seen["kept"], "the native loop kept no value for a reading"
+    assert seen["pairs in the loop"], "the native loop read no pair"
     assert seen["pair"], "no pair was read across a cut"
     assert seen[True, "WalkState"], "no local reading had a walk"
     assert seen[False, "Pass"], "nothing was traversed"
 
 
 def test_faults_change_nothing_that_the_native_loop_reads_itself(monkeypatch):
-    add_rows, layer_counts = Readings.add_rows, []
+    add_found, layer_counts = Readings.add_found, []
 
     def counted_rows(readings, by_layer):
-        layer_counts.append(len(by_layer))
-        add_rows(readings, by_layer)
+        layer_counts.append(sum(bool(each.of_sites) for each in by_layer.values()))
+        add_found(readings, by_layer)
 
-    monkeypatch.setattr(Readings, "add_rows", counted_rows)
-    monkeypatch.setattr("bondchain.protocol.node.readings.LONG_SERIES_POINTS", 0)
+    monkeypatch.setattr(Readings, "add_found", counted_rows)
     for seed in range(50):
         simulate(seed)
     assert sum(layer_counts) > 20, "the native loop read too few values"

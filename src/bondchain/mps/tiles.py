@@ -4,8 +4,7 @@ A small gate takes less time than a visit to Python, and all threads of a node s
 Python puts a site into the loop with the layers at which it wants to see it again. Any number of threads then
 run whichever gates are ready among the sites inside, and a site comes out when it can have no more.
 
-A local reading needs no such stop. The loop keeps each old value that one needs, and gives a view of it.
-Where no reading needs two sites together, it may instead read the value itself, while that is in the cache.
+A local reading needs no such stop. The loop reads each old value that one needs (kernel/series.c).
 
 The loop decides only the order of gates, on which no bit depends. It knows nothing of nodes, checkpoints or
 memory. With one thread and no waiting it is deterministic, so the fault simulator runs it as it is.
@@ -15,7 +14,6 @@ import ctypes
 import sys
 import weakref
 from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -26,7 +24,7 @@ from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
-from bondchain.mps.views import Rows, SiteView, Wanted
+from bondchain.mps.views import Found
 
 LAST_RANK = 255
 
@@ -70,25 +68,25 @@ class TileLoop:
         program: Program,
         truncation: Truncation,
         threads: int,
-        reading_layers: Sequence[int] = (),
-        wanted: Wanted = Wanted.NOTHING,
+        readings: Sequence[tuple[int, Array]] = (),
     ) -> None:
-        """`threads` is the size of the process's pool of cores. The layers of the readings ascend.
+        """`threads` is the size of the process's pool of cores.
 
-        If anything is `wanted`, the loop gives rows with that much for them. Otherwise it gives views.
+        The readings ascend. Each is its layer, and a byte for each site with what is `Wanted` of it.
         """
-        self._program, self._threads, self._wanted = program, threads, int(wanted)
+        self._program, self._threads = program, threads
         row_length = program.site_count + 2  # There is an absent site beyond each end.
         self._memory = np.zeros(kernel.loop_bytes(row_length), np.uint8)
         self._address = self._memory.ctypes.data
         kernel.start_loop(self._address, gate.settings_for_kernel(truncation, threads), row_length)
-        self._reading_layers = np.array([*reading_layers, 2**32 - 1], np.uint32)
-        self._readings_address = self._reading_layers.ctypes.data
-        self._reading_numbers = {layer: number for number, layer in enumerate(reading_layers)}
+        assert all(wanted.nbytes == program.site_count for _, wanted in readings)
+        addresses = [(layer, wanted.ctypes.data) for layer, wanted in readings]
+        self._readings = np.array([*addresses, (sys.maxsize, 0)], np.intp)
+        self._readings_address = self._readings.ctypes.data
         self._borrowed: dict[int, tuple[Site, object]] = {}  # The kernel points into their arrays.
         self.counts = TileCounts.from_buffer(self._memory.data)
-        borrowed = self._borrowed, self._reading_layers
-        weakref.finalize(self, _empty, self._memory, program.site_count, wanted, borrowed).atexit = False
+        borrowed = self._borrowed, self._readings, readings
+        weakref.finalize(self, _empty, self._memory, program.site_count, borrowed).atexit = False
 
     def put(
         self,
@@ -105,7 +103,7 @@ class TileLoop:
         gate is not run: both of that gate's sites come out once they are ready for it. So do those of a gate
         whose recipe needs them.
         Among gates whose sites have equal clocks, the lowest `rank` goes first. It is at most LAST_RANK.
-        Given the number of the first reading beyond its next gate, the loop keeps its values from there on.
+        Given the number of the first reading beyond its next gate, the loop reads its values from there on.
         """
         index = site.index
         assert index not in self._borrowed, f"site {index} is in the loop twice"
@@ -118,25 +116,17 @@ class TileLoop:
         reading_address = 0
         if next_reading is not None:  # A guest may have sent the number, and the kernel trusts it.
             next_layer = page.layers.item(site.clock - page.first_clock)
-            assert next_reading >= 0 and self._reading_layers.item(next_reading) > next_layer
-            reading_address = self._readings_address + self._reading_layers.itemsize * next_reading
+            assert next_reading >= 0 and self._readings.item(next_reading, 0) > next_layer
+            reading_address = self._readings_address + self._readings.strides[0] * next_reading
         fields = gate.site_for_kernel(site, page)
         self._borrowed[index] = site, (fields, page.axes)
-        for_readings = reading_address, page.axes, self._wanted
-        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, *for_readings)
+        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, reading_address, page.axes)
 
-    def take_views(self) -> dict[int, list[SiteView]]:
-        """By the number of the reading, the old values that have been kept for it."""
-        views: dict[int, list[SiteView]] = defaultdict(list)
-        for layer, count, view in () if self._wanted else kernel.take_old_values(self._address):
-            first = self._reading_numbers[layer]
-            for number in range(first, first + count):
-                views[number].append(view)
-        return views
-
-    def take_rows(self) -> dict[int, Rows]:
-        """By the layer of the reading, what has been read for it."""
-        return _take_rows(self._address) if self._wanted else {}
+    def take_found(self) -> dict[int, Found]:
+        """By the layer of the reading. Nothing stays behind for the sake of a site that has been taken."""
+        has_readings = len(self._readings) > 1
+        by_layer = kernel.take_found(self._address) if has_readings else {}
+        return {layer: Found(*fields) for layer, fields in by_layer.items()}
 
     def advance(self, pace: TilePace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
@@ -200,15 +190,9 @@ def run_to_end(
     return sorted(finished, key=lambda site: site.index)
 
 
-def _take_rows(address: int) -> dict[int, Rows]:
-    of_sites, of_blocks = defaultdict[int, bytearray](bytearray), defaultdict[int, bytearray](bytearray)
-    kernel.take_old_rows(address, of_sites, of_blocks)
-    return {layer: Rows(bytes(each), bytes(of_blocks[layer])) for layer, each in of_sites.items()}
-
-
-def _empty(memory: Array, site_count: int, wanted: Wanted, borrowed: object) -> None:
+def _empty(memory: Array, site_count: int, borrowed: object) -> None:
     """A loop's new tensors are freed only by taking them out. Until then, it points into `borrowed`."""
     kernel.call_back(address := memory.ctypes.data, 0, site_count, 0)
     while kernel.take_site(address):
         pass
-    (_take_rows if wanted else kernel.take_old_values)(address)
+    kernel.take_found(address)

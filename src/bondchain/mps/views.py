@@ -4,6 +4,7 @@ A series may read every site at every layer, and Python takes longer to make a `
 for a small gate. So a view is a plain tuple, which the native loop makes and the kernel reads as it is.
 """
 
+from collections.abc import Sequence
 from enum import IntFlag
 from typing import Final, NamedTuple
 
@@ -23,19 +24,26 @@ SCHMIDT: Final = 3
 
 
 class Wanted(IntFlag):
-    """Of a site by itself. As in kernel/local.c."""
+    """Of a site. As in kernel/local.c."""
 
     NOTHING = 0
     TOTALS = 1
     BLOCK_WEIGHTS = 2
     ENTROPY = 4
+    LEFT_OF_PAIR = 8
+    RIGHT_OF_PAIR = 16
 
 
-class Rows(NamedTuple):
-    """What the kernel has read of some sites, each by itself. readout/local.py decodes them."""
+class Found(NamedTuple):
+    """What the kernel has for one reading. First come rows, which readout/local.py decodes."""
 
     of_sites: bytes
     of_blocks: bytes
+    of_pairs: bytes
+    pair_times: bytes = b""  # The CPU seconds of each pair.
+    new: Sequence[SiteView] = ()  # Sites of which it has read nothing,
+    lefts: Sequence[SiteView] = ()  # and those for which it had no right neighbour,
+    rights: Sequence[SiteView] = ()  # or no left one.
 
 
 def view_of(site: Site, axis: Axis) -> SiteView:

@@ -21,6 +21,7 @@ count. The chain is followed where the point is made, and takes a few numbers fr
 See journal/readout/local-reading.md.
 """
 
+import struct
 from collections.abc import Mapping
 
 import numpy as np
@@ -31,7 +32,7 @@ from bondchain.mps.native import kernel
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.mps.views import INDEX, SCHMIDT, Rows, Wanted, site_of
+from bondchain.mps.views import INDEX, SCHMIDT, Found, Wanted, site_of
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.short_strings import (
     SUMMARY_COLUMNS,
@@ -45,12 +46,13 @@ from bondchain.readout.short_strings import (
 from bondchain.readout.steps import Crossed, PartialResult, StepDone, Topic, Views
 from bondchain.system.claims import claim, granted_bytes, spend
 
-# As in kernel/local.c and kernel/module.c.
+# As in kernel/local.c.
 _SITE_ROW = np.dtype(
     [("index", float), ("entropy", float), ("axis", float, 3), ("summary", float, 1 + len(RUNNING_TOTALS))]
 )
 _BLOCK_ROW = np.dtype([("index", np.int32), ("rest", "V36")])
 _PAIR_ROW = np.dtype([("index", float), ("density", complex, (2, 2, 2, 2))])
+_DOUBLE = struct.Struct("d")
 _KETS, _BRAS = [0, 1, 1, 0], [0, 1, 0, 1]  # The entries of a density matrix that are the means of the parts.
 
 
@@ -66,7 +68,11 @@ class LocalReader(ShortStrings):
         self.wanted = (
             Wanted.TOTALS | Wanted.BLOCK_WEIGHTS * bool(self.qubits) | Wanted.ENTROPY * request.entropies
         )
-        self.needs_only_rows = not (self.pairs or self._spectrum_bonds or takes_digests)
+        # For the native loop, by site. It has no rows for a spectrum, and gives a view instead.
+        self.wanted_of_each = np.full(header.site_count, self.wanted, np.uint8)
+        self.wanted_of_each[self._pair_sites] += int(Wanted.LEFT_OF_PAIR)
+        self.wanted_of_each[self._pair_sites + 1] += int(Wanted.RIGHT_OF_PAIR)
+        self.wanted_of_each[[bond + 1 for bond in self._spectrum_bonds]] = Wanted.NOTHING
 
     def visits(self, index: int) -> int:
         return 0
@@ -78,10 +84,7 @@ class LocalReader(ShortStrings):
             threads, kernel.read_views, given, len(alone), self.wanted, threads, granted_bytes()
         )
         raise_if_failed(failure)
-        of_sites, of_blocks, of_pairs = rows
-        found = results_of(Rows(of_sites, of_blocks)) if alone else []
-        if views.lefts:
-            found.append(PartialResult(Topic.PAIRS, views.lefts[0][INDEX], len(views.lefts), of_pairs))
+        found = results_of(Found(*rows))
         for view in alone if self._takes_digests else ():
             found.append(PartialResult(Topic.DIGESTS, view[INDEX], 0, site_digest(site_of(view))))
         for view in alone if self._spectrum_bonds else ():
@@ -122,13 +125,17 @@ class LocalReader(ShortStrings):
         return self._in_one_row(followed[self._qubit_sites], pairs, axes[self._qubit_sites], shifts)
 
 
-def results_of(rows: Rows) -> list[PartialResult]:
-    indices = np.frombuffer(rows.of_sites, _SITE_ROW)["index"]
-    first = int(indices[0])
-    return [
-        PartialResult(Topic.SUMMARIES, first, len(indices), rows.of_sites),
-        PartialResult(Topic.QUBITS, first, 0, rows.of_blocks),
-    ]
+def results_of(rows: Found) -> list[PartialResult]:
+    """Each has the name of the site with which its first row begins."""
+    results = []
+    if rows.of_sites:
+        first, count = int(_DOUBLE.unpack_from(rows.of_sites)[0]), len(rows.of_sites) // _SITE_ROW.itemsize
+        results.append(PartialResult(Topic.SUMMARIES, first, count, rows.of_sites))
+        results.append(PartialResult(Topic.QUBITS, first, 0, rows.of_blocks))
+    if rows.of_pairs:
+        first, count = int(_DOUBLE.unpack_from(rows.of_pairs)[0]), len(rows.of_pairs) // _PAIR_ROW.itemsize
+        results.append(PartialResult(Topic.PAIRS, first, count, rows.of_pairs))
+    return results
 
 
 def own_halves(site: Site) -> list[Crossed]:

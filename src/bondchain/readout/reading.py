@@ -16,7 +16,7 @@ reading, of the fidelity alone. Its sites are kept until a `ReadingChoice` says 
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -25,8 +25,8 @@ from msgspec.structs import replace
 from bondchain.mps.native import kernel
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.tensor import BlockTensor
-from bondchain.mps.views import ENTRIES, INDEX, SCHMIDT, Rows, SiteView, Wanted, view_of
+from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.mps.views import ENTRIES, INDEX, SCHMIDT, Found, SiteView, view_of
 from bondchain.readout import steps
 from bondchain.readout.environment import OUTERMOST, product_cost_s
 from bondchain.readout.local import LocalReader, own_halves, results_of
@@ -119,13 +119,7 @@ class Reader:
         # Before the last layer, a view is all that readings need of any other site.
         earlier = [each for each in self._readings.values() if each.purpose != Purpose.FINAL]
         self.resting_sites = frozenset[int]().union(*(each.resting_sites for each in earlier))
-        # Where even less will do, this says what the rows must have (mps/views.py).
-        self.wanted_in_rows = Wanted.NOTHING
-        for short in (each.plan.short for each in earlier):
-            if not (isinstance(short, LocalReader) and short.needs_only_rows):
-                self.wanted_in_rows = Wanted.NOTHING
-                break
-            self.wanted_in_rows |= short.wanted
+        self._nothing_wanted = np.zeros(self.site_count, np.uint8)
         self.memory_factor = max(each.memory_factor for each in self._finals)
 
     def reading(self, purpose: Purpose, layer: int) -> "Reading":
@@ -152,9 +146,18 @@ class Reader:
         """The same for any number of sites that are not among the `resting_sites`, before the last layer."""
         return Piece(layer, self._planned_purpose(layer), views[0][INDEX], Views(views))
 
-    def found_in_rows(self, layer: int, rows: Rows) -> Piece:
-        """What the steps would have found in the views of such sites."""
-        return Piece(layer, self._planned_purpose(layer), 0, steps.PartialResults(results_of(rows)))
+    def wanted_at(self, layer: int) -> Array:
+        """What the native loop is to read of each such site."""
+        short = self.reading(self._planned_purpose(layer), layer).plan.short
+        return short.wanted_of_each if isinstance(short, LocalReader) else self._nothing_wanted
+
+    def pieces_of(self, layer: int, found: Found) -> Iterator[Piece]:
+        """What the native loop has read, and what it has left to the steps."""
+        purpose = self._planned_purpose(layer)
+        if results := results_of(found):
+            yield Piece(layer, purpose, 0, steps.PartialResults(results, sum(memoryview(found.pair_times).cast("d"))))
+        if found.new or found.lefts or found.rights:
+            yield Piece(layer, purpose, 0, Views([*found.new], [], [*found.lefts], [*found.rights]))
 
     def kept_bytes(self, tensor: BlockTensor) -> int:
         """About the most that a reading keeps for this site, beside the site itself."""

@@ -20,7 +20,7 @@ from bondchain.mps.gate import advance, record_of
 from bondchain.mps.native import single_threaded
 from bondchain.mps.site import read_sites, write_sites
 from bondchain.mps.tiles import TileLoop, TilePace
-from bondchain.mps.views import site_of
+from bondchain.mps.views import Found, site_of
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.readout.local import _SITE_ROW
@@ -68,20 +68,18 @@ def substitutes(world, limits=None, moves_per_s=None, fills_nodes=False):
         def take(self, most_sites):
             return [timed(site) if site.clock else site for site in super().take(most_sites)]
 
-        def take_views(self):
-            def dated(view):
+        def take_found(self):
+            def dated_view(view):
                 site = replace(site_of(view), cpu_s=world.now_s, path_s=world.now_s)
                 return *view[:-2], record_of(site), view[-1]
 
-            return {reading: list(map(dated, views)) for reading, views in super().take_views().items()}
-
-        def take_rows(self):
-            def dated(rows):
-                sites = np.frombuffer(rows.of_sites, _SITE_ROW).copy()
+            def dated(found):
+                sites = np.frombuffer(found.of_sites, _SITE_ROW).copy()
                 sites["summary"][:, list(map(SUMMARY_COLUMNS.index, ("cpu_s", "path_s")))] = world.now_s
-                return rows._replace(of_sites=sites.tobytes())
+                views = (list(map(dated_view, each)) for each in (found.new, found.lefts, found.rights))
+                return Found(sites.tobytes(), found.of_blocks, found.of_pairs, b"", *views)
 
-            return {layer: dated(rows) for layer, rows in super().take_rows().items()}
+            return {layer: dated(found) for layer, found in super().take_found().items()}
 
     constants = (limits or {}) | SHORT_WAITS | {"WIDEST_IN_TILES": tile_random.choice([2, 3, 8, 384, 384])}
     changes = {

@@ -46,10 +46,9 @@ typedef struct {
     Size widest, rank;     /* Nor does one if it has a wider bond. Among equal clocks, low ranks go first. */
     State state;
     bool is_new;
-    const uint32_t *next_reading; /* If set, the layer of the next reading that the loop is to serve. */
-    struct OldValue *_Atomic *old_values;
+    const struct Reading *_Atomic next_reading; /* If set, the next that the loop is to serve: see series.c. */
+    struct Series *series;
     const char *axes; /* Of its basis, before each step. NULL if it is the user's. */
-    int wanted;       /* If any, the loop reads this much of each old value, and keeps no tensor. */
 } Site;
 
 typedef struct {
@@ -298,38 +297,10 @@ static bool meet(const Site *left, const Site *right) {
            right->bonds[right->step] == left->index && left->layers[left->step] == right->layers[right->step];
 }
 
-#include "local.c"
-
-/* A site as some readings need it, after a gate has replaced it. These make a list, which Python takes. */
-typedef struct OldValue {
-    struct OldValue *next;
-    Site site;          /* Its `next_reading` is the first of those readings. */
-    Size reading_count, block_count;
-    SiteRow row; /* With nothing wanted, only its axis counts. */
-    BlockWeight blocks[];
-} OldValue;
-
-/* Returns false if memory ran out. The old value stays NULL if no reading lies between the site and this gate. */
-static bool note_old_value(const Site *s, Size layer, OldValue **old) {
-    if (!s->next_reading || *s->next_reading > layer) return true;
-    if (!(*old = malloc(sizeof(OldValue) + s->tensor.table->block_count * sizeof(BlockWeight)))) return false;
-    double axis[] = {0, 0, 1};
-    if (s->axes) memcpy(axis, s->axes + s->step * sizeof axis, sizeof axis);
-    **old = (OldValue){.site = *s};
-    (*old)->block_count = read_alone(&s->tensor, s->index, &s->record, axis, s->wanted, &(*old)->row, (*old)->blocks);
-    while (s->next_reading[(*old)->reading_count] <= layer) (*old)->reading_count++;
-    return true;
-}
-
-/* Once the gate has succeeded, the list takes over the site's old tensor, unless that has been read. */
-static void keep_old_value(Site *s, OldValue *old) {
-    if (!old) return;
-    s->is_new &= s->wanted > 0, s->next_reading += old->reading_count;
-    for (old->next = *s->old_values; !atomic_compare_exchange_weak(s->old_values, &old->next, old);) continue;
-}
+#include "series.c"
 
 /* Sweep over some sites until no gate is ready, one fails, or the budget is spent. */
-static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, Spent *spent) {
+static void sweep(const Batch *b, Site *first, Site *end, double budget_s, Spent *spent, Sheet **sheets) {
     Times now = thread_times();
     for (bool moved = true; moved;) {
         moved = false;
@@ -337,7 +308,10 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
             if (!meet(left, right) || is_too_wide(left) || is_too_wide(right)) continue;
             Size layer = left->layers[left->step];
             OldValue *old[2] = {0};
-            bool has_room = note_old_value(left, layer, old) && note_old_value(right, layer, old + 1);
+            Size bytes[] = {prepare_readings(left, layer, old), prepare_readings(right, layer, old + 1)};
+            bool is_read = bytes[0] || bytes[1];
+            bool has_room = !is_read || (MIN(bytes[0], bytes[1]) >= 0 && reserve(sheets, bytes[0] + bytes[1]));
+            Record of_right = right->record; /* The gate adds to it. */
             Outcome out = has_room ? apply_next_gate(b, left, right) : (Outcome){OUT_OF_MEMORY};
             if (out.route >= NO_ROUTE_PASSED) {
                 free(old[0]), free(old[1]);
@@ -345,15 +319,22 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
                 return;
             }
             if (out.route != BY_GRAM) fallback_counts[out.route - BY_LEVELS]++;
-            keep_old_value(left, old[0]), keep_old_value(right, old[1]);
+            Times before = now, after = now = thread_times();
+            if (is_read && serve_readings(left, &left->record, layer, old[0], *sheets) +
+                               serve_readings(right, &of_right, layer, old[1], *sheets))
+                now = thread_times();
             take_step(left, out.left, layer, left->index);
             take_step(right, out.right, layer, left->index);
-            Times before = now;
-            now = thread_times();
-            add_totals(&left->record, &right->record, &out, before, now);
+            add_totals(&left->record, &right->record, &out, before, after);
             spent->gate_count++, spent->cpu_s += now.cpu_s - before.cpu_s;
             if ((spent->modelled_s += cost_s(b->cost_s, out.left, out.right)) >= budget_s) return;
             moved = true;
         }
     }
+}
+
+static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, Spent *spent) {
+    Sheet *sheets = NULL;
+    sweep(b, first, end, budget_s, spent, &sheets);
+    hand_in(first->series, sheets);
 }

@@ -16,7 +16,13 @@ typedef struct {
     char totals[sizeof(Record) - offsetof(Record, discarded)];
 } SiteRow;
 
-enum { TOTALS = 1, BLOCK_WEIGHTS = 2, ENTROPY = 4 }; /* As `Wanted` in views.py. */
+typedef struct {
+    double index; /* Of the left site. */
+    Complex density[2][2][2][2];
+} PairRow;
+
+/* As `Wanted` in views.py. */
+enum { TOTALS = 1, BLOCK_WEIGHTS = 2, ENTROPY = 4, LEFT_OF_PAIR = 8, RIGHT_OF_PAIR = 16 };
 
 /* The blocks of one left sector of a tensor. They lie side by side, as one matrix. */
 typedef struct {

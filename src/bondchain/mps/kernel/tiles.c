@@ -19,19 +19,20 @@ typedef struct {
     Site *row;              /* Site i is row[i + 1], so the first and the last have absent neighbours. */
     _Atomic uint64_t *best; /* A tournament of the ready gates: each entry is the greater of two below it. */
     Size *leaving;
-    OldValue *_Atomic old_values;
+    Series series;
 } Loop;
 
 typedef struct {
     double budget_s, shortest_tile_s, longest_tile_s, gather_s, wait_s;
 } Pace;
 
-EXPORT Size loop_bytes(Size count) { return sizeof(Loop) + count * (sizeof(Site) + 3 * sizeof(Size)); }
+EXPORT Size loop_bytes(Size count) { return sizeof(Loop) + count * (sizeof(Site) + (3 + PLACES_PER_BOND) * 8); }
 
 /* Make an empty loop in so many bytes of zeros. `count` is the length of its row. */
 EXPORT void start_loop(Loop *l, const Batch *b, Size count) {
     *l = (Loop){0, 0, 0, 0, INFINITY, PTHREAD_MUTEX_INITIALIZER, PTHREAD_COND_INITIALIZER, *b, count};
     l->row = (Site *)(l + 1), l->leaving = (Size *)(l->row + count), l->best = (void *)(l->leaving + count);
+    l->series.waiting = (void *)(l->best + 2 * count);
 }
 
 static void leave(Loop *l, Site *s, double since_s) {

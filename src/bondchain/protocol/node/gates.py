@@ -16,7 +16,7 @@ some of the sites back, and they go in again.
 
 import heapq
 from bisect import bisect_left
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from itertools import chain
 
 from bondchain.mps.cost import pair_cost_s
@@ -24,12 +24,13 @@ from bondchain.mps.memory import WIDEST_UNPLANNED, any_gate_bytes, gate_need
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import LAST_RANK, TileLoop, TilePace
-from bondchain.mps.views import Rows, SiteView, Wanted
+from bondchain.mps.views import Found
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER, Cut
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.tasks import Advanced, RunGate, RunTiles
+from bondchain.readout.reading import Reader
 
 # In one event. Each may need a page of the program, which takes up to 0.1 ms. It must be at least two, since
 # a gate gets a task of its own only when both of its sites come out of the loop together.
@@ -49,20 +50,15 @@ TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back
 
 
 class GateQueue:
-    def __init__(
-        self,
-        attempt: AttemptContext,
-        program: Program,
-        reading_layers: list[int],
-        resting_sites: Container[int],
-        wanted_in_rows: Wanted,
-    ) -> None:
-        """The resting sites must come out for each reading."""
-        self._reading_layers, self._resting_sites = reading_layers, resting_sites
+    def __init__(self, attempt: AttemptContext, program: Program, reader: Reader, reading_layers: list[int]) -> None:
+        self._reading_layers = reading_layers
+        self._resting_sites = reader.resting_sites  # These must come out for each reading.
         self._attempt, self._name, self._threads = attempt, attempt.node.name, attempt.node.threads
         self._program, self._truncation = program, attempt.inputs.truncation
         self._suspect_layers = range(*attempt.plan.suspect_layers)
-        self._loop = TileLoop(program, self._truncation, self._threads, reading_layers, wanted_in_rows)
+        readings = [(layer, reader.wanted_at(layer)) for layer in reading_layers if layer < program.depth]
+        self._loop = TileLoop(program, self._truncation, self._threads, readings)
+        self._has_ticked = False  # Since the loop last gave what it has found.
         # Each site is in one of these three, under its index.
         self._in_loop: dict[int, TrackedSite] = {}
         self._in_pairs: dict[int, TrackedSite] = {}  # Its gate waits for a task of its own.
@@ -221,7 +217,7 @@ class GateQueue:
         return self._take_from_loop(sites)
 
     def _take_from_loop(self, sites: list[Site]) -> list[TrackedSite]:
-        """The loop has kept the values for all readings that lie before a site's last gate."""
+        """The loop has read the values for all readings that lie before a site's last gate."""
         tracked_sites = _take_from(self._in_loop, sites)
         for tracked in tracked_sites:
             tracked.read_count = max(
@@ -229,13 +225,10 @@ class GateQueue:
             )
         return tracked_sites
 
-    def take_views(self) -> dict[int, list[SiteView]]:
-        """Give up those old values, by the number of the reading."""
-        return self._loop.take_views()
-
-    def take_rows(self) -> dict[int, Rows]:
-        """Or what the loop has read of them, by layer."""
-        return self._loop.take_rows()
+    def take_found(self) -> dict[int, Found]:
+        """Give up what it has read of those. While threads come and go, that waits for a tick, to be one batch."""
+        is_due, self._has_ticked = self._has_ticked or not self._threads_in_loop, False
+        return self._loop.take_found() if is_due else {}
 
     def take_back(self, task: RunGate) -> list[TrackedSite]:
         """Give up the sites of a gate that was stopped."""
@@ -256,12 +249,12 @@ class GateQueue:
         """Free every site, whoever may still refer to this queue or its loop. No task may be under way."""
         self._loop.call_back(self._sites)
         self._loop.take(self._program.site_count)
-        self._loop.take_views()
-        self._loop.take_rows()
+        self._loop.take_found()
         self._in_loop, self._in_pairs, self._in_tasks, self._pairs = {}, {}, {}, []
 
     def tick(self) -> None:
         """Call back the next few sites, going round them all."""
+        self._has_ticked = True
         if not (self._in_loop or self._threads_in_loop):
             return
         if self._next_called_back not in self._sites:

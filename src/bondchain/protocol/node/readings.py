@@ -17,13 +17,12 @@ from collections.abc import Iterable
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.views import Rows, SiteView, Wanted
+from bondchain.mps.views import Found, SiteView
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
-from bondchain.protocol.node.points import LONG_SERIES_POINTS
 from bondchain.protocol.tasks import RunReadingSteps
 from bondchain.readout.memory import is_large
 from bondchain.readout.point import Point
@@ -45,8 +44,7 @@ class Readings:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
         self.layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
-        self.are_local, self._is_long = reader.is_local, len(self.layers) > LONG_SERIES_POINTS
-        self.wanted_in_rows = reader.wanted_in_rows if self._is_long else Wanted.NOTHING
+        self.are_local = reader.is_local
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._offered_views: dict[int, list[SiteView]] = defaultdict(list)  # By the number of the reading.
@@ -102,7 +100,7 @@ class Readings:
         """
         site = tracked.site
         is_small = not is_large(site.tensor)
-        needs_only_view = self._is_long and is_small and site.index not in self._reader.resting_sites
+        needs_only_view = is_small and site.index not in self._reader.resting_sites
         if not is_small and site.index in self._attempt.owned_sites:
             self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
         elif self._large_bytes:
@@ -125,8 +123,8 @@ class Readings:
 
     def end_offers(self) -> None:
         if self._offered_views:
-            self.add_views(self._offered_views)
-            self._offered_views.clear()
+            offered, self._offered_views = self._offered_views, defaultdict(list)
+            self.add(self._reader.begin_with_views(self.layers[at], views) for at, views in offered.items())
 
     def _count_memory(self, layer: int, site: Site) -> None:
         reader, before = self._reader, self._widest.get(layer, Extent())
@@ -143,13 +141,9 @@ class Readings:
         self.queue.add(pieces)
         self._send_off()
 
-    def add_views(self, by_reading: dict[int, list[SiteView]]) -> None:
-        """Those that the native loop has kept. They are read at once, so they are not counted as memory."""
-        self.add(self._reader.begin_with_views(self.layers[at], views) for at, views in by_reading.items())
-
-    def add_rows(self, by_layer: dict[int, Rows]) -> None:
-        """Those that the native loop has read."""
-        self.add(self._reader.found_in_rows(layer, rows) for layer, rows in by_layer.items())
+    def add_found(self, by_layer: dict[int, Found]) -> None:
+        """From the native loop. Its views are read at once, so they are not counted as memory."""
+        self.add(piece for layer, found in by_layer.items() for piece in self._reader.pieces_of(layer, found))
 
     def add_bra(self, sites: Iterable[tuple[int, BraSite]]) -> None:
         self.queue.add_bra(sites)

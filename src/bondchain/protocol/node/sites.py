@@ -64,9 +64,7 @@ class NodeSites:
         self._backlog: deque[TrackedSite] = deque()
         self._opening_s_at_tick = program.opening_s
         self.readings = Readings(attempt, links, program, reader)
-        self.gates = GateQueue(
-            attempt, program, self.readings.layers, reader.resting_sites, self.readings.wanted_in_rows
-        )
+        self.gates = GateQueue(attempt, program, reader, self.readings.layers)
         self.saver = Saver(attempt, links, program)
         self.points = Points(attempt, self.readings.layers)
         # All through the attempt, sites stop at both ends of the suspect layers (gates.py).
@@ -77,13 +75,12 @@ class NodeSites:
 
     def _place_all(self, tracked_sites: list[TrackedSite]) -> None:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
-        self.readings.add_views(self.gates.take_views())
-        self.readings.add_rows(self.gates.take_rows())
         self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: dict[str, list[TrackedSite]] = defaultdict(list)
         self._place_in_time(tracked_sites[:SITES_AT_ONCE], leaving)
         # Placing these may release others at once, as when a wide site meets the partner that it waited for.
         self._place_in_time(self.gates.take(), leaving)
+        self.readings.add_found(self.gates.take_found())
         for node, group in leaving.items():
             for batch in _in_batches(group):
                 self._links.send(node, batch)
