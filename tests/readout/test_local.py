@@ -239,7 +239,9 @@ def test_what_the_native_loop_reads_has_the_bits_of_a_reading_outside_it(kind, t
         program = program_of(QUBITS, [gate for gate in gates if rng.random() < share])
         pairs = [f"X{left} Y{left + 1}" for left in range(QUBITS - 1) if rng.random() < 0.7]
         spectra = tuple(rng.choice(QUBITS - 1, rng.integers(2)).tolist())
-        request = Request(("Z3", *pairs), entropies=True, spectra=spectra, every_layers=int(rng.integers(1, 4)))
+        request = Request(
+            ("Z3", *pairs), entropies=True, spectra=spectra, every_layers=int(rng.integers(1, 4))
+        )
         reader = Reader(program, replace(request, probes=bool(rng.integers(2))))
         start, expected = evolved(kind, QUBITS, [], Truncation(6)), []
         run_reference(program, Truncation(6), reader.request, start=start, on_point=expected.append)

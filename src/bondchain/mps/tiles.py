@@ -120,7 +120,9 @@ class TileLoop:
             reading_address = self._readings_address + self._readings.strides[0] * next_reading
         fields = gate.site_for_kernel(site, page)
         self._borrowed[index] = site, (fields, page.axes)
-        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank, reading_address, page.axes)
+        kernel.put_site(
+            self._address, fields, left_stop, right_stop, widest, rank, reading_address, page.axes
+        )
 
     def take_found(self) -> dict[int, Found]:
         """By the layer of the reading. Nothing stays behind for the sake of a site that has been taken."""

@@ -155,7 +155,9 @@ class Reader:
         """What the native loop has read, and what it has left to the steps."""
         purpose = self._planned_purpose(layer)
         if results := results_of(found):
-            yield Piece(layer, purpose, 0, steps.PartialResults(results, sum(memoryview(found.pair_times).cast("d"))))
+            yield Piece(
+                layer, purpose, 0, steps.PartialResults(results, sum(memoryview(found.pair_times).cast("d")))
+            )
         if found.new or found.lefts or found.rights:
             yield Piece(layer, purpose, 0, Views([*found.new], [], [*found.lefts], [*found.rights]))
 

@@ -5,7 +5,7 @@ The members of a list are too many even so. They wait in a file, the *shelf*, un
 """
 
 from array import array
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import islice
 from typing import IO, Any, NamedTuple, TypeVar, cast
 
@@ -102,7 +102,7 @@ class _PointValues(Mapping[str, float]):
         return len(self._places)
 
 
-def for_series(points: Iterable[Point], has_probes: bool) -> list[Point]:
+def for_series(points: Iterable[Point], has_probes: bool, shrink: Callable[[Point], Point]) -> list[Point]:
     """The points of a run, in order. Those whose values a later one follows keep only what a series needs."""
     kept: list[Point] = []
     places: dict[str, int] = {}
@@ -114,12 +114,12 @@ def for_series(points: Iterable[Point], has_probes: bool) -> list[Point]:
                 places = {name: place for place, name in enumerate(older.observables)}
             row = cast(dict[str, float], _PointValues(places, older.observables.values()))
             older = replace(older, observables=row, block_gates=[], last_block_layers=[])
-            kept[newest] = (
+            kept[newest] = shrink(
                 older if has_probes else replace(older, discarded_weights=[], discarded_amplitudes=[])
             )
         if point.observables:
             newest = None if point.final else len(kept)
-        kept.append(point)
+        kept.append(point if newest == len(kept) else shrink(point))
     return kept
 
 

@@ -5,7 +5,7 @@ lasts, and running out of memory would end the term. So only work on little data
 done in a child, which reads the files from this machine's disk, and is the first to die if memory runs out.
 
 Children take turns, so that a coordinator needs memory for one of the largest only. Those with less to do
-have a queue of their own.
+have a queue of their own. A child takes half a second to import, so one may be started before it is needed.
 """
 
 import pickle
@@ -13,7 +13,7 @@ import resource
 import socket
 import traceback
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -31,11 +31,18 @@ MEDIUM_BYTES = 2**24
 PATIENCE_S = 1800.0  # The largest result takes a minute or two.
 
 T = TypeVar("T")
+_spares: list[children.Child] = []  # At most one.
 
 
 class Workshop:
     def __init__(self) -> None:
         self._medium, self._large = ThreadPoolExecutor(1, "workshop"), ThreadPoolExecutor(1, "workshop")
+        self._preparation: Future[None] | None = None
+
+    def prepare(self, function: Callable[..., object]) -> None:
+        """See that a child waits which has imported this function. It does not block."""
+        if not _spares and (self._preparation is None or self._preparation.done()):
+            self._preparation = self._medium.submit(lambda: _spares.append(_started(function)))
 
     def queue_for(self, files: Iterable[str], is_laborious: bool = False) -> ThreadPoolExecutor | None:
         """Where work on these files waits for its turn, to call `in_child`. None if it needs no child."""
@@ -45,9 +52,19 @@ class Workshop:
         return self._medium if size_bytes <= MEDIUM_BYTES else self._large
 
 
+def _started(function: Callable[..., object]) -> children.Child:
+    child = children.start(children.WORKSHOP)
+    with suppress(ConnectionError):  # Whoever gives it work finds that out.
+        child.control.sendall(pickle.dumps(function))
+    return child
+
+
 def in_child(function: Callable[..., T], *arguments: object) -> T:
     """Call it in a new process, and return or raise what it does. A child that dies is an OSError."""
-    child = children.start(children.WORKSHOP)
+    try:
+        child = _spares.pop()
+    except IndexError:
+        child = _started(function)
     try:
         child.control.settimeout(PATIENCE_S)
         child.control.sendall(pickle.dumps((function, arguments)))
@@ -63,7 +80,9 @@ def in_child(function: Callable[..., T], *arguments: object) -> T:
 
 
 def _serve(caller: socket.socket) -> None:
-    function, arguments = pickle.load(caller.makefile("rb"))
+    stream = caller.makefile("rb")
+    pickle.load(stream)  # It imports what will probably be called.
+    function, arguments = pickle.load(stream)
     _limit_memory()
     outcome: Any
     try:

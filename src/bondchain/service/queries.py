@@ -47,7 +47,7 @@ from bondchain.schemas.answers import Caller, Event, Events, Share, Summary, Wai
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
-from bondchain.service.assembling import Assembly, Results, check_has_result, sources_of
+from bondchain.service.assembling import Assembly, Results, check_has_result, sources_of, write_answer
 from bondchain.service.checkpoints import newest_checkpoint
 from bondchain.service.endings import FinalPoint, PointTotals, read_totals
 from bondchain.service.kept_states import kept_shards
@@ -92,6 +92,9 @@ class Reported(NamedTuple):
         return cls(status, ended, FinalPoint.of(ledger, status.id), bool(ledger.job(status.id).series_files))
 
 
+LONG_SERIES_SITES = 2**12  # Of all points so far. Whoever watches these will soon want a large result.
+
+
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process, self._results = process, Results(process, partial(sources_of, process))
@@ -113,6 +116,8 @@ class Queries:
                 status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
             reported, main = Reported.of(status, ledger), ledger.main_run(job)
         status = reported.status
+        if status.ended_at is None and status.point_count * status.site_count >= LONG_SERIES_SITES:
+            self._process.workshop.prepare(write_answer)
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         restored = last_restoration(self._process.known_ledger)

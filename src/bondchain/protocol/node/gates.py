@@ -50,7 +50,9 @@ TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back
 
 
 class GateQueue:
-    def __init__(self, attempt: AttemptContext, program: Program, reader: Reader, reading_layers: list[int]) -> None:
+    def __init__(
+        self, attempt: AttemptContext, program: Program, reader: Reader, reading_layers: list[int]
+    ) -> None:
         self._reading_layers = reading_layers
         self._resting_sites = reader.resting_sites  # These must come out for each reading.
         self._attempt, self._name, self._threads = attempt, attempt.node.name, attempt.node.threads
@@ -226,7 +228,7 @@ class GateQueue:
         return tracked_sites
 
     def take_found(self) -> dict[int, Found]:
-        """Give up what it has read of those. While threads come and go, that waits for a tick, to be one batch."""
+        """Give up what it has read. While threads come and go, that waits for a tick, to be one batch."""
         is_due, self._has_ticked = self._has_ticked or not self._threads_in_loop, False
         return self._loop.take_found() if is_due else {}
 
