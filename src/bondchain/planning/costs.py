@@ -60,6 +60,7 @@ def cost_of_run(study: Study, cap: int, hardware: Hardware) -> RunCost:
         parts.append(WorkTimes(min(series.seconds, 2 * series.work_s / hardware.cores), series.work_s, 0.0))
     seconds, work_s, path_s = np.sum(parts, axis=0).tolist()
     footprint = footprint_of(study.program, study.request, study.bra.size_bytes)
+    footprint = footprint.if_read_locally() if study.reader.is_local else footprint
     walk_bytes = LEAST_COPIES_PER_WALK * study.reader.largest_walk_bytes(_widest_site(outlook))
     footprint = replace(footprint, walk_bytes=walk_bytes)
     least = least_bytes(outlook, footprint)

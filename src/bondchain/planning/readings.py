@@ -68,7 +68,8 @@ def time_reading(
     deadline_s, shots = time.monotonic() + limit_s, min(request.shots, MOST_TIMED_SHOTS)
     reader = _TimedReader(program, replace(request, shots=shots, stop_below_fidelity=None))
     scale = np.array([1, request.shots / shots if shots else 1])
-    slopes = np.array([READING_GATES, VECTOR_S_PER_BYTE * (request.shots + len(request.amplitudes))])
+    per_gate = READING_GATES["local" if reader.is_local else "traversed"]
+    slopes = np.array([per_gate, VECTOR_S_PER_BYTE * (request.shots + len(request.amplitudes))])
     timed: list[tuple[Array, Array]] = []  # Sizes and times.
     states = [(sizes_to_read(each.dimensions[-1], each.fills[-1]), each) for each in trials]
     for sizes, trial in sorted(states, key=lambda state: state[0].item(0)):

@@ -30,6 +30,7 @@ from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.placement.crossing import Crossings
 from bondchain.protocol.placement.lenders import LoanPlan, UpcomingGates, cycles_s, plan_loans
+from bondchain.readout.point import Way
 from bondchain.schemas.link_speed import LinkSpeed
 
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
@@ -41,7 +42,8 @@ FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move
 HOT = 0.6  # A bond is hot if its dimension is this share of the largest.
 FILLS = {"Z2": 0.5, "U(1)": 0.25}  # With one charge: see mps/cost.py.
 LOAN_LAYERS = 4  # Loans are planned for no fewer layers, so that each bond of a hot spot has gates in them.
-READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
+# The last reading costs about as much as this many gates on every bond. A local one, with all pairs.
+READING_GATES: dict[Way, float] = {"traversed": 0.5, "local": 0.2}
 
 
 class ChainState(Struct, frozen=True):
@@ -55,6 +57,7 @@ class ChainState(Struct, frozen=True):
     first_fill: float = 1.0  # The fill to expect while all sites are still too small to tell.
     footprint: float = 2.0  # The memory that the run takes for each byte of its sites: see memory.py.
     is_measured: bool = True  # If not, some bonds are still guessed from the sizes of files.
+    reading: Way = "traversed"  # That is the dearer way, so it is assumed until a node has told.
 
     @property
     def sizes_bytes(self) -> Array:
@@ -63,7 +66,7 @@ class ChainState(Struct, frozen=True):
     @property
     def reading_costs_s(self) -> Array:
         """By site: what the last reading would cost, with the bonds as they are."""
-        return np.append(READING_GATES * self.gate_costs_s(self.bonds), 0)
+        return np.append(READING_GATES[self.reading] * self.gate_costs_s(self.bonds), 0)
 
     @property
     def bond_layers(self) -> Array:

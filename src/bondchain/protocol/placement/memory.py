@@ -14,6 +14,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.memory import SITES_PER_GATE
 from bondchain.mps.program import Program
@@ -86,6 +87,10 @@ class Footprint(Struct, frozen=True):
     kept_of_large_sites: float = 1.0  # By a reading, in sites of double precision. See `Reader.kept_bytes`.
     bra_bytes: int = 0  # In all. They are taken to lie along the chain as those of the sites do.
     walk_bytes: int = 0  # What the largest walk needs on one node. Only a plan knows that.
+
+    def if_read_locally(self) -> "Footprint":
+        """Such a reading keeps only the old values of sites that wait for a neighbour."""
+        return replace(self, of_small_sites=LEAST_FOOTPRINT + 1, kept_of_large_sites=0.5)
 
     def mean(self, chain: ChainState) -> float:
         """Over all bytes of the chain.

@@ -102,6 +102,7 @@ class RunController(Controller):
             return
         reports = reports_on(run, self._roster)
         progress.absorb(reports)
+        self._footprint = progress.footprint  # It has learnt how the run is read.
         missed_s = progress.advance_clock(clock.now_s, self.stall is None, restart_point(saved))
         self._checkpoints.count_as_missed(missed_s)
         if self.state is RunState.LOADING:

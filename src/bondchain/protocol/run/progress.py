@@ -29,6 +29,7 @@ from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import READING_GATES, ChainState
 from bondchain.protocol.placement.memory import Footprint
 from bondchain.protocol.placement.outlook import Growth, Outlook
+from bondchain.readout.point import Way
 from bondchain.schemas.long_task import LongTask
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import WorkPhase
@@ -77,6 +78,7 @@ class Progress:
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
         self._surprise = 0.0
         self.horizon = start_layer
+        self.reading: Way = "traversed"
         self.footprint = Footprint()
         self._layer_rate = MovingRate(LAYER_RATE_WINDOW_S)
         self._absorbed: dict[str, RunReport] = {}
@@ -174,6 +176,7 @@ class Progress:
             self.fills,
             self.precision_costs,
             is_measured=self.is_measured,
+            reading=self.reading,
         )
         return replace(chain, footprint=self.footprint.mean(chain))
 
@@ -200,6 +203,8 @@ class Progress:
         self._absorbed = reports
         if not fresh:
             return
+        if any(report.reads_locally for report in fresh):
+            self.reading, self.footprint = "local", self.footprint.if_read_locally()
         self._reading_done |= {name: report.reading_done for name, report in reports.items()}
         self.horizon = max(self.horizon, *(report.horizon for report in fresh))  # A new leader learns it so.
         self._surprise = max(self._surprise, sum(report.surprise for report in reports.values()))
@@ -230,7 +235,7 @@ class Progress:
         lead = run_ahead_layers or min(useful_lead, most_layers)
         lead = max(lead, int(layers_per_s * LEAST_RUN_AHEAD_S))
 
-        is_local = any(report.reads_locally for report in self._absorbed.values())
+        is_local = self.reading == "local"
         each_bytes = LOCAL_READING_BYTES_PER_SITE * len(self.clocks) if is_local else self.state_bytes
         further_readings = min(
             1024 if is_local else 64, 1 + READING_BYTES_PER_CORE * core_count // each_bytes
@@ -301,7 +306,8 @@ class TimeLeft:
         done = float(np.maximum(progress.clocks, self._weighed_clocks).sum() / self._step_counts.sum())
         if not self._work_rate.span_s:
             return Stage("gates", done)
-        work_s = self.outlook.work_s + READING_GATES * float(self.outlook.double_costs_s[-1].sum())
+        reading_s = READING_GATES[progress.reading] * float(self.outlook.double_costs_s[-1].sum())
+        work_s = self.outlook.work_s + reading_s
         return Stage("gates", done, self._work_rate.time_for_s(work_s))
 
     def time_to_reach_s(self, layer: int) -> float:
