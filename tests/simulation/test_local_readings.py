@@ -4,10 +4,16 @@ from collections import Counter
 
 import pytest
 
+from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.node.readings import Readings
 from bondchain.readout.reading import Reading
+from bondchain.readout.request import Request
 from bondchain.readout.steps import Views
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import READINGS_FROM, simulate
+from tests.simulation.harness.workloads import Workload, brickwork
 
 
 @pytest.mark.parametrize("first_seed", range(READINGS_FROM, READINGS_FROM + 60, 15))
@@ -25,7 +31,6 @@ def test_faults_change_only_the_speed_of_a_local_reading(monkeypatch, first_seed
 
     def counted_found(readings, by_layer):
         seen["kept"] += sum(bool(each.new or each.lefts or each.rights) for each in by_layer.values())
-        seen["pairs in the loop"] += sum(bool(each.of_pairs) for each in by_layer.values())
         add_found(readings, by_layer)
 
     monkeypatch.setattr(Reading, "move", counted_move)
@@ -34,7 +39,6 @@ def test_faults_change_only_the_speed_of_a_local_reading(monkeypatch, first_seed
     for seed in range(first_seed, first_seed + 15):
         simulate(seed)
     assert seen["kept"], "the native loop kept no value for a reading"
-    assert seen["pairs in the loop"], "the native loop read no pair"
     assert seen["pair"], "no pair was read across a cut"
     assert seen[True, "WalkState"], "no local reading had a walk"
     assert seen[False, "Pass"], "nothing was traversed"
@@ -51,3 +55,24 @@ def test_faults_change_nothing_that_the_native_loop_reads_itself(monkeypatch):
     for seed in range(50):
         simulate(seed)
     assert sum(layer_counts) > 20, "the native loop read too few values"
+
+
+@pytest.mark.parametrize("drained", ["m0", "m1", "m2"])
+def test_a_machine_that_is_drained_during_a_series_of_pairs_leaves_no_site_waiting(monkeypatch, drained):
+    add_found, seen = Readings.add_found, Counter()
+
+    def counted_found(readings, by_layer):
+        for found in by_layer.values():
+            seen.update(pairs=bool(found.of_pairs), views=bool(found.lefts or found.rights))
+        add_found(readings, by_layer)
+
+    monkeypatch.setattr(Readings, "add_found", counted_found)
+    request = Request(tuple(f"X{left} Z{left + 1}" for left in range(17)), every_layers=1)
+    with scene() as cluster:
+        cluster.submit_workload(Workload(18, brickwork(18, 60), request, 4), Tuning(balance=False))
+        cluster.until(lambda: seen["pairs"] >= 10)
+        epoch = cluster.run.plan.epoch
+        cluster.world.spawn(insist(cluster, Declare(drained, "draining")))
+        cluster.until(lambda: cluster.run.phase == "done", within_s=600)
+        assert cluster.run.epoch > epoch and cluster.run.attempt == 1 and seen["views"]
+        cluster.finish()
