@@ -33,7 +33,7 @@ Release 0.3 added these:
 | [update-rule.md](gate/update-rule.md) | A gate is a pure function of two sites |
 | [equal-bits.md](gate/equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](gate/fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
-| [reached-code.md](gate/reached-code.md) | It hashes only the code that the reference reaches, and no names |
+| [reached-code.md](gate/reached-code.md) | Hashing only the code that the reference reaches, and why whole files came back |
 | [kernel.md](gate/kernel.md) | A native kernel for the gate |
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [reach.md](gate/reach.md) | The roofline, and an eigenvector is found from only the rows that it reaches |
@@ -156,6 +156,7 @@ Release 0.3 added these:
 | [copies-by-room.md](saving/copies-by-room.md) | A second copy avoids a disk that is short of room |
 | [third-copies.md](saving/third-copies.md) | Circuits and results get a third copy, and `verify` asks what can be fetched |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
+| [few-leftovers.md](saving/few-leftovers.md) | An old leftover goes only for a later one that stays in its place |
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 | [formatted-disks.md](saving/formatted-disks.md) | A disk is formatted once, and after every start the tokens wait for such disks |
@@ -177,6 +178,7 @@ Release 0.3 added these:
 | [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
 | [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
+| [unsteady-machines.md](surviving/unsteady-machines.md) | A machine is judged by the time that it costs |
 | [sick-disks.md](surviving/sick-disks.md) | A sick disk is named, and never sends sites to nodes that cannot hold them |
 | [saving-elsewhere.md](surviving/saving-elsewhere.md) | A node whose disk is sick serves its files from memory |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |

@@ -19,7 +19,6 @@ from bondchain.readout.point import PAIR_LETTERS, unpack
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import StepQueue, read
-from bondchain.readout.steps import Purpose, Views
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import PAULIS, brickwork, program_of, random_strings, untimed
 from tests.mps.symmetries import KINDS, evolved, start_bits, symmetric_brickwork

@@ -100,8 +100,8 @@ class SeriesFeed:
     Means over shots are told only at the end.
     """
 
-    def __init__(self, on_points: OnPoints | None) -> None:
-        self._on_points, self._due_s, self._free_s = on_points, 0.0, POINTS_FREE_S
+    def __init__(self, on_points: OnPoints | None, after_s: float = 0.0) -> None:
+        self._on_points, self._due_s, self._free_s = on_points, time.monotonic() + after_s, POINTS_FREE_S
         self._told_length = 0  # Of the series.
         self._fetched_count = 0  # Of the points that a status counts, not all of which are in the series.
 
@@ -252,10 +252,11 @@ class Execution:
         tuning: Tuning | None = None,
         on_points: OnPoints | None = None,
         cancelled: threading.Event | None = None,
+        points_after_s: float = 0.0,
     ) -> None:
-        """Any thread may set `cancelled`."""
+        """Any thread may set `cancelled`. No points are fetched for the first `points_after_s`."""
         self._job, self._display, self._tuning = job, display, tuning or Tuning()
-        self._feed = SeriesFeed(on_points if job.request.wants_series else None)
+        self._feed = SeriesFeed(on_points if job.request.wants_series else None, points_after_s)
         self._began_s = self._shown_s = time.monotonic()
         # When the cluster last answered, or the user was told that it does not.
         self._heard_s = self._began_s
@@ -289,7 +290,7 @@ class Execution:
         if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and self._job.ladder and not host.new_arithmetic:
-            check_can_be_extended(host.folder, key, self._job.ladder, self._job.inherits_limit)
+            check_can_be_extended(host.folder, key, self._job.ladder)
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
             pool.start_ahead()

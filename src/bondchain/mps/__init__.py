@@ -16,13 +16,13 @@
     packing.py      the smaller form of a large program's matrices
     wiring.py       how the program's qubits relate to the user's
     cost.py         what a gate costs in time
-    lent_cost.py    the same, if other nodes compute parts of it
+    spread_cost.py  the same, if a group of nodes shares it
     memory.py       what a gate needs of memory
     expected_bonds.py  the bonds that a cap or a threshold will lead to
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise
-    loans/          one gate on several machines, in steps that can be taken anywhere
+    spread/         one gate on several machines, whose sites stay where they were written
     tiles.py        the loop that runs a node's small gates
     views.py        a site as that loop keeps it for a local reading
     watch.py        following and stopping a long gate from another thread

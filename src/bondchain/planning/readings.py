@@ -15,7 +15,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 from bondchain.planning.trials import CapTrial, TimedCores, narrowed
-from bondchain.protocol.placement.forecast import READING_GATES
+from bondchain.protocol.placement.forecast import reading_gates
 from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
@@ -27,7 +27,7 @@ MOST_TIMED_SHOTS = 512
 LEAST_SPREAD = 3  # Two states must differ so many times in size, or their times would differ by noise.
 LEAST_TELLING_S = 0.01  # A layer of gates that costs less leaves a reading little but its overhead.
 WIDE_ENOUGH = 256  # A reading of wider bonds goes no other way.
-VECTOR_S_PER_BYTE = 1e-11  # Of one sample. It serves, as READING_GATES does, until a wide state is timed.
+VECTOR_S_PER_BYTE = 1e-11  # Of one sample. It serves, as `reading_gates` does, until a wide state is timed.
 
 
 class ReadingCost(NamedTuple):
@@ -68,7 +68,7 @@ def time_reading(
     deadline_s, shots = time.monotonic() + limit_s, min(request.shots, MOST_TIMED_SHOTS)
     reader = _TimedReader(program, replace(request, shots=shots, stop_below_fidelity=None))
     scale = np.array([1, request.shots / shots if shots else 1])
-    per_gate = READING_GATES["local" if reader.is_local else "traversed"]
+    per_gate = reading_gates(reader.is_local)
     slopes = np.array([per_gate, VECTOR_S_PER_BYTE * (request.shots + len(request.amplitudes))])
     timed: list[tuple[Array, Array]] = []  # Sizes and times.
     states = [(sizes_to_read(each.dimensions[-1], each.fills[-1]), each) for each in trials]

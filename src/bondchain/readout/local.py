@@ -15,6 +15,9 @@ qubit's density matrix weighs its blocks by the mean of the two chains:
 
     p[right sector] = Σ p[left sector] · weight[block] / weight[left sector]
 
+Where one bond has discarded much, as at a weak link, only the sites beside it know what that has done. So a
+chain also runs both ways from each site, its *anchor*, and counts by the square of what its bond discarded.
+
 Along any path through the blocks the charges add up, so the means do too. No charge need be named, and a
 state without blocks is read as in the picture. How far this *shifts* each qubit is a probe, which error bars
 count. The chain is followed where the point is made, and takes a few numbers from each block.
@@ -46,6 +49,9 @@ from bondchain.readout.short_strings import (
 from bondchain.readout.steps import Crossed, PartialResult, StepDone, Topic, Views
 from bondchain.system.claims import claim, granted_bytes, spend
 
+ANCHOR_FACTOR = 0.3  # The chains from the two ends weigh 1 together. From 0.1 to 1 all do about as well.
+
+_DISCARDED = SUMMARY_COLUMNS.index("discarded")
 # As in kernel/local.c.
 _SITE_ROW = np.dtype(
     [("index", float), ("entropy", float), ("axis", float, 3), ("summary", float, 1 + len(RUNNING_TOTALS))]
@@ -97,7 +103,7 @@ class LocalReader(ShortStrings):
         sites = _in_order(found[Topic.SUMMARIES], _SITE_ROW)
         assert sites["index"].tolist() == self._all_sites, "a site was read twice"
         spectra = map(msgpack.decode, found[Topic.SCHMIDT_VALUES])
-        means, probed = self._means(found, sites["axis"]) if self.qubits else (np.empty(0), np.empty(0))
+        means, probed = self._means(found, sites) if self.qubits else (np.empty(0), np.empty(0))
         return OfSites(
             dict(zip(SUMMARY_COLUMNS, sites["summary"].T, strict=True)),
             means,
@@ -106,11 +112,12 @@ class LocalReader(ShortStrings):
             dict(zip(sorted(self._spectrum_bonds), spectra, strict=True)),
         )
 
-    def _means(self, found: Mapping[Topic, list[bytes]], axes: Array) -> tuple[Array, Array]:
-        blocks = _in_order(found[Topic.QUBITS], _BLOCK_ROW)
+    def _means(self, found: Mapping[Topic, list[bytes]], sites: Array) -> tuple[Array, Array]:
+        blocks, axes = _in_order(found[Topic.QUBITS], _BLOCK_ROW), sites["axis"]
+        anchors = ANCHOR_FACTOR * np.square(sites["summary"][:, _DISCARDED])
         densities = np.zeros((2, len(axes), 2, 2), complex)
-        outputs = (address := densities.ctypes.data), address + densities.nbytes // 2
-        raise_if_failed(kernel.follow_sectors(blocks.ctypes.data, len(blocks), len(axes), *outputs))
+        arrays = anchors.ctypes.data, (address := densities.ctypes.data), address + densities.nbytes // 2
+        raise_if_failed(kernel.follow_sectors(blocks.ctypes.data, len(blocks), len(axes), *arrays))
         plain, followed = normalised(one_qubit_paulis(densities.reshape(-1, 2, 2))).reshape(2, -1, 4)
         followed[np.isnan(plain)] = np.nan
         pairs, shifts = np.empty((0, 4, 4)), np.empty(0)

@@ -15,7 +15,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_new_arithmetic import upgrade
-from tests.simulation.files.test_restored_store import move_aside, saved_copies, without_adoption
+from tests.simulation.files.test_restored_store import folders, move_aside, saved_copies, without_adoption
 from tests.simulation.files.test_taking_back import SERIES
 from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
@@ -28,6 +28,7 @@ DAY_S = 20.0
 JOBS = {
     "a plain run": lambda: Workload(8, brickwork(8, 300), Request()),
     "a series": lambda: Workload(8, brickwork(8, 300), SERIES),
+    "a long series": lambda: Workload(8, brickwork(8, 1500), Request(every_layers=50)),
     "a ladder": lambda: LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 300), Request()),
     "a tolerance": lambda: LadderWorkload(Ladder((16,), 1e-9), 8, brickwork(8, 300), Request()),
     "a list": lambda: ListWorkload([Workload(6, brickwork(6, 400), Request(), seed=n) for n in range(6)]),
@@ -239,9 +240,11 @@ def test_work_of_another_arithmetic_is_neither_adopted_nor_a_reason_to_erase():
         assert [each.gate_index for each in told.cluster.run.earlier] == [before[0].gate_index]
 
 
-@contextmanager
-def restored_and_upgraded(job, has_finished, has_full_ids):
-    """An earlier release has saved `work` since the backup, and the owner lets the arithmetic change."""
+@pytest.mark.parametrize("job", ["a plain run", "a series"])
+@pytest.mark.parametrize("has_finished", [False, True])
+@pytest.mark.parametrize("has_full_ids", [False, True])
+def test_work_whose_names_have_no_lineage_is_never_adopted(job, has_finished, has_full_ids):
+    """Nothing says which arithmetic computed it, and under an id without a tag not even for which job."""
     with (
         patch("bondchain.protocol.run.chain.lineage_of", lambda run: lineage_of(run) * bool(run.earlier)),
         swaps(job, keep_state=True, has_full_ids=has_full_ids) as told,
@@ -256,44 +259,9 @@ def restored_and_upgraded(job, has_finished, has_full_ids):
         work = work_of(told.ledger)
         told.put_back(backup)
         upgrade(told.cluster, "new")
-        attempts = told.attempts()
         command(told.cluster, Retune(told.id, new_arithmetic=True))
-        yield told, work, attempts
-
-
-@pytest.mark.parametrize("job", ["a plain run", "a series"])
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_an_earlier_releases_work_is_adopted_once_the_arithmetic_may_change(job, has_finished):
-    with restored_and_upgraded(job, has_finished, has_full_ids=True) as (told, work, attempts):
-        told.cluster.until(lambda: told.has(work))
-        assert told.attempts() == attempts
-        assert told.ledger.runs[told.id].earlier[-1].fingerprint == "unrecorded"
-        if not has_finished:
-            told.finish()
-
-
-@pytest.mark.parametrize("job", ["a plain run", "a series"])
-@pytest.mark.parametrize("has_finished", [False, True])
-def test_but_not_under_an_id_without_a_tag_which_another_job_may_have_had(job, has_finished):
-    with restored_and_upgraded(job, has_finished, has_full_ids=False) as (told, _, _):
         told.cluster.world.run_for(20)
-        assert "unrecorded" not in [each.fingerprint for each in told.cluster.run.earlier]
-
-
-@pytest.mark.xfail(reason="an open bug", raises=AssertionError)
-def test_so_are_its_batches(monkeypatch):
-    monkeypatch.setattr("bondchain.protocol.run.batches.lineage_of", lambda run: "")
-    with swaps("a list") as told:
-        told.save_more(1)
-        told.suspend()
-        backup = told.back_up()
-        told.finish()
-        work = work_of(told.ledger)
-        told.put_back(backup)
-        upgrade(told.cluster, "new")
-        command(told.cluster, Retune("r1", new_arithmetic=True))
-        told.cluster.world.run_for(20)
-        assert told.has(work)
+        assert not told.has(work)
 
 
 @pytest.mark.parametrize("lacking", ["a shard", "a reading"])
@@ -339,7 +307,7 @@ def test_deleting_a_job_under_a_backup_loses_nothing_of_the_newer_stores_result(
 
 @pytest.mark.parametrize("job", ["a series", "a ladder", "a list"])
 @pytest.mark.parametrize("fault", ["off", "not mounted"])
-def test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_its_circuit(job, fault):
+def test_deleting_under_a_plain_copy_that_sees_only_the_circuit_loses_no_newer_result(job, fault):
     with swaps(job, keep_state=True) as told:
         cluster, holders = told.cluster, ["m1", "m2"]
         told.save_more(1)
@@ -361,7 +329,7 @@ def test_so_does_a_plain_copy_that_sees_no_disk_with_that_result_but_one_with_it
         told.assert_is_whole_again(newer)
 
 
-def test_and_one_from_the_attempt_that_went_on_to_read_the_result():
+def test_deleting_under_a_copy_from_the_attempt_that_read_the_result_loses_nothing():
     with scene(machine_count=3) as cluster:
         told = Swaps(cluster)
         cluster.world.spawn(
@@ -391,7 +359,7 @@ def test_a_job_that_is_deleted_while_two_machines_are_off_goes_once_one_is_back(
         assert not cluster.leader().core.roster.strays.holders
 
 
-def test_and_the_result_of_its_extension(monkeypatch):
+def test_deleting_a_job_under_a_backup_loses_nothing_of_the_result_of_its_extension(monkeypatch):
     ladders = Ladder((2, 3)), Ladder((2, 3, 4))
     workload = LadderWorkload(ladders[1], 8, brickwork(8, 20), Request(), first_ladder=ladders[0])
     monkeypatch.setitem(JOBS, "an extension", lambda: workload)
@@ -432,3 +400,36 @@ def test_what_an_operator_has_pruned_is_not_adopted_while_it_is_being_erased():
         prune(cluster)
         cluster.world.run_for(20)
         assert cluster.world.tally["prunes"] and cluster.saved.manifests == own
+
+
+def change_leaders(told, count):
+    """Each saves a few checkpoints. Returns the most that were ever left over."""
+    cluster, most = told.cluster, 0
+    for _ in range(count):
+        for _ in range(4):
+            told.save_more(1)
+            own_tag = cluster.leader().core.roster.tag
+            needed = {folder for each in told.ledger.saved[told.id].manifests for folder in each.folders}
+            most = max(most, sum(own_tag not in each for each in folders(cluster, "/checkpoint-") - needed))
+        cluster.crash(cluster.leader())
+    return most
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_a_run_has_at_most_six_checkpoints_left_over_however_often_leaders_change(coordinator_count):
+    with swaps("a long series", coordinator_count=coordinator_count, grace_s=10.0) as told:
+        assert 3 <= change_leaders(told, 8) <= 6
+
+
+def test_a_shelved_store_goes_on_from_a_later_leftover_though_the_serving_one_has_cancelled_the_run():
+    with swaps("a long series", grace_s=10.0) as told:
+        told.save_more(2)
+        told.suspend()
+        work, shelved = work_of(told.ledger), told.put_back(told.back_up(), is_restored=False)
+        change_leaders(told, 5)
+        command(told.cluster, Cancel(told.id))
+        told.settle()
+        assert any("a later checkpoint stays" in each for each in +told.cluster.world.tally)
+        told.put_back(shelved, is_restored=False)
+        told.cluster.until(lambda: told.has(work) and not told.missing())
+        assert told.ledger.saved[told.id].newest_layer > work[told.id, "checkpoint"]

@@ -146,40 +146,58 @@ INLINE void pass_on(double **arriving, double **leaving, Size sector_count) {
     *arriving = *leaving, *leaving = emptied;
 }
 
+#define BOTH_WAYS 3
 #define FOR_EACH_OWN(b, site)                                                                                \
-    for (const BlockWeight *b = blocks + starts[site]; b < blocks + starts[(site) + 1]; b++)
+    for (const BlockWeight *b = p->blocks + p->starts[site]; b < p->blocks + p->starts[(site) + 1]; b++)
 
-/* From one end of the chain to the other. `near` is the side of a site on which that first end lies. The blocks
- * of site i are those from starts[i] up to starts[i + 1]. `room` has three numbers for each sector of a bond. */
-static void follow_from(int near, const BlockWeight *blocks, const Size *starts, Size site_count, bool *is_used,
-                        double *room, Size sector_count, Complex (*densities)[2][2]) {
-    double *arriving = room, *leaving = room + sector_count, *totals = room + 2 * sector_count;
+/* The weights of a chain's blocks, in order of site. Those of site i begin at starts[i]. */
+typedef struct {
+    const BlockWeight *blocks;
+    Size site_count, sector_count, *starts;
+    uint8_t *ways;  /* By block: bit `near` says that a path leads from it to the end which is far from that side. */
+    double *room;   /* Three numbers for each sector of a bond. */
+} Paths;
 
-    /* Truncation may have left a sector from which no block leads on. Nothing may be sent into that. */
-    for (Size i = 0; i < sector_count; i++) arriving[i] = 1, leaving[i] = 0;
-    for (Size step = 0; step < site_count; step++) {
-        FOR_EACH_OWN(b, near ? step : site_count - 1 - step)
-            if ((is_used[b - blocks] = b->weight > LEAST_BLOCK_WEIGHT && arriving[b->sectors[!near]]))
-                leaving[b->sectors[near]] = 1;
-        pass_on(&arriving, &leaving, sector_count);
+/* Truncation may have left a sector from which no block leads on. Nothing may be sent into that. */
+static void find_ways(int near, const Paths *p) {
+    double *arriving = p->room, *leaving = p->room + p->sector_count;
+    for (Size i = 0; i < p->sector_count; i++) arriving[i] = 1, leaving[i] = 0;
+    for (Size step = 0; step < p->site_count; step++) {
+        FOR_EACH_OWN(b, near ? step : p->site_count - 1 - step)
+            if (b->weight > LEAST_BLOCK_WEIGHT && arriving[b->sectors[!near]])
+                p->ways[b - p->blocks] |= 1 << near, leaving[b->sectors[near]] = 1;
+        pass_on(&arriving, &leaving, p->sector_count);
     }
-    for (Size step = 0; step < site_count; step++) {
-        Size site = near ? site_count - 1 - step : step;
+}
+
+/* From the end of the chain on the side `near` to the other. Each site adds a chain that begins with its own
+ * blocks and has the weight of its anchor. That runs both ways, so each way counts half of it at the site itself. */
+static void follow_from(int near, const Paths *p, const double *anchors, Complex (*densities)[2][2]) {
+    double *arriving = p->room, *leaving = p->room + p->sector_count, *totals = p->room + 2 * p->sector_count;
+    for (Size i = 0; i < p->sector_count; i++) arriving[i] = 0.5, leaving[i] = 0;
+    for (Size step = 0; step < p->site_count; step++) {
+        Size site = near ? p->site_count - 1 - step : step;
+        double on_whole_paths = 0;
         FOR_EACH_OWN(b, site) totals[b->sectors[near]] = 0;
-        FOR_EACH_OWN(b, site) totals[b->sectors[near]] += is_used[b - blocks] ? b->weight : 0;
         FOR_EACH_OWN(b, site) {
-            if (!is_used[b - blocks]) continue;
-            double factor = arriving[b->sectors[near]] / totals[b->sectors[near]];
-            add_block(densities[site], b, factor / 2), leaving[b->sectors[!near]] += factor * b->weight;
+            totals[b->sectors[near]] += p->ways[b - p->blocks] >> near & 1 ? b->weight : 0;
+            on_whole_paths += p->ways[b - p->blocks] == BOTH_WAYS ? b->weight : 0;
         }
-        pass_on(&arriving, &leaving, sector_count);
+        FOR_EACH_OWN(b, site) {
+            if (!(p->ways[b - p->blocks] >> near & 1)) continue;
+            double passed = arriving[b->sectors[near]] / totals[b->sectors[near]];
+            double begun = p->ways[b - p->blocks] == BOTH_WAYS ? anchors[site] / on_whole_paths : 0;
+            add_block(densities[site], b, passed + begun / 2);
+            leaving[b->sectors[!near]] += (passed + begun) * b->weight;
+        }
+        pass_on(&arriving, &leaving, p->sector_count);
     }
 }
 
 /* Adds each qubit's density matrix to `plain`, as its own site gives it, and to `followed`. The blocks are in
  * order of site. They may come from another machine, so none of their numbers is trusted. */
-EXPORT Route follow_sectors(const BlockWeight *blocks, Size count, Size site_count, Complex (*plain)[2][2],
-                            Complex (*followed)[2][2]) {
+EXPORT Route follow_sectors(const BlockWeight *blocks, Size count, Size site_count, const double *anchors,
+                            Complex (*plain)[2][2], Complex (*followed)[2][2]) {
     Size sector_count = 1;
     for (const BlockWeight *b = blocks; b < blocks + count; b++) {
         if (b->site < (b > blocks ? b[-1].site : 0) || b->site >= site_count || b->qubit & ~1) return MISFIT;
@@ -191,7 +209,8 @@ EXPORT Route follow_sectors(const BlockWeight *blocks, Size count, Size site_cou
     Size *starts = (Size *)(room + 3 * sector_count);
     for (const BlockWeight *b = blocks; b < blocks + count; b++) starts[b->site + 1]++, add_block(plain[b->site], b, 1);
     for (Size site = 0; site < site_count; site++) starts[site + 1] += starts[site];
-    for (int near = 0; near < 2; near++)
-        follow_from(near, blocks, starts, site_count, (bool *)(starts + site_count + 1), room, sector_count, followed);
+    Paths paths = {blocks, site_count, sector_count, starts, (uint8_t *)(starts + site_count + 1), room};
+    for (int near = 0; near < 2; near++) find_ways(near, &paths);
+    for (int near = 0; near < 2; near++) follow_from(near, &paths, anchors, followed);
     return free(room), SUCCESS;
 }

@@ -1,6 +1,7 @@
 """The readings of one attempt on one node. Their steps become tasks, and their pieces cross the links.
 
-A piece goes to the owner of its site. The step queue decides all the rest, as it does for the reference.
+A piece goes to the owner of its site, or in a local reading perhaps to a member of its group. The step queue
+decides all the rest, as it does for the reference.
 
 A reading keeps its own copy of each site, and more beside. Where gates are quicker than readings, those would
 pile up. So once the readings behind the oldest have taken their share of the node's memory, the node begins
@@ -19,7 +20,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.views import Found, SiteView
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.layout import NEVER
+from bondchain.protocol.layout import NEVER, Layout
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
@@ -28,12 +29,18 @@ from bondchain.readout.memory import is_large
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
-from bondchain.readout.steps import BraSite, Extent, Piece, Purpose, Step, StepDone
+from bondchain.readout.steps import BraSite, Extent, PartialResults, Piece, Purpose, Step, StepDone
 
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads. A local reading always goes first.
 READINGS_SHARE = 0.25
 LEAST_LOCAL_TASK_S = 0.004  # The tiny steps of a local series share a task until they are worth this much.
+POINT_SHARE = (
+    1 / 100
+)  # Of a point's cost counts towards that. It is all Python's, so threads would only queue.
+LOCAL_CALL_BACKS = (
+    2  # So many threads leave their gates at once for a local reading. Others soon come anyway.
+)
 LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
 TWO_STATES_MEMORY_SHARE = 0.5  # If a reading and a second state would take more, the gates wait for it.
 TWO_STATES_BYTES = 3 * 2**30  # So they do beyond this, where the wait is short beside the reading itself.
@@ -48,6 +55,8 @@ class Readings:
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._offered_views: dict[int, list[SiteView]] = defaultdict(list)  # By the number of the reading.
+        self._wishes: list[int] = []
+        self._read_sites = range(0)
         self._running_tasks = 0
         self._saved_count = 0  # How many of `layers` are saved.
         # By layer, for the readings behind the oldest that is not saved: the memory that each may come to
@@ -59,10 +68,19 @@ class Readings:
         self.done_share = 0.0  # How much of the final reading has been done on this node.
 
     @property
+    def layout(self) -> Layout:
+        """Which node reads each site."""
+        return self._attempt.plan.layout.shared_out if self.are_local else self._attempt.plan.layout
+
+    @property
     def threads_owed(self) -> int:
         """How many more threads readings could use now, within their share."""
         share = math.ceil((1 if self.are_local else READINGS_SHARE) * self._attempt.node.threads)
         return min(self.queue.ready_count, max(0, share - self._running_tasks))
+
+    @property
+    def threads_to_call_back(self) -> int:
+        return min(self.threads_owed, LOCAL_CALL_BACKS) if self.are_local else self.threads_owed
 
     @property
     def last_layer_with_room(self) -> int:
@@ -87,7 +105,7 @@ class Readings:
         return True
 
     def adopt_plan(self) -> None:
-        owned = self._attempt.owned_sites
+        owned = self._read_sites = self.layout.by_node.get(self._attempt.node.name, range(0))
         self._large_bytes = {index: size for index, size in self._large_bytes.items() if index in owned}
         self.queue.adopt(owned)
         self._send_off()
@@ -99,9 +117,9 @@ class Readings:
         Call `end_offers` after the last site.
         """
         site = tracked.site
-        is_small = not is_large(site.tensor)
+        is_small = not (tracked.spread or is_large(site.tensor))
         needs_only_view = is_small and site.index not in self._reader.resting_sites
-        if not is_small and site.index in self._attempt.owned_sites:
+        if not is_small and site.index in self._read_sites:
             self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
         elif self._large_bytes:
             self._large_bytes.pop(site.index, None)
@@ -118,8 +136,19 @@ class Readings:
                 self._count_memory(layer, site)
             tracked.read_count += 1
             assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
-            self.add(self._reader.begin(layer, site))
+            if tracked.spread:
+                self._wishes.append(layer)
+            else:
+                self.begin(layer, site)
         return horizon
+
+    def take_wishes(self) -> tuple[int, ...]:
+        """The layers of the readings that want the spread site which was just offered: see group.py."""
+        wishes, self._wishes = self._wishes, []
+        return tuple(wishes)
+
+    def begin(self, layer: int, site: Site) -> None:
+        self.add(self._reader.begin(layer, site))
 
     def end_offers(self) -> None:
         if self._offered_views:
@@ -155,12 +184,14 @@ class Readings:
         is_memory_short = sum(self._large_bytes.values()) > SHORT_OF_MEMORY_SHARE * node.memory_bytes
         is_suspect = queue.next_layer in self._suspect_layers
         task = RunReadingSteps(self._reader, [], node.threads, run=run)
+        worth_s = 0.0
         while True:
             task.steps.append(step := queue.take(is_suspect, is_memory_short))
             reading = self._reader.reading(step.piece.purpose, step.piece.layer)
             task.memory_bytes += reading.workspace_bytes(step)
-            task.cost_s += reading.cost_s(step)
-            wants_more = self.are_local and task.cost_s < LEAST_LOCAL_TASK_S and not is_suspect
+            task.cost_s += (cost_s := reading.cost_s(step))
+            worth_s += cost_s * (POINT_SHARE if isinstance(step.piece.body, PartialResults) else 1)
+            wants_more = self.are_local and worth_s < LEAST_LOCAL_TASK_S and not is_suspect
             if not (wants_more and queue.ready_count and queue.next_layer not in self._suspect_layers):
                 break
         self._send_off()
@@ -190,4 +221,4 @@ class Readings:
         """Send the pieces whose sites belong to other nodes."""
         leaving, self.queue.leaving = self.queue.leaving, []
         for piece in leaving:
-            self._links.send(self._attempt.plan.layout.owner(piece.site), PieceMessage(piece))
+            self._links.send(self.layout.owner(piece.site), PieceMessage(piece))
