@@ -24,6 +24,7 @@ from bondchain.readout.steps import Extent
 from bondchain.results.members import DYNAMIC_GATE_S
 
 OVERLAPPING_SHARE = 1 / 4  # Of the readings of a series, no more are under way at once.
+POINT_PASSES = 2  # One core makes each local point, and one puts it into the result. Both take about as long.
 WALK_BYTES_PER_CORE = 2**26  # Many walks may begin, but few are far along at one time.
 # A walk that crosses some sites holds what it arrived with, and what it has on either side of one site.
 COPIES_PER_WALK, LEAST_COPIES_PER_WALK = 3, 2
@@ -58,6 +59,9 @@ def cost_of_run(study: Study, cap: int, hardware: Hardware) -> RunCost:
         series = _reading_times(study, outlook, study.series_reading, series_layers, hardware)
         # Gates go on meanwhile, and one reading follows another down the chain.
         parts.append(WorkTimes(min(series.seconds, 2 * series.work_s / hardware.cores), series.work_s, 0.0))
+        if study.reader.is_local:
+            points_s = POINT_PASSES * float(study.series_reading.fixed_s.sum()) * len(series_layers)
+            parts.append(WorkTimes(points_s, points_s, points_s))
     seconds, work_s, path_s = np.sum(parts, axis=0).tolist()
     footprint = footprint_of(study.program, study.request, study.bra.size_bytes)
     footprint = footprint.if_read_locally() if study.reader.is_local else footprint

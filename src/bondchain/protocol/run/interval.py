@@ -5,7 +5,7 @@ The sum of both is least at an interval of
 
     sqrt(2 x the cost of a checkpoint x the time between losses)            (Young 1974)
 
-The cost follows from the bytes that each core has to save, and the sites that each node has. A gate's work grows faster than its sites do, so
+The cost follows from a core's bytes and a node's sites. A gate's work grows faster than its sites do, so
 this saves a narrow chain with large bonds every layer or two, and a long one every ten or more. Until losses
 are seen to come more often, one is expected each hour, or from each machine twice a day if that is more. The
 store keeps their times for the next leader.
