@@ -40,8 +40,24 @@ How far the chain shifts a qubit is a probe, which the bars and the estimates co
 
 `python -m benchmarks.calibration.readings` reads each family in both ways, at caps of 8 to 64, against exact answers. [The docs](../../docs/accuracy.md#local-readings) have the table.
 
-**One family misses the limit** of 1.25 times the traversal's error for one qubit: `link_between_unlike_leads`, with 1.31. Its truncation error is 1 to 4 there, and its values are off by 0.1 either way.
-Read plainly it has about 1.05, but its total charge is then off by 2 or 3. We kept the profile, and the limit, so the benchmark says that it fails.
+### Anchors
+
+With the two chains alone, `link_between_unlike_leads` had 1.31 times the traversal's error for one qubit, and the limit is 1.25. One bond there discards 0.3 to 0.5, again and again.
+That moves weight between its sectors, which only the sites beside it know, and a chain from either end overrules them. Any mixture of paths adds up, so we tried chains that begin elsewhere.
+These are the 56 families with a count or a cat state, replayed from their recorded blocks:
+
+| The chains begin | Geometric mean | That family | Sums over a region: mean, worst |
+|---|---|---|---|
+| Nowhere: plain | 0.81 | 1.03 | 0.88, 6.75 |
+| At both ends | 0.78 | 1.31 | 0.64, 1.13 |
+| At every site alike | 0.82 | 1.25 | 0.75, 1.12 |
+| Where neighbours disagree | 0.81 | 1.21 | 0.74, 1.13 |
+| By the discarded weight ε | 0.82 | 1.00 | 0.77, 1.12 |
+| At the ends, and with 0.3 ε | 0.81 | 1.16 | 0.73, 1.12 |
+| **At the ends, and with 0.3 ε²** | 0.78 | 1.11 | 0.66, 1.12 |
+| ... with 0.1 ε², or with ε² | 0.78, 0.79 | 1.18, 1.05 | 0.65, 0.68; 1.12 |
+
+A chain from the cuts gives the truncated state's values, and so the traversal's error, which is worse nearly everywhere else. The square confines it to bonds that have lost much.
 
 ## A series
 
