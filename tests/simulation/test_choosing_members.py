@@ -8,7 +8,7 @@ import pytest
 from bondchain.readout.request import Request
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harm.members import members_at
+from tests.simulation.harm.members import members_at, shares_in
 from tests.simulation.harm.poison import Poison
 from tests.simulation.harness.groups import small_groups
 from tests.simulation.harness.people import Researcher
@@ -49,6 +49,11 @@ def member_at_work(cluster):
     return cluster.until(lambda: [each for each in members_at(cluster, "weighing") if each.name != "n0"])[0]
 
 
+def gates_under_way(cluster):
+    shares = (share for _, share in shares_in(cluster) if share.attempt.run == cluster.run.id)
+    return {name for share in shares for name in share.sites.group.spread_gates.dealt}
+
+
 def finish_undisturbed(cluster):
     while cluster.run.phase == "active":
         assert cluster.status().state == "running" and cluster.world.now_s < 1000
@@ -81,6 +86,14 @@ def test_a_spare_takes_the_place_of_a_member_that_is_lost_and_no_cut_moves():
         cluster.finish()
 
 
+def test_the_groups_come_back_after_the_quarantine_that_a_killed_process_costs():
+    with narrow_run() as cluster:
+        cluster.crash(member_at_work(cluster), 1.0)
+        cluster.until(lambda: cluster.run.failure_history.is_quarantined)
+        cluster.until(lambda: cluster.run.attempt == 2 and cluster.status().lenders, within_s=20 * GATE_S)
+        cluster.finish()
+
+
 def test_a_new_leader_keeps_the_members_and_counts_no_part_twice():
     with narrow_run(coordinator_count=3) as cluster:
         cluster.until(lambda: cluster.world.tally["groups: steps of members"] > 30)
@@ -101,7 +114,11 @@ def test_a_job_that_comes_gets_members_within_seconds():
         runs = cluster.observer.ledger.runs
         taken = cluster.until(lambda: "r2" in runs and runs["r2"].plan, 3).participants.keys() & members
         assert len(taken) >= 3
-        cluster.until(lambda: taken.isdisjoint(cluster.run.plan.participants), within_s=2 * GATE_S)
+        cluster.world.run_for(0.5)
+        assert taken.isdisjoint(cluster.run.plan.layout.range_of)
+        under_way = gates_under_way(cluster)
+        cluster.until(lambda: under_way.isdisjoint(gates_under_way(cluster)))
+        cluster.until(lambda: taken.isdisjoint(cluster.run.plan.participants), within_s=2)
         cluster.until(lambda: runs["r2"].phase == "done")
         cluster.until(lambda: len(cluster.status().lenders) >= len(members), within_s=20)
         finish_undisturbed(cluster)

@@ -196,6 +196,7 @@ typedef struct {
     Route route;
     Tensor left, right; /* These are the caller's to free. */
     double discarded, reweighting;
+    double weight; /* Of the pair after the gate, before it was cut and normalised. */
     double blur; /* The amplitude by which rounding to single precision may have moved the state. */
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
@@ -230,7 +231,7 @@ typedef struct {
 
 typedef struct GatePart {
     Outcome (*run)(struct GatePart *, Errand); /* In the part's precision. */
-    Size bytes;                                /* All that it will allocate. */
+    Size bytes, scratch_bytes;                  /* All that it will allocate, and what its first errand does. */
     Scratch scratch;
     void *plan_memory;
 } GatePart;
