@@ -78,8 +78,7 @@ Seconds through Python, on four cores of a **busy machine**. So the ratios are r
 | 600 × 60 at cap 64, at every second layer | 8.2 | 10.2, or 14.9 with error bars |
 | 2,000 points of 20 qubits, for which Aer took 2.4 | 2.8 | 4.3 |
 
-What is left in Python: 2 µs for each row that the loop gives, 1 ms for each point of 1,500 qubits, and a second for the child that builds a large result.
-Pairs, and so error bars, still go by views.
+The loop [now reads pairs too](series-in-the-loop.md), in a series of any length.
 
 ## What the guessing was worth
 
@@ -108,7 +107,7 @@ Seconds on 32 cores, three runs in turn with 1ff255f4. [The manual](../../docs/p
 | `small/disordered` | 33.5, 30.8, 25.8 | 32.9, 30.6, 26.8 |
 | ... its gates | 27.1, 24.7, 20.5 | 28.0, 25.6, 22.0 |
 
-**The ratios from four cores were too kind.** With 32 the gates take a third of a second, and the series adds 2 to 4 s, although its readings count only 0.8 s of CPU time. We have not traced the rest.
+**The ratios from four cores were too kind.** With 32 the gates take a third of a second, and the series adds 2 to 4 s, although its readings count only 0.8 s of CPU time. [The rest](series-in-the-loop.md) was traced later.
 The gates of `small/disordered` took 3 to 7% longer in each round. At bf396372, before checkpoints became more frequent, they did not: 25.3, 20.8 and 20.4 s against 21.9, 21.6 and 20.9. That is within the host's noise, but the new interval is the suspect.
 
 With two charges on 52 qubits at bond 4,096, on 32 nodes with links of 1 Gbit/s, the reading took 0.3, 0.5 and 0.2 s at 1bc5997d, and 7.4, 6.1 and 6.3 s at 1ff255f4. That is 1% of the job, for 14%.

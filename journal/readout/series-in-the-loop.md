@@ -1,0 +1,46 @@
+# A series, from the file to the answer
+
+## The problem
+
+With [local readings](local-reading.md), a series of 1,500 × 200 still took 2.3 times as long as the plain run on 32 cores, and 3.2 times with error bars. Its readings counted only a second of CPU time.
+We timed the client's phases, and sampled who held the interpreter's lock in every process (`py-spy --gil`). At cap 16, through Python:
+
+| Phase | Plain | Series | Why |
+|---|---|---|---|
+| Compiling, and starting the cluster | 1.2 s | 1.2 s | |
+| The gates | 0.9 s | 2.7 s | 0.3 s to take rows from the loop one by one, and 0.3 s to make the points. But up to 32 threads made points at once, so every thread that came back from its gates queued behind them |
+| The result | 0.02 s | 1.0 s | A child builds it, and took 0.5 s to import after the run had ended |
+
+With error bars, every site of every point went to Python as a view, to be matched with its neighbours there. A series of up to 32 points did so even for single qubits, each site in a piece of its own.
+The command line also fetched the first points while the run went on, which cost another child, and held up the last fetch.
+
+## What changed
+
+- **The loop reads pairs too** (`kernel/series.c`). The first of two sites waits at their bond, and the thread that brings the second reads both. One whose partner is read outside the loop goes to Python as before.
+  No lock is needed, since that way out is always right. We first wanted to match pairs only within a tile, which needs no shared state, but a tile at cap 64 has five sites.
+- **Findings come once in a tick,** on sheets of 16 KiB, and no longer after each stay of each thread.
+- **One task makes many points.** They are all Python's, so more threads gain nothing.
+- **The child that builds the result starts early,** once somebody asks for the status of a long series.
+- **The command line fetches no points in its first three seconds.**
+
+A bug on the way, which a test of the loop's bits caught: a gate adds to its right site's totals before it replaces that site, so reading the old value afterwards gave the next gate's probes.
+
+## What each gained
+
+Seconds through Python on 32 cores, in single runs:
+
+| | Cap 2 | Cap 16 | Error bars | 2,000 points of 20 qubits |
+|---|---|---|---|---|
+| The plain run | 2.2 | 2.3 | 2.1 | 1.5 |
+| Before | 4.6 | 5.0 | 7.1 | 6.1 |
+| Pairs in the loop, findings by ticks, and the early child | 3.4 | 4.0 | 4.6 | 3.2 |
+
+## The plain run
+
+Its gates had seemed 3 to 7% slower than those of 1ff255f4. With one checkpoint each they were not: 19.7 and 20.6 s against 20.3 and 20.5. With two they took 24.6 against 23.9, and with none 18.5, 20.3 and 20.1.
+So a checkpoint of 1,500 sites costs half a second or more, where the interval's model, which knew only bytes, said 0.01 s. It now counts 0.4 ms for each site of a node, and such a run is saved about every minute.
+
+## What the leader and a plan assume
+
+Both set aside a traversal's time and memory for every reading. Once a node says that the run is read locally, a reading counts as 0.2 gates on each bond for 0.5, and as half a copy of the large sites for a whole one.
+A plan also adds the time of the points, which one core makes, however many the run has.
