@@ -1,6 +1,7 @@
 """What a gate's owner and its parts tell each other. Only `SharedRows` holds an array."""
 
 from enum import IntEnum
+from itertools import accumulate
 
 from msgspec import Struct
 
@@ -60,20 +61,29 @@ class PartTerms(Struct, frozen=True, array_like=True):
     probed: tuple[int, ...]  # Its terms of the images, as `wanted` in kernel/reweighting.c.
 
 
+class Audience(Struct, frozen=True, array_like=True):
+    """All the parts of one component, whose numbers are in a row."""
+
+    first_part: int
+    nodes: tuple[str, ...]
+    columns: int
+
+
 class Exchange(Struct, frozen=True, array_like=True):
-    """An action that the slices of a component share out by rows."""
+    """An action that some parts share out by rows."""
 
     action: PartAction
-    pieces: tuple[RowRanges, ...]  # What this slice makes. It sends each to all others,
-    piece_s: float  # at this cost each,
-    taken_count: int  # and it gets so many from them.
+    audiences: tuple[Audience, ...]
+    # What this part makes: for each piece, what the kernel is given, and the rows that go to each audience.
+    pieces: tuple[tuple[bytes, tuple[RowRanges, ...]], ...]
+    piece_s: float  # The cost of each.
+    taken_count: int  # How many pieces it gets from the others.
 
 
 class Wave(Struct, frozen=True, array_like=True):
     """Some of a part's components, which can be weighed before the others' blocks have come."""
 
     flags: bytes  # For each of the part's components: does it belong to this wave or an earlier one?
-    excerpt_count: int  # How many more of the order's excerpts it needs.
     cost_s: float
 
 
@@ -94,9 +104,19 @@ class PartOrder(Struct, frozen=True, array_like=True):
     new_bundles: tuple[BundleName, BundleName]
     weighing_length: int  # The doubles of its components' Weighings.
     shape: tuple[int, int]  # The rows of all its components, and their columns.
-    slice_nodes: tuple[str, ...]  # Of all its component's slices, whose parts are numbered in a row.
+    slices: Audience  # Itself among them.
     exchanges: tuple[Exchange, ...]
     waves: tuple[Wave, ...]  # All but the last.
+    batch_sizes: tuple[int, ...]  # How many more of the excerpts each of its first actions needs.
+
+    @property
+    def waiting_s(self) -> list[float]:
+        """For each excerpt, the cost of the weighing that cannot be done without it."""
+        costs_s = [own.cost_s for own in self.waves] or [
+            own.piece_s for own in self.exchanges for _ in own.pieces
+        ]
+        batches = zip(self.batch_sizes, accumulate(costs_s, initial=0.0), strict=False)
+        return [max(0.0, self.weighing_s - done_s) for size, done_s in batches for _ in range(size)]
 
 
 class SharedRows(Struct, frozen=True, eq=False, array_like=True):
@@ -107,7 +127,7 @@ class SharedRows(Struct, frozen=True, eq=False, array_like=True):
     numbers: Array  # Flat bytes.
     action: PartAction
     ranges: RowRanges  # Vectors have none.
-    slice_index: int  # Of its maker.
+    slice_index: int  # Of the maker of vectors.
 
 
 class PartChoice(Struct, frozen=True, array_like=True):
