@@ -40,8 +40,24 @@ How far the chain shifts a qubit is a probe, which the bars and the estimates co
 
 `python -m benchmarks.calibration.readings` reads each family in both ways, at caps of 8 to 64, against exact answers. [The docs](../../docs/accuracy.md#local-readings) have the table.
 
-**One family misses the limit** of 1.25 times the traversal's error for one qubit: `link_between_unlike_leads`, with 1.31. Its truncation error is 1 to 4 there, and its values are off by 0.1 either way.
-Read plainly it has about 1.05, but its total charge is then off by 2 or 3. We kept the profile, and the limit, so the benchmark says that it fails.
+### Anchors
+
+With the two chains alone, `link_between_unlike_leads` had 1.31 times the traversal's error for one qubit, and the limit is 1.25. One bond there discards 0.3 to 0.5, again and again.
+That moves weight between its sectors, which only the sites beside it know, and a chain from either end overrules them. Any mixture of paths adds up, so we tried chains that begin elsewhere.
+These are the 56 families with a count or a cat state, replayed from their recorded blocks:
+
+| The chains begin | Geometric mean | That family | Sums over a region: mean, worst |
+|---|---|---|---|
+| Nowhere: plain | 0.81 | 1.03 | 0.88, 6.75 |
+| At both ends | 0.78 | 1.31 | 0.64, 1.13 |
+| At every site alike | 0.82 | 1.25 | 0.75, 1.12 |
+| Where neighbours disagree | 0.81 | 1.21 | 0.74, 1.13 |
+| By the discarded weight ε | 0.82 | 1.00 | 0.77, 1.12 |
+| At the ends, and with 0.3 ε | 0.81 | 1.16 | 0.73, 1.12 |
+| **At the ends, and with 0.3 ε²** | 0.78 | 1.11 | 0.66, 1.12 |
+| ... with 0.1 ε², or with ε² | 0.78, 0.79 | 1.18, 1.05 | 0.65, 0.68; 1.12 |
+
+A chain from the cuts gives the truncated state's values, and so the traversal's error, which is worse nearly everywhere else. The square confines it to bonds that have lost much.
 
 ## A series
 
@@ -62,8 +78,7 @@ Seconds through Python, on four cores of a **busy machine**. So the ratios are r
 | 600 × 60 at cap 64, at every second layer | 8.2 | 10.2, or 14.9 with error bars |
 | 2,000 points of 20 qubits, for which Aer took 2.4 | 2.8 | 4.3 |
 
-What is left in Python: 2 µs for each row that the loop gives, 1 ms for each point of 1,500 qubits, and a second for the child that builds a large result.
-Pairs, and so error bars, still go by views.
+The loop [now reads pairs too](series-in-the-loop.md), in a series of any length.
 
 ## What the guessing was worth
 
@@ -92,7 +107,7 @@ Seconds on 32 cores, three runs in turn with 1ff255f4. [The manual](../../docs/p
 | `small/disordered` | 33.5, 30.8, 25.8 | 32.9, 30.6, 26.8 |
 | ... its gates | 27.1, 24.7, 20.5 | 28.0, 25.6, 22.0 |
 
-**The ratios from four cores were too kind.** With 32 the gates take a third of a second, and the series adds 2 to 4 s, although its readings count only 0.8 s of CPU time. We have not traced the rest.
+**The ratios from four cores were too kind.** With 32 the gates take a third of a second, and the series adds 2 to 4 s, although its readings count only 0.8 s of CPU time. [The rest](series-in-the-loop.md) was traced later.
 The gates of `small/disordered` took 3 to 7% longer in each round. At bf396372, before checkpoints became more frequent, they did not: 25.3, 20.8 and 20.4 s against 21.9, 21.6 and 20.9. That is within the host's noise, but the new interval is the suspect.
 
 With two charges on 52 qubits at bond 4,096, on 32 nodes with links of 1 Gbit/s, the reading took 0.3, 0.5 and 0.2 s at 1bc5997d, and 7.4, 6.1 and 6.3 s at 1ff255f4. That is 1% of the job, for 14%.

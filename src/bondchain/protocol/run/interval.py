@@ -5,7 +5,7 @@ The sum of both is least at an interval of
 
     sqrt(2 x the cost of a checkpoint x the time between losses)            (Young 1974)
 
-The cost follows from the bytes that each core has to save. A gate's work grows faster than its sites do, so
+The cost follows from a core's bytes and a node's sites. A gate's work grows faster than its sites do, so
 this saves a narrow chain with large bonds every layer or two, and a long one every ten or more. Until losses
 are seen to come more often, one is expected each hour, or from each machine twice a day if that is more. The
 store keeps their times for the next leader.
@@ -19,6 +19,7 @@ from statistics import median
 from bondchain.protocol.effects import Clock
 
 CPU_S_PER_SAVED_BYTE = 3e-9  # To write a shard, send it, and write its copy. Measured, with TLS and hashes.
+PYTHON_S_PER_SAVED_SITE = 4e-4  # Each stops and is written under its node's one interpreter, and gates wait.
 LEAST_COST_S = 0.03  # Of the commits and orders, however small the state. It counts only under losses.
 CALM_S, MACHINES_CALM_S = 3600.0, 12 * 3600.0  # Between two losses, at most: of a run, and of one machine.
 WRITES_PER_INTERVAL = 2  # At least. A disk takes its own shards and another's copies, and must keep up.
@@ -38,10 +39,10 @@ class Interval:
         self._cost_s, self._calm_s = 0.0, CALM_S
         self._losses_s = deque([clock.now_s], LOSSES_KEPT + 1)  # The first only says since when they count.
 
-    def see_sizes(self, bytes_per_thread: float, machine_count: int = 1) -> None:
-        """Of the group that has most, and the machines whose loss would end the attempt."""
+    def see_sizes(self, bytes_per_thread: float, machine_count: int = 1, site_count: int = 0) -> None:
+        """Of the groups that have most bytes and sites, and the machines whose loss would end the attempt."""
         self._calm_s = min(CALM_S, MACHINES_CALM_S / max(1, machine_count))
-        self._cost_s = CPU_S_PER_SAVED_BYTE * bytes_per_thread
+        self._cost_s = CPU_S_PER_SAVED_BYTE * bytes_per_thread + PYTHON_S_PER_SAVED_SITE * site_count
 
     def see_checkpoint(self, write_s: float) -> None:
         """`write_s` is the longest that one of its shards took to write."""

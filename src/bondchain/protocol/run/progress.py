@@ -27,7 +27,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Manifest
 from bondchain.protocol.messages import RunReport
-from bondchain.protocol.placement.forecast import READING_GATES, ChainState
+from bondchain.protocol.placement.forecast import ChainState, reading_gates
 from bondchain.protocol.placement.memory import Footprint
 from bondchain.protocol.placement.outlook import Growth, Outlook
 from bondchain.schemas.long_task import LongTask
@@ -80,6 +80,7 @@ class Progress:
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
         self._surprise = 0.0
         self.horizon = start_layer
+        self.reads_locally = False
         self.footprint = Footprint()
         self._layer_rate = MovingRate(LAYER_RATE_WINDOW_S)
         self._absorbed: dict[str, RunReport] = {}
@@ -103,10 +104,6 @@ class Progress:
     @property
     def gates_done(self) -> int:
         return int(self.clocks.sum()) // 2
-
-    @property
-    def reads_locally(self) -> bool:
-        return any(report.reads_locally for report in self._absorbed.values())
 
     @property
     def long_tasks(self) -> list[LongTask]:
@@ -181,6 +178,7 @@ class Progress:
             self.fills,
             self.precision_costs,
             is_measured=self.is_measured,
+            reads_locally=self.reads_locally,
         )
         return replace(chain, footprint=self.footprint.mean(chain))
 
@@ -207,6 +205,8 @@ class Progress:
         self._absorbed = reports
         if not fresh:
             return
+        if any(report.reads_locally for report in fresh):
+            self.reads_locally, self.footprint = True, self.footprint.if_read_locally()
         self._reading_done |= {name: report.reading_done for name, report in reports.items()}
         self.horizon = max(self.horizon, *(report.horizon for report in fresh))  # A new leader learns it so.
         self._surprise = max(self._surprise, sum(report.surprise for report in reports.values()))
@@ -321,8 +321,8 @@ class TimeLeft:
         done = float(np.maximum(progress.clocks, self._weighed_clocks).sum() / self._step_counts.sum())
         if not self._work_rate.span_s:
             return Stage("gates", done)
-        work_s = self.outlook.work_s + READING_GATES * float(self.outlook.double_costs_s[-1].sum())
-        return Stage("gates", done, work_s / self.pace if self.pace else None)
+        reading_s = reading_gates(progress.reads_locally) * float(self.outlook.double_costs_s[-1].sum())
+        return Stage("gates", done, (self.outlook.work_s + reading_s) / self.pace if self.pace else None)
 
     def time_to_reach_s(self, layer: int) -> float:
         """About how long all sites need to get there, if each has a gate in every layer."""
