@@ -260,9 +260,9 @@ class Terminal(Display):
         self._series_lines: list[str] = []
 
     def print_points(self, so_far: Result) -> None:
-        for line in _series_lines(so_far)[len(self._series_lines) :]:
-            self.say(line, "dim")
-            self._series_lines.append(line)
+        if lines := _series_lines(so_far)[len(self._series_lines) :]:
+            self.say("\n".join(lines), "dim")
+            self._series_lines += lines
 
     def print_result(self, result: Result) -> None:
         """If the file cannot be written, the whole result is printed before the error."""

@@ -69,9 +69,7 @@ class NodeSites:
         self._backlog: deque[TrackedSite] = deque()
         self._opening_s_at_tick = program.opening_s
         self.readings = Readings(attempt, links, program, reader)
-        self.gates = GateQueue(
-            attempt, program, self.readings.layers, reader.resting_sites, self.readings.wanted_in_rows
-        )
+        self.gates = GateQueue(attempt, program, reader, self.readings.layers)
         self.saver = Saver(attempt, links, program)
         self.group = GroupWork(attempt, group_links, program, self.gates, self.saver, self.readings)
         self.points = Points(attempt, self.readings.layers)
@@ -83,13 +81,12 @@ class NodeSites:
 
     def _place_all(self, tracked_sites: list[TrackedSite]) -> None:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
-        self.readings.add_views(self.gates.take_views())
-        self.readings.add_rows(self.gates.take_rows())
         self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: dict[str, list[TrackedSite]] = defaultdict(list)
         self._place_in_time(tracked_sites[:SITES_AT_ONCE], leaving)
         # Placing these may release others at once, as when a wide site meets the partner that it waited for.
         self._place_in_time(self.gates.take(), leaving)
+        self.readings.add_found(self.gates.take_found())
         for node, group in leaving.items():
             for batch in _in_batches(group):
                 self._links.send(node, batch)
@@ -273,7 +270,7 @@ class NodeSites:
 
     def call_back_threads(self) -> None:
         """All threads are taken. Small gates can use any number at any time, so they give way to the rest."""
-        self.gates.free_threads(self.readings.threads_owed + self.group.ready_count)
+        self.gates.free_threads(self.readings.threads_to_call_back + self.group.ready_count)
 
     # What is here.
 

@@ -101,6 +101,7 @@ class RunController(Controller):
             return
         reports = reports_on(run, self._roster)
         progress.absorb(reports)
+        self._footprint = progress.footprint  # It has learnt how the run is read.
         missed_s = progress.advance_clock(clock.now_s, self.stall is None, restart_point(saved))
         self._checkpoints.count_as_missed(missed_s)
         if self.state is RunState.LOADING:
@@ -118,6 +119,7 @@ class RunController(Controller):
         self._checkpoints.interval.see_sizes(
             most_bytes_per_thread(progress.sizes_bytes, plan.layout, nodes),
             len({each.machine for each in nodes}),
+            max(map(len, plan.layout.by_node.values())),
         )
         is_interval_fixed = run.spec.tuning.checkpoint_every_s is not None
         hurry_s = math.inf if is_interval_fixed else self._checkpoints.interval.under_losses_s
