@@ -72,8 +72,8 @@ typedef struct {
     Size task_doubles;
     bool may_share;
     Size first_of_turn; /* In the plan's order. */
-    bool is_merged_in_pieces;     /* By part.c, which then has for each left sector */
-    const int32_t *merged_states; /* where those of the present piece start and stop. */
+    bool has_waves, is_merged_in_pieces; /* These three are for part.c. */
+    const int32_t *merged_states;        /* For each left sector, where the present piece starts and stops. */
     Size tile_rows, tiles_down, tiles_across;
     const int32_t *probed; /* If it probes only some of the old sites' blocks: see reweighting.c. */
     ExactSum *images;      /* What the old sites make of that probe. */
@@ -101,9 +101,10 @@ INLINE Size input_doubles(const Gate *g) {
 INLINE Part *part_of(const Gate *g, const Component *c) { return g->parts + (c - g->plan.components); }
 INLINE Split *split_of(const Gate *g, const Strip *strip) { return &part_of(g, strip->component)->split; }
 
-/* Do these strips cross in a component that is being merged? */
-INLINE bool are_merged(const Gate *g, const Strip *row, const Strip *column) {
-    return row->component && row->component == column->component && part_of(g, row->component)->is_to_merge;
+/* Of the component in which this row of the gate puts the pair between two sectors, or NULL. */
+INLINE const Part *part_at(const Gate *g, Size sector, Size right_sector, int pq) {
+    const Component *c = g->plan.strips[row_strip(sector, pq / 2)].component;
+    return c && c == g->plan.strips[column_strip(&g->plan, pq % 2, right_sector)].component ? part_of(g, c) : NULL;
 }
 
 /* What one row of the gate makes of a tile's four products. Those that it takes nothing of are left out. */
@@ -145,6 +146,19 @@ INLINE bool is_product_used(const Gate *g, int rows, int st) {
     return false;
 }
 
+/* Rows of the gate that use the same products are merged together, in the first wave that needs one of them. */
+static bool is_in_wave(const Gate *g, Size sector, Size right_sector, int pq) {
+    bool is_needed = false;
+    for (int other = 0; other < 4; other++) {
+        const Part *part = part_at(g, sector, right_sector, other);
+        bool is_alike = part;
+        for (int st = 0; st < 4; st++) is_alike &= is_product_used(g, 1 << pq, st) == is_product_used(g, 1 << other, st);
+        if (is_alike && part->is_weighed && part->is_passed_over) return false;
+        is_needed |= is_alike && !part->is_passed_over;
+    }
+    return is_needed;
+}
+
 typedef struct {
     Size sector, right_sector, top, left, height, width;
 } PairTile;
@@ -174,8 +188,8 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     if (height <= 0 || width <= 0) return;
     int wanted = 0; /* A bit for each row of the gate. */
     for (int pq = 0; pq < 4; pq++) {
-        const Strip *row = plan->strips + row_strip(sector, pq / 2);
-        wanted |= are_merged(g, row, plan->strips + column_strip(plan, pq % 2, right_sector)) << pq;
+        const Part *part = part_at(g, sector, right_sector, pq);
+        wanted |= (part && (g->has_waves ? is_in_wave(g, sector, right_sector, pq) : part->is_to_merge)) << pq;
     }
     if (!wanted) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
@@ -210,7 +224,7 @@ static void merge_task(Work work, void *input, Size index) {
 }
 
 /* Merge these components of the plan's order, or a piece of them. */
-static void fill_matrices(Work work, Gate *g, Size first, Size end) {
+static void merge(Work work, Gate *g, Size first, Size end) {
     const Plan *plan = &g->plan;
     for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = !part_of(g, plan->order[i])->is_passed_over;
     Size largest = 1;
@@ -226,16 +240,14 @@ static void fill_matrices(Work work, Gate *g, Size first, Size end) {
     for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = false;
 }
 
-/* Give them their matrices first, out of their lasting memory. */
-static void merge(Work work, Gate *g, Size first, Size end) {
+/* Give them their matrices, out of their lasting memory. */
+static void take_matrices(Gate *g, Size first, Size end) {
     for (Size i = first; i < end; i++) {
         const Component *c = g->plan.order[i];
         Part *part = part_of(g, c);
         Split *s = &part->split;
-        if (part->is_passed_over) continue;
         *s = (Split){take_matrix(&part->lasting, c->rows, c->columns), s->row_weights, .weights = s->weights};
     }
-    if (!g->is_merged_in_pieces) fill_matrices(work, g, first, end);
 }
 
 static void weigh_rows(const Gate *g) {

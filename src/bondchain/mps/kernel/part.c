@@ -20,9 +20,10 @@
  *     TAKE_VECTORS    the index of a slice                   has that one's vectors
  *     CHECK                                                  receives the tallies
  *
- * Actions come in this order. Only slices take SQUARE, FIND and what belongs to them, and they have no waves. The first
- * five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE and MERGE read only
- * the blocks and rows that reach their own, so the others need not have come. The last two need all slices' vectors. */
+ * Actions come in this order. Only slices take SQUARE, FIND and what belongs to those, and they have no waves.
+ * The first five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE and MERGE
+ * read only what reaches their own components or rows, so other blocks need not have come. The last two actions
+ * need the vectors of all slices. */
 
 typedef struct {
     double count, is_by_gram, weight, rest;
@@ -101,7 +102,7 @@ static Route merge_piece(Work work, const PartUnderWay *p, Errand e) {
         real_count += 2 * rows * c->columns;
     }
     if (length <= g.plan.row_strip_count || real_count * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
-    return fill_matrices(work, &g, 0, g.plan.count), SUCCESS;
+    return merge(work, &g, 0, g.plan.count), SUCCESS;
 }
 
 static void square_rows(Work work, const Gate *g, const char *is_wanted) {
@@ -251,14 +252,14 @@ static Route check_slices(PartUnderWay *p, Errand e) {
 
 /* ---- Calls ---- */
 
-/* `last` is the action before this one, or else MERGE. */
+/* `last` is the action before this one, once the gate is open. */
 static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
     const Component *c = p->gate.plan.components;
     bool is_in_pieces = p->gate.is_merged_in_pieces;
     if (!p->is_sound) return false;
     if (e.action == WEIGH_WAVE)
         return !p->slice.count && !p->is_open && !is_in_pieces && e.given_bytes == p->gate.plan.count;
-    if (e.action == MERGE) return p->gate.plan.count == 1 && !p->is_open && last != WEIGH_WAVE;
+    if (e.action == MERGE) return p->gate.plan.count == 1 && !p->is_open && !p->gate.has_waves;
     if (e.action == TAKE_MERGED) return is_in_pieces && !p->is_open && e.given_bytes == c->rows;
     if (e.action != WEIGH && e.action != WRITE && !p->slice.count) return false;
     if (e.action < WEIGH && e.given_bytes != c->columns) return false;
@@ -271,10 +272,10 @@ static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
 static Route take_action(PartUnderWay *p, Errand e) {
     Gate *g = &p->gate;
     if (e.action == WEIGH_WAVE) {
-        choose_wave(g, e.given), merge(p->gap, g, 0, g->plan.count);
+        g->has_waves = true, choose_wave(g, e.given), merge(p->gap, g, 0, g->plan.count);
         return weigh_components(p->gap, g), SUCCESS;
     }
-    if (e.action == MERGE && !g->is_merged_in_pieces) g->is_merged_in_pieces = true, merge(p->gap, g, 0, 1);
+    g->is_merged_in_pieces |= e.action == MERGE;
     if (e.action > TAKE_MERGED && !p->is_open) choose_wave(g, NULL), open_gate(p->gap, g), p->is_open = true;
     if (e.action == SQUARE) square_rows(p->gap, g, e.given);
     switch (e.action) {

@@ -67,7 +67,7 @@ static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
         part_of(g, c)->passing = take_work(&gap, passing);
     }
     touch_pages(gap, start, gap.next);
-    if (is_twice) merge(for_merging, g, first, end);
+    if (is_twice) take_matrices(g, first, end), merge(for_merging, g, first, end);
     g->first_of_turn = first;
     share(gap, end - first, stage == WEIGHING ? weighing_task : writing_task, g);
     return end;
@@ -187,6 +187,7 @@ static Work share_out_memory(Work work, Gate *g, Work *for_merging) {
     }
     if (g->settings.compensates) g->row_factors = take_doubles(&front, g->left.left);
     g->images = memset(take_doubles(&front, image_doubles(g)), 0, 8 * image_doubles(g));
+    if (g->needs.manner != TWICE) take_matrices(g, 0, plan->count);
     weigh_rows(g);
     g->matrix_reals = as_reals(&front, g->matrix, false, 32);
     *for_merging = gap;
