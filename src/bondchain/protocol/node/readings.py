@@ -86,7 +86,9 @@ class Readings:
     def last_layer_with_room(self) -> int:
         """No site should go beyond this for now. It is never below the oldest reading that is not saved."""
         memory_bytes = self._attempt.node.memory_bytes
-        room_bytes = min(TWO_STATES_MEMORY_SHARE * memory_bytes, TWO_STATES_BYTES)
+        room_bytes = TWO_STATES_MEMORY_SHARE * memory_bytes
+        if not (self.are_local and self._attempt.members):  # A group would wait for its gathers too.
+            room_bytes = min(room_bytes, TWO_STATES_BYTES)
         if self._large_bytes and sum(self._large_bytes.values()) > room_bytes:
             return self.layers[self._saved_count] if self._saved_count < len(self.layers) else NEVER
         is_full = self._later_total_bytes > LATER_READINGS_MEMORY_SHARE * memory_bytes
