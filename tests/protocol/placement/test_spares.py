@@ -51,6 +51,16 @@ def test_a_group_is_filled_up_with_spares_or_else_goes_on_smaller(names, groups)
     assert ["".join(each.group) for each in layout.ranges] == groups and layout.cuts == GROUPS.cuts
 
 
+@pytest.mark.parametrize(
+    ("names", "shares"),
+    [("aqx", {"a": 0, "x": 40, "q": 42}), ("aq", {"a": 0, "q": 42}), ("ap", {"a": 0, "p": 40})],
+)
+def test_the_members_that_are_left_load_the_sites_that_they_saved(names, shares):
+    old = Layout((Range("a", 0, 60, ("p", "q"), inner_cuts=(40, 42)),))
+    layout = with_spares(Whereabouts(old, lambda _: {}), list(map(worker, names)), STATE, True)
+    assert {name: sites.start for name, sites in layout.shared_out.by_node.items()} == shares
+
+
 def test_no_guest_stands_in_for_a_member_and_a_run_that_may_have_none_gets_none():
     checkpoint, workers = (
         Whereabouts(GROUPS, lambda _: {}),

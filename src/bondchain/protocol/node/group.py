@@ -4,9 +4,9 @@ Such a gate leaves its two sites *spread* (mps/spread/). Their entries stay in b
 wrote them. Their headers are owned, placed and sent as whole sites are (sites.py), so each site still has one
 owner. The parts of the next gate fetch their blocks straight from the holders, in this group or in another.
 
-Every node of an attempt has all four roles below, since layouts change while gates are under way. It speaks
-to itself as it does to others. All of this ends with the attempt, so nothing here knows of a dead node.
-journal/network/groups.md has the reasons and the measurements.
+Any node can deal parts, compute them, hold bundles and gather, since layouts change while gates are under
+way. It speaks to itself as it does to others. All of this ends with the attempt, so nothing here knows of a
+dead node. journal/network/groups.md has the reasons and the measurements.
 """
 
 import math
@@ -88,9 +88,8 @@ class GroupWork:
         plan, is_ours = self._attempt.plan, destination == self._node.name
         is_final = tracked.layer == self._program.depth
         is_needed_whole = not self._readings.are_local if is_final else self._gates.must_run_whole(tracked)
-        if plan.participants[destination].guest or (
-            is_ours and (is_needed_whole or not self._attempt.members)
-        ):
+        is_needed_whole |= not self._attempt.members
+        if plan.participants[destination].guest or (is_ours and is_needed_whole):
             self.gathers.make_whole(tracked, is_urgent=not is_final)
             return True
         leaving = [each for each in tracked.spread.bundles if each.holder not in plan.layout.range_of]
@@ -104,10 +103,6 @@ class GroupWork:
     def work(self) -> list[TrackedSite]:
         """Do all that can be done now. Returns the sites that have to be placed again."""
         spread_gates, inbox = self.spread_gates, self._links.inbox
-        if not (
-            inbox or self._gates.for_group or spread_gates.waiting or spread_gates.done or self.gathers.done
-        ):
-            return []
         while True:
             while self._gates.for_group:
                 spread_gates.add(self._gates.for_group.pop(0))
