@@ -15,12 +15,16 @@ qubit's density matrix weighs its blocks by the mean of the two chains:
 
     p[right sector] = Σ p[left sector] · weight[block] / weight[left sector]
 
+Where one bond has discarded much, as at a weak link, only the sites beside it know what that has done. So a
+chain also runs both ways from each site, its *anchor*, and counts by the square of what its bond discarded.
+
 Along any path through the blocks the charges add up, so the means do too. No charge need be named, and a
 state without blocks is read as in the picture. How far this *shifts* each qubit is a probe, which error bars
 count. The chain is followed where the point is made, and takes a few numbers from each block.
 See journal/readout/local-reading.md.
 """
 
+import struct
 from collections.abc import Mapping
 
 import numpy as np
@@ -31,7 +35,7 @@ from bondchain.mps.native import kernel
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.mps.views import INDEX, SCHMIDT, Rows, Wanted, site_of
+from bondchain.mps.views import INDEX, SCHMIDT, Found, Wanted, site_of
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.short_strings import (
     SUMMARY_COLUMNS,
@@ -45,12 +49,16 @@ from bondchain.readout.short_strings import (
 from bondchain.readout.steps import Crossed, PartialResult, StepDone, Topic, Views
 from bondchain.system.claims import claim, granted_bytes, spend
 
-# As in kernel/local.c and kernel/module.c.
+ANCHOR_FACTOR = 0.3  # The chains from the two ends weigh 1 together. From 0.1 to 1 all do about as well.
+
+_DISCARDED = SUMMARY_COLUMNS.index("discarded")
+# As in kernel/local.c.
 _SITE_ROW = np.dtype(
     [("index", float), ("entropy", float), ("axis", float, 3), ("summary", float, 1 + len(RUNNING_TOTALS))]
 )
 _BLOCK_ROW = np.dtype([("index", np.int32), ("rest", "V36")])
 _PAIR_ROW = np.dtype([("index", float), ("density", complex, (2, 2, 2, 2))])
+_DOUBLE = struct.Struct("d")
 _KETS, _BRAS = [0, 1, 1, 0], [0, 1, 0, 1]  # The entries of a density matrix that are the means of the parts.
 
 
@@ -66,7 +74,11 @@ class LocalReader(ShortStrings):
         self.wanted = (
             Wanted.TOTALS | Wanted.BLOCK_WEIGHTS * bool(self.qubits) | Wanted.ENTROPY * request.entropies
         )
-        self.needs_only_rows = not (self.pairs or self._spectrum_bonds or takes_digests)
+        # For the native loop, by site. It has no rows for a spectrum, and gives a view instead.
+        self.wanted_of_each = np.full(header.site_count, self.wanted, np.uint8)
+        self.wanted_of_each[self._pair_sites] += int(Wanted.LEFT_OF_PAIR)
+        self.wanted_of_each[self._pair_sites + 1] += int(Wanted.RIGHT_OF_PAIR)
+        self.wanted_of_each[[bond + 1 for bond in self._spectrum_bonds]] = Wanted.NOTHING
 
     def visits(self, index: int) -> int:
         return 0
@@ -78,10 +90,7 @@ class LocalReader(ShortStrings):
             threads, kernel.read_views, given, len(alone), self.wanted, threads, granted_bytes()
         )
         raise_if_failed(failure)
-        of_sites, of_blocks, of_pairs = rows
-        found = results_of(Rows(of_sites, of_blocks)) if alone else []
-        if views.lefts:
-            found.append(PartialResult(Topic.PAIRS, views.lefts[0][INDEX], len(views.lefts), of_pairs))
+        found = results_of(Found(*rows))
         for view in alone if self._takes_digests else ():
             found.append(PartialResult(Topic.DIGESTS, view[INDEX], 0, site_digest(site_of(view))))
         for view in alone if self._spectrum_bonds else ():
@@ -94,7 +103,7 @@ class LocalReader(ShortStrings):
         sites = _in_order(found[Topic.SUMMARIES], _SITE_ROW)
         assert sites["index"].tolist() == self._all_sites, "a site was read twice"
         spectra = map(msgpack.decode, found[Topic.SCHMIDT_VALUES])
-        means, probed = self._means(found, sites["axis"]) if self.qubits else (np.empty(0), np.empty(0))
+        means, probed = self._means(found, sites) if self.qubits else (np.empty(0), np.empty(0))
         return OfSites(
             dict(zip(SUMMARY_COLUMNS, sites["summary"].T, strict=True)),
             means,
@@ -103,11 +112,12 @@ class LocalReader(ShortStrings):
             dict(zip(sorted(self._spectrum_bonds), spectra, strict=True)),
         )
 
-    def _means(self, found: Mapping[Topic, list[bytes]], axes: Array) -> tuple[Array, Array]:
-        blocks = _in_order(found[Topic.QUBITS], _BLOCK_ROW)
+    def _means(self, found: Mapping[Topic, list[bytes]], sites: Array) -> tuple[Array, Array]:
+        blocks, axes = _in_order(found[Topic.QUBITS], _BLOCK_ROW), sites["axis"]
+        anchors = ANCHOR_FACTOR * np.square(sites["summary"][:, _DISCARDED])
         densities = np.zeros((2, len(axes), 2, 2), complex)
-        outputs = (address := densities.ctypes.data), address + densities.nbytes // 2
-        raise_if_failed(kernel.follow_sectors(blocks.ctypes.data, len(blocks), len(axes), *outputs))
+        arrays = anchors.ctypes.data, (address := densities.ctypes.data), address + densities.nbytes // 2
+        raise_if_failed(kernel.follow_sectors(blocks.ctypes.data, len(blocks), len(axes), *arrays))
         plain, followed = normalised(one_qubit_paulis(densities.reshape(-1, 2, 2))).reshape(2, -1, 4)
         followed[np.isnan(plain)] = np.nan
         pairs, shifts = np.empty((0, 4, 4)), np.empty(0)
@@ -122,13 +132,17 @@ class LocalReader(ShortStrings):
         return self._in_one_row(followed[self._qubit_sites], pairs, axes[self._qubit_sites], shifts)
 
 
-def results_of(rows: Rows) -> list[PartialResult]:
-    indices = np.frombuffer(rows.of_sites, _SITE_ROW)["index"]
-    first = int(indices[0])
-    return [
-        PartialResult(Topic.SUMMARIES, first, len(indices), rows.of_sites),
-        PartialResult(Topic.QUBITS, first, 0, rows.of_blocks),
-    ]
+def results_of(rows: Found) -> list[PartialResult]:
+    """Each has the name of the site with which its first row begins."""
+    results = []
+    if rows.of_sites:
+        first, count = int(_DOUBLE.unpack_from(rows.of_sites)[0]), len(rows.of_sites) // _SITE_ROW.itemsize
+        results.append(PartialResult(Topic.SUMMARIES, first, count, rows.of_sites))
+        results.append(PartialResult(Topic.QUBITS, first, 0, rows.of_blocks))
+    if rows.of_pairs:
+        first, count = int(_DOUBLE.unpack_from(rows.of_pairs)[0]), len(rows.of_pairs) // _PAIR_ROW.itemsize
+        results.append(PartialResult(Topic.PAIRS, first, count, rows.of_pairs))
+    return results
 
 
 def own_halves(site: Site) -> list[Crossed]:
