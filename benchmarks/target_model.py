@@ -1,21 +1,23 @@
 """The modelled time of the target's five jobs on 96 machines of 8 cores and on 24 of 32.
 
     .venv/bin/python -m benchmarks.target_model [--pace 1]      the table of docs/operating.md
-    .venv/bin/python -m benchmarks.target_model --check         beside measured runs of lending.py
+    .venv/bin/python -m benchmarks.target_model --check         beside measured runs
 
-The model is that of `bondchain plan` (planning/hardware.py), which divides the nodes into owners and lenders
-as the balancer does. Only the bonds come from elsewhere: the circuits are those of target_jobs.py, whose
+The model is that of `bondchain plan` (planning/hardware.py), which forms groups as the balancer does.
+Only the bonds come from elsewhere: the circuits are those of target_jobs.py, whose
 exact Schmidt values are known in every layer. All gates are taken to be in double precision. Checkpoints of
 large states, failures and any shortage of memory are left out.
 """
 
 import argparse
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from benchmarks.large_bonds import SYMMETRIES
-from benchmarks.lending import CASES, quench_of
-from benchmarks.lending import SIZES as LENDING_SIZES
+from benchmarks.lending import quench_of
 from benchmarks.quenches import Quench
 from benchmarks.target_jobs import TARGET, bond_of, in_layers
 from bondchain.mps.cost import fill_when_grown, speedup
@@ -23,19 +25,26 @@ from bondchain.planning.hardware import Hardware, gate_times, overlapped_s
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.schemas.link_speed import LinkSpeed
 
-CLUSTERS, GBITS_PER_S = ((96, 8), (24, 32)), (2, 10, 100)
+CLUSTERS, GBITS_PER_S = ((96, 8), (24, 32)), (1, 2, 10)
 FILLS_AT_64 = {"none": 1.0, "Z2": 0.5, "U(1)": 0.26, "U(1)xU(1)": 0.128}
 BAND_LAYERS = 6
 GATES_PER_PAIR = 0.2  # Reading a pair of sites locally costs as much as this many gates on them.
 
-# Runs of `lending.py --size full`: the case, its layers and its link in Gbit/s. Then come medians of the
-# gates' CPU time without lenders, and of the seconds of gates and reading without and with.
-MEASURED = [
-    ("short_chain", 10, 10, 280, 41.2, 27.8),
-    ("hot_region", 10, 10, 275, 39.3, 27.1),
-    ("short_chain", 10, 1, 230, 52.0, 51.6),
-    ("wide_chain", 20, 10, 847, 34.8, 30.9),
-]
+
+class MeasuredRun(NamedTuple):
+    quench: Callable[[], Quench]
+    shape: tuple[int, int, float]  # Machines, the threads of each, and Gbit/s.
+    cpu_s: float  # Of its gates, if they run whole.
+    gates_s: float  # With groups.
+
+
+# docs/performance.md has the commands. The last is a band of six layers at the cap, on separate machines.
+MEASURED = {
+    "H": MeasuredRun(partial(Quench, "hubbard", 52, 4096, 12), (32, 1, 1), 407, 26.9),
+    "U": MeasuredRun(partial(quench_of, "hot_region", 4096, 10, 0), (16, 2, 2), 382, 29.1),
+    "Z2": MeasuredRun(partial(Quench, "ising", 26, 2048, 4), (14, 2, 5), 503, 63.0),
+    "cluster": MeasuredRun(TARGET["two_charges"].quench, (96, 8, 1.2), 6 * 15_000, 6 * 40.0),
+}
 
 
 def exact_outlook(quench: Quench) -> tuple[Outlook, np.ndarray]:
@@ -69,7 +78,7 @@ def cluster(machines: int, cores: int, gbit_per_s: float, lends: bool) -> Hardwa
 
 def print_target(pace: float) -> None:
     columns = [(*shape, gbit_per_s) for shape in CLUSTERS for gbit_per_s in GBITS_PER_S]
-    print("Minutes with lenders, and in brackets without, where that differs.\n")
+    print("Minutes with groups, and in brackets without, where that differs.\n")
     print("| Symmetry, bond | Core-hours |", *("{} × {}, {} Gbit/s |".format(*column) for column in columns))
     print("|---" * (2 + len(columns)) + "|")
     for job in TARGET.values():
@@ -85,16 +94,16 @@ def print_target(pace: float) -> None:
 
 def print_check() -> None:
     """Only the pace of a core is taken from the runs."""
-    size = LENDING_SIZES["full"]
-    print("| Case | Gbit/s | Pace | `--no-lend`, measured | Modelled | With lenders, measured | Modelled |")
-    print("|---" * 7 + "|")
-    for case, layers, gbit_per_s, cpu_s, *measured_s in MEASURED:
-        outlook, edges = exact_outlook(quench_of(case, size.bonds[CASES.index(case)], layers, seed=0))
-        cells = [f"`{case}`", f"{gbit_per_s:g}", f"{(pace := cpu_s / outlook.work_s):.2f}"]
-        for lends, took_s in zip((False, True), measured_s, strict=True):
-            hardware = cluster(size.nodes, size.threads, gbit_per_s, lends)
-            cells += [f"{took_s:.1f}", f"{job_s(outlook, edges, hardware, pace):.1f}"]
-        print("|", " | ".join(cells), "|")
+    print("| Run | Pace | Seconds of gates | Modelled | Modelled with `--no-lend` |")
+    print("|---" * 5 + "|")
+    for name, run in MEASURED.items():
+        outlook, edges = exact_outlook(run.quench())
+        if name == "cluster":
+            states = outlook.dimensions, outlook.fills, outlook.precision_costs
+            outlook, edges = Outlook(outlook.gates[-2:-1], *(each[-3:-1] for each in states)), edges[-3:-1]
+        costs_s = (pace := run.cpu_s / outlook.work_s) * outlook.gate_costs_s
+        times = (gate_times(outlook, costs_s, edges, cluster(*run.shape, way)) for way in (True, False))
+        print(f"| {name} | {pace:.2f} | {run.gates_s:.0f} |", *(f"{each.seconds:.0f} |" for each in times))
 
 
 if __name__ == "__main__":

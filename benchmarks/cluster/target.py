@@ -9,6 +9,7 @@ Take a machine away while it runs, to see what that costs.
 
 import argparse
 import json
+import math
 import subprocess
 import sys
 import time
@@ -33,7 +34,7 @@ def show(status: dict[str, Any]) -> None:
         f"{status['seen_at'] - status['submitted_at']:5.0f} s {status['phase'] or status['state']},",
         f"gate {status['gates_done']}/{status['gate_count']}, saved {status['saved_gate_index']},",
         f"bond {status['largest_bond']}, {len(status['nodes'])} owners, {len(status['lenders'])} members,",
-        f"attempt {status['attempt']}, {status['time_left_s'] or 0:.0f} s left",
+        f"attempt {status['attempt']}, {status['time_left_s'] or math.nan:.0f} s left",
         *filter(None, [status["reason"], *status["warnings"]]),
         flush=True,
     )

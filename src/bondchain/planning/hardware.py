@@ -25,6 +25,9 @@ USUAL_LINK = LinkSpeed(1e-4, 1.25e9)  # with such links.
 # wholly, so they are added in this power.
 OVERLAP_POWER = 3
 BUSY_SHARE = 0.92  # Of the cores' time. The rest goes to checkpoints, reports and the leader.
+# A chain of spread gates has their work in it. Gates and machines vary, and each waits for its slowest
+# neighbour, which makes it so much longer. It is a fit: see benchmarks/target_model.py.
+GROUPS_WAITING = 1.2
 
 
 class Hardware(NamedTuple):
@@ -113,5 +116,5 @@ def gate_times(outlook: Outlook, costs_s: Array, layers: Array, hardware: Hardwa
     staying_s = (on_bonds_s[:, :-1] + on_bonds_s[:, 1:]).max(axis=1)
     wandering_s = on_bonds_s.sum(axis=1) / np.maximum(gates.sum(axis=1) / widths, 1)
     path_s = np.maximum(staying_s, wandering_s)
-    seconds = np.where(is_spread, path_s, overlapped_s(work_s, path_s, hardware))  # Groups count their work.
+    seconds = np.where(is_spread, GROUPS_WAITING * path_s, overlapped_s(work_s, path_s, hardware))
     return WorkTimes(*(float(each.sum()) for each in (seconds, work_s, path_s)))
