@@ -30,11 +30,14 @@ ROUTES: dict[str, Callable[[Line], bool]] = {
 
 # The kinds of fault after which a worker's node has started again, and those during which it may be silent.
 CRASHING = {"kill a node", "kill a machine", "reboot a machine", "empty disk", "old disk", "corrupt disk"}
+CRASHING |= {"kill a member", "a member's step: crash"}
 SILENCING = CRASHING | {
     "pause a node",
     "pause a machine",
     "cut off a machine",
     "one-way cut at a machine",
+    "pause a member",
+    "cut off a member",
     STARVED,
 }
 # If the reason for a pause has these words, it blames somebody. Only these kinds of fault justify that.
@@ -128,7 +131,8 @@ def pauses_are_reported(trial: Trial) -> Iterator[str]:
 def reasons_fit_the_faults(trial: Trial) -> Iterator[str]:
     """While one fault strikes a worker, status blames nobody else, and nothing that the fault cannot do."""
     for fault in (each for each in trial.lines["fault"] if each.get("victims")):
-        kind, victims = fault["fault"], set(fault["victims"])
+        kind = re.sub(r"(?<= a member) .*", "", fault["fault"])  # In whichever phase.
+        victims = set(fault["victims"])
         if kind == "several at once":
             continue
         since, until = fault["began"] + TOLD_AFTER_S + trial.skew_s, fault["time"] - trial.skew_s
