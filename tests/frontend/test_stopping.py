@@ -109,7 +109,7 @@ def test_on_a_cluster_it_is_accepted_while_somebody_waits(circuit, expected, tmp
         bondchain("cancel", unmet, check=True)
 
         plain = bondchain("submit", circuit, "--max-bond", 2, check=True).stdout.strip()
-        assert "has no climb to end" in bondchain("accept", plain).stderr
+        assert "cannot end early" in bondchain("accept", plain).stderr
 
 
 def test_a_tolerance_that_is_met_says_which_readings_it_does_not_cover():

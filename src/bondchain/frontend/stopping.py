@@ -21,8 +21,13 @@ def can_stop_at_estimate(status: Status) -> bool:
 
 
 def describe_acceptance(status: Status) -> str:
-    """What becomes of a climb whose estimates have just been accepted."""
+    """What becomes of a run that has just been accepted."""
     run, climb = status.id, status.climb
+    if status.member_count:
+        return f"Run {run} ends with {status.saved_members}."
+    if not (status.ladder and status.ladder.tolerance):
+        caps = status.ladder.caps if status.ladder else [status.max_bond]
+        return f"Run {run} ends with the caps {','.join(map(str, caps))}."
     if climb and climb.estimate_met_at:
         return f"Run {run} ends at cap {climb.estimate_met_at:,}, whose error estimates meet the tolerance."
     if status.ended_at is not None:

@@ -206,7 +206,7 @@ def check_can_be_extended(folder: Path, key: str, ladder: Ladder) -> None:
     except (BadInput, Unreachable):  # Starting the cluster will tell what is wrong, if anything is.
         return
     job = ledger.job(name) if (name := ledger.find(OPERATOR_NAME, key)) else None
-    if job is None or job.phase != "done" or job.spec.ladder in (None, ladder):
+    if job is None or job.phase != "done" or job.spec.ladder == ladder:
         return
     if not those_with_equal_bits(job, ledger.runs[job.id], [own_arithmetic(Scope.COMPILER)]):
         raise BadInput(

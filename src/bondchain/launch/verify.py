@@ -233,9 +233,8 @@ def _check_files(run: Run, saved: Saved, sound: dict[str, Path], check_result: C
         if (member := run.spec.inputs.member) is None:
             program = Program(program_file)
         else:
-            program = Program(
-                io.BytesIO(decode_list(list_file.read()).circuit_of_run(member, program_file).data)
-            )
+            listed = decode_list(list_file.read()).with_added(run.spec.inputs.added_shots)
+            program = Program(io.BytesIO(listed.circuit_of_run(member, program_file).data))
         for manifest in saved.manifests:
             check_result.checkpoint_count += 1
             check_result.breaches += _check_manifest(manifest, program, sound)
@@ -255,9 +254,7 @@ def _check_batches(run: Run, saved: Saved, outline: ListOutline) -> Iterator[str
     counts = Counter(member for each in saved.batches for member in range(*each.batch))
     if doubled := [member for member, count in counts.items() if count > 1]:
         yield f"members {name_sites(doubled)} are saved more than once"
-    if run.phase == "done" and (
-        missing := set(range(outline.member_count)).difference(counts, outline.large)
-    ):
+    if run.phase == "done" and (missing := set(outline.wanted_members).difference(counts, outline.large)):
         yield f"the run is done, but members {name_sites(missing)} are not saved"
 
 

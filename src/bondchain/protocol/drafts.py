@@ -12,6 +12,7 @@ a reading or the circuit is missing, it is `failed` and keeps the rest, until th
 from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar, get_args
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from bondchain.protocol.ledger import (
@@ -166,13 +167,20 @@ class Draft(_EntryDraft[Run]):
     @property
     def has_all_readings(self) -> bool:
         """Ask only of a run that has once had them all."""
-        return not self.saved.given_up.batches if self.run.spec.inputs.is_in_batches else self.saved.is_read
+        if not (self.run.spec.inputs.is_in_batches and (outline := self.run.spec.outline)):
+            return self.saved.is_read
+        return not any(any(map(outline.wants, range(*each.batch))) for each in self.saved.given_up.batches)
+
+    @property
+    def is_being_extended(self) -> bool:
+        """It was done, and has been given more shots."""
+        return bool((outline := self.run.spec.outline) and outline.wanted_before)
 
     @property
     def has_whole_result(self) -> bool:
         """It was done, and could be so again at once, though perhaps without its state."""
         has_circuit = not self.is_whole_job or self.has_inputs(self.run.program_and_request)
-        return self.was_done and self.has_all_readings and has_circuit
+        return self.was_done and self.has_all_readings and has_circuit and not self.is_being_extended
 
     @property
     def lacks_state(self) -> bool:
@@ -193,6 +201,8 @@ class Draft(_EntryDraft[Run]):
 
     def end(self, phase: Phase, reason: str = "") -> None:
         """A failed run keeps its checkpoints, so that submitting it again resumes it."""
+        if self.is_being_extended and self._end_extension(phase, reason):
+            return
         if self.is_whole_job and phase != "done":
             self.note_finished_form()
             if self.has_whole_result:
@@ -210,6 +220,21 @@ class Draft(_EntryDraft[Run]):
         elif self.was_done and given_up.forks:  # Its result is worth having back even without the state.
             forks = tuple(replace(each, needs_state=False) for each in given_up.forks)
             self.save(given_up=replace(given_up, forks=forks))
+
+    def _end_extension(self, phase: Phase, reason: str) -> bool:
+        """Unless it is done, it goes back to the shots that it had. Says whether that has ended the run."""
+        spec, outline = self.run.spec, self.run.spec.outline
+        assert outline
+        kept = outline if phase == "done" else replace(outline, wanted=outline.wanted_before)
+        self.update(spec=spec.wanting(kept.wanted_members, wanted_before=UNSET))
+        if phase == "done":
+            return False
+        self.record(f"extension_{phase}", **({"reason": reason} if reason else {}))
+        if not self.has_whole_result:
+            return False
+        self.finish_again()
+        self.update(reason=_why_extension_ended(phase, reason))
+        return True
 
     def drop_all_but_kept_state(self) -> None:
         """For a run that has ended. One that lacks its state keeps its way there, for the next try."""
@@ -230,6 +255,10 @@ class Draft(_EntryDraft[Run]):
         if self.saved is not ledger.saved.get(self.run.id):
             changes |= ledger.saved_as(self.run.id, self.saved)
         return changes
+
+
+def _why_extension_ended(phase: Phase, reason: str) -> str:
+    return f"{EXTENSION_FAILED}: {reason}" if phase == "failed" else "its extension was cancelled"
 
 
 def _not_made_up_for(before: Saved, saved: Saved) -> GivenUp:
@@ -315,6 +344,10 @@ class JobDraft(_EntryDraft[Job]):
         return self.entry.finished_form is not None
 
     @property
+    def is_being_extended(self) -> bool:
+        return self.entry.is_being_extended
+
+    @property
     def has_whole_result(self) -> bool:
         """It could be done at once, as it was before, though perhaps without its state."""
         if not self.runs[0].has_inputs(self.entry.inputs_of_result):
@@ -387,7 +420,7 @@ class JobDraft(_EntryDraft[Job]):
     def _go_back(self, form: FinishedForm, phase: Phase, reason: str) -> None:
         """After a failure the further runs keep their checkpoints, so that extending again resumes them."""
         self.record(f"extension_{phase}", **({"reason": reason} if reason else {}))
-        why = f"{EXTENSION_FAILED}: {reason}" if phase == "failed" else "its extension was cancelled"
+        why = _why_extension_ended(phase, reason)
         self.update(spec=form.spec, decision=form.decision, finished_form=replace(form, reason=why))
         self.update(held=False, is_being_extended=False, has_new_policy=False, wants_new_arithmetic=False)
         self.update(bars_have_decided=form.spec.trusts_bars)

@@ -16,6 +16,9 @@ A shot of a group may turn out to need more memory than a node has. It is then *
 ordinary run, which can be spread over nodes, and its group goes on without it. A small member that is a whole
 circuit is set apart in the same way, as if it were a group of one shot. Each rung of its ladder is a run.
 A point of a sweep first gets a program of its own: see protocol/leader/point_programs.py.
+
+The shots of one circuit may be stopped early, or added to. A member's number always means the same shots, so
+further groups only join the end of the list, and the outline says which members are still *wanted*.
 """
 
 import io
@@ -74,6 +77,7 @@ WALK_STEP_S = 2e-9  # For each entry of a site's tensor, in one sample or one ch
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 Name = Annotated[str, Meta(max_length=255)]
+Ranges = tuple[tuple[int, int], ...]  # Of members: the first of each, and the one after its last.
 Number = Annotated[float, Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 
 
@@ -174,6 +178,22 @@ def cap_and_circuit(member: int) -> tuple[int, int]:
     return divmod(member, RUNG_STRIDE) if member >= RUNG_STRIDE else (0, member)
 
 
+class AddedShots(NamedTuple):
+    """Further groups at the end of the list of one circuit's shots."""
+
+    first: int
+    stop: int
+    group_size: int  # A power of two.
+
+    def groups(self) -> Iterator[range]:
+        """The first may be smaller, so that each is a branch of the tree in mixture.py."""
+        first = self.first
+        while first < self.stop:
+            size = min(first & -first or self.group_size, self.group_size)
+            yield range(first, min(first + size, self.stop))
+            first += size
+
+
 class Paused(Struct, frozen=True):
     """A small member between two of its turns (reference/members.py)."""
 
@@ -193,6 +213,21 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     @cached_property
     def _ends(self) -> list[int]:
         return list(accumulate(0 if member.first_shot else member.size_bytes for member in self.members))
+
+    def with_added(self, added: Iterable[AddedShots] | UnsetType) -> "MemberList":
+        one, groups = self.members[0], [shots for each in added or () for shots in each.groups()]
+        more = (
+            replace(
+                one,
+                first_shot=shots.start,
+                shot_count=len(shots),
+                gate_count=one.gate_count // one.shot_count * len(shots),
+                cost_s=one.cost_s / one.shot_count * len(shots),
+                sample_share=one.sample_share / one.shot_count * len(shots),
+            )
+            for shots in groups
+        )
+        return replace(self, members=(*self.members, *more)) if groups else self
 
     def circuit(self, number: int, file: IO[bytes], shot: int | None = None) -> ListedCircuit:
         """What this member runs, or this shot of it. It moves the file's position, so threads take turns."""
@@ -220,7 +255,7 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
 
     def _whole_circuit(self, number: int, file: IO[bytes]) -> ListedCircuit:
         member = self.members[number]
-        file.seek(self._ends[number] - member.size_bytes)
+        file.seek(0 if self.is_one_circuit else self._ends[number] - member.size_bytes)
         request = replace(self.requests[member.request], seed=member.seed)
         shape = b"" if member.shape is None else self.shapes[member.shape]
         data, swept = file.read(member.size_bytes), tuple(member.swept.items())
@@ -437,7 +472,25 @@ class ListOutline(Struct, frozen=True):
     has_shapes: bool = False
     is_noise_mistaken: bool | UnsetType = UNSET  # As in `MemberList`.
     # If members are groups of shots: how many shots all have, and how many the first member has.
-    shot_counts: tuple[int, int] | UnsetType = UNSET
+    shot_counts: tuple[int, int] | UnsetType = UNSET  # Those that were added later do not count.
+    wanted: Ranges | UnsetType = UNSET  # The members of its result, unless all are.
+    wanted_before: Ranges | UnsetType = UNSET  # While shots are being added: those of its finished result.
+
+    @property
+    def wanted_members(self) -> list[int]:
+        return [number for ends in self.wanted or [(0, self.member_count)] for number in range(*ends)]
+
+    def wants(self, member: int) -> bool:
+        return not self.wanted or any(first <= member < stop for first, stop in self.wanted)
+
+    def shots_by_member(self, added: Iterable[AddedShots] | UnsetType) -> list[range]:
+        """Of one circuit. Release 0.3 did not note its counts, and then each group counts as one shot."""
+        count, size = self.shot_counts or (self.member_count, 1)
+        stored = (range(first, min(first + size, count)) for first in range(0, count, size))
+        return [*stored, *(shots for each in added or () for shots in each.groups())]
+
+    def wanted_shot_count(self, added: Iterable[AddedShots] | UnsetType) -> int:
+        return self.shots_by_member(added)[self.wanted_members[-1]].stop
 
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:

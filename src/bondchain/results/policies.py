@@ -33,6 +33,7 @@ from bondchain.results.result import Result, Rung
 from bondchain.results.tolerance import CapSearch, meets_tolerance, why_not_met, with_errors_of
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
+PLAIN_MEMBER = 0  # A finished run that has been given more caps. It lacks probes, and so is no rung.
 
 PointsByMember = Mapping[int, Sequence[Point]]  # In the order in which each member read them.
 
@@ -93,8 +94,8 @@ def policy_for(ladder: Ladder | None, truncation: Truncation) -> Policy:
 
 class PlainRun(Policy):
     def next(self, points: PointsByMember) -> Decision:
-        cap = self._truncation.max_bond
-        return Decision((cap,), is_final=_is_finished(points, cap))
+        member = PLAIN_MEMBER if PLAIN_MEMBER in points else self._truncation.max_bond
+        return Decision((member,), is_final=_is_finished(points, member))
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
         return results[decision.main]
@@ -231,7 +232,11 @@ class CircuitList(Policy):
         return super().truncation_of(cap) if cap else self._truncation
 
     def next(self, points: PointsByMember) -> Decision:
-        large = [*self._outline.large, *self._outline.numbered_shots_apart]
+        outline = self._outline
+        apart = (
+            number for number, each in outline.numbered_shots_apart.items() if outline.wants(each.member)
+        )
+        large = [*filter(outline.wants, outline.large), *apart]
         parts = [Decision((member,), _is_finished(points, member)) for member in large]
         of_circuits = self._next_of_circuits(points)
         for circuit, own in of_circuits.items():

@@ -153,7 +153,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.CheckFiles(names):
             _check_files(names, disk)
         case tasks.OpenProgram([_, list_name], inputs) if inputs.is_in_batches:
-            return _read_list(list_name, disk, with_requests=False)
+            return _read_list(list_name, disk, with_requests=False).with_added(inputs.added_shots)
         case tasks.OpenProgram(names, inputs):
             return _open_program(names, inputs, disk)
         case tasks.CompilePoint():
@@ -301,7 +301,8 @@ def _open_shard(name: str, disk: Disk, watch: Watch | None = None) -> IO[bytes]:
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
-    listed, truncation = _read_list(list_name, disk), task.inputs.truncation
+    listed = _read_list(list_name, disk).with_added(task.inputs.added_shots)
+    truncation = task.inputs.truncation
     has_small_ones = not all(member.is_large for member in listed.members)
     start = _ShardsOnDisk(
         task.run, task.inputs.start * has_small_ones, task.inputs.bra * has_small_ones, disk
@@ -333,7 +334,7 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
     program_name, request_name = names
     if inputs.member is not None:
         with disk.open(program_name) as file:
-            listed = _read_list(request_name, disk)
+            listed = _read_list(request_name, disk).with_added(inputs.added_shots)
             circuit = listed.circuit_of_run(inputs.member, file, inputs.shot)
         program, request = Program(io.BytesIO(circuit.data)), circuit.request
     else:

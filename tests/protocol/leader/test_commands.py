@@ -109,8 +109,8 @@ def resubmit(*ladders: Ladder | None) -> Ledger:
         Ladder((64,), 0.1),
     ],
 )
-def test_error_bars_cannot_rest_on_a_plain_run(ladder):
-    with pytest.raises(Refused, match="readings that error bars need"):
+def test_a_plain_run_that_is_not_done_cannot_become_a_ladder(ladder):
+    with pytest.raises(Refused, match="only once it is done" if 8 in ladder.caps else "other settings"):
         resubmit(None, ladder)
 
 

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.cluster.known_node import KnownNode
-from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.tasks import Overran, ReadBegunBatch, RunMember
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import Member, Paused
+from bondchain.results.mixture import average
 from bondchain.results.result import Counts, Origin, Timing
 from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
@@ -105,6 +106,18 @@ def test_heavy_shots_become_runs_and_change_no_bit(cluster, workload, fault):
     cluster.finish()
     assert {each.shot for each in ledger.jobs["r1"].spec.outline.shots_apart} == HEAVY_SHOTS
     assert_is_the_reference(cluster, workload)
+
+
+def test_accepting_keeps_the_groups_whose_heavy_shots_have_ended(cluster, workload):
+    ledger = cluster.observer.ledger
+    cluster.until(lambda: cluster.saved.batches and cluster.saved.batches[0].batch.first == 0)
+    cluster.until(lambda: {0, 5, 6} <= {run.spec.inputs.shot for run in ledger.runs_in("r1") if run.ended_at})
+    cluster.world.spawn(insist(cluster, Retune("r1", accept_estimate=True)))
+    cluster.until(lambda: ledger.job("r1").phase == "done")
+    found = assembled(cluster)
+    expected = average(shot.result for shot in workload.members[: found.trajectory_count])
+    assert ledger.job("r1").spec.outline.wanted and found.trajectory_count in (16, 32, 40)
+    assert (found.observables, found.state_digest) == (expected.observables, expected.state_digest)
 
 
 def test_a_shot_whose_result_is_lost_is_run_again(cluster, workload):

@@ -29,7 +29,7 @@ def check_batches(run, before, saved, workload, read, is_gone):
         max(counts.values(), default=1) == 1, "each member once", f"{run.id} has saved or dealt {batches}"
     )
     if run.phase == "done":
-        missing = workload.results.keys() - counts.keys()
+        missing = set(filter(run.spec.outline.wants, workload.results)) - counts.keys()
         require(not missing, "no member is lost", f"{run.id} is done without {sorted(missing)}")
 
 
@@ -40,7 +40,8 @@ def _check_begun_batches(run, before, saved, is_gone):
     for each in saved.begun:
         require(each.file in saved.copies, "two copies", each.file)
     for each in before.begun:
-        if each.batch not in begun | finished and run.phase != "cancelled":
+        is_unwanted = run.phase == "cancelled" or (run.phase == "done" and run.spec.outline.wanted)
+        if each.batch not in begun | finished and not is_unwanted:
             require(is_gone(each.file, before.copies), "nothing saved is lost", f"{each.file} was given up")
 
 
@@ -56,8 +57,10 @@ def check_list(ledger, job, roster, workload):
         due = {(each, None) for each in outline.large} | {
             (each.member, each.shot) for each in outline.shots_apart
         }
+        done, due = ({each for each in own if outline.wants(each[0])} for own in (done, due))
         require(done == due, "no member is lost", f"{job.id} has only {done}")
         status = job_status(ledger, job.id, roster, {})
         counts = status.members_done, status.gates_done
-        gates_run = sum(member.result.gate_index for member in workload.members)  # Some may stop early.
+        members = workload.members[: job.spec.shot_count] if outline.is_one_circuit else workload.members
+        gates_run = sum(member.result.gate_index for member in members)  # Some may stop early.
         require(counts == (status.member_count, gates_run), "each member once", counts)

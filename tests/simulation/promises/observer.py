@@ -211,7 +211,10 @@ class Observer:
         return workload if inputs.is_in_batches else workload.members[inputs.member].at(run.max_bond)
 
     def _check_run(self, before, run):
-        is_unchanged = before is None or before.spec.inputs == run.spec.inputs
+        earlier, inputs = (before or run).spec.inputs, run.spec.inputs
+        if (inputs.added_shots or ())[:-1] == (earlier.added_shots or ()):  # Further groups may join the end.
+            earlier = msgspec.structs.replace(earlier, added_shots=inputs.added_shots)
+        is_unchanged = earlier == inputs
         require(is_unchanged, "right answer", f"the inputs of {run.id} were changed")
         history = run.failure_history
         if history.is_set_aside and not (before and before.failure_history.is_set_aside):

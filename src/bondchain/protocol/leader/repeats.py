@@ -9,6 +9,7 @@ from enum import Enum
 from msgspec.structs import replace
 
 from bondchain.protocol.drafts import Draft, JobDraft
+from bondchain.protocol.leader.shot_count import asked_counts
 from bondchain.protocol.ledger import Spec
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import Refused
@@ -16,7 +17,9 @@ from bondchain.schemas.refusals import Refused
 
 class Relation(Enum):
     SAME = "same"  # It may have other tuning, and may trust the estimates where the job trusts the bars.
-    EXTENSION = "extension"  # It asks for further caps, a smaller tolerance, a larger limit, or the bars.
+    EXTENSION = (
+        "extension"  # It asks for further shots or caps, a smaller tolerance, a larger limit, or the bars.
+    )
     OTHER_CAPS = "other caps"  # It leaves out something that the job was asked for, so it is refused.
     OTHER_JOB = "other job"  # It has another circuit, request, state or truncation, so it is refused.
 
@@ -25,9 +28,13 @@ def compare(stored: Spec, new: Spec) -> Relation:
     truncation = stored.inputs.truncation
     if not truncation.threshold:  # Under a threshold, those of the smaller rungs follow from the largest cap.
         truncation = replace(truncation, max_bond=new.inputs.truncation.max_bond)
-    if replace(stored.inputs, truncation=truncation) != new.inputs or stored.keep_state != new.keep_state:
+    inputs = replace(stored.inputs, truncation=truncation, added_shots=new.inputs.added_shots)
+    if inputs != new.inputs or stored.keep_state != new.keep_state:
         return Relation.OTHER_JOB
     before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (stored, new))
+    shots_before, shots_now = asked_counts(stored, new)
+    if shots_now != shots_before and now == before:
+        return Relation.EXTENSION if shots_now > shots_before else Relation.OTHER_CAPS
     if not now.covers(before):
         return Relation.OTHER_CAPS
     asks_for_more = not before.covers(now) or (new.trusts_bars and not stored.trusts_bars)
@@ -36,13 +43,15 @@ def compare(stored: Spec, new: Spec) -> Relation:
 
 def check_is_its_job(draft: Draft | JobDraft, new: Spec) -> None:
     """Raises Refused, with the ways out, unless the submission is the job or an extension of it."""
-    job, first = draft.entry, draft.runs[0].run
-    repeat = compare(job.spec, new)
-    if repeat is not Relation.OTHER_JOB and new.ladder and not first.spec.inputs.probes:
+    job, repeat = draft.entry, compare(draft.entry.spec, new)
+    begins_a_ladder = new.ladder and not job.spec.ladder
+    shots_before, shots_now = asked_counts(job.spec, new)
+    grows = repeat is Relation.EXTENSION and (begins_a_ladder or shots_now > shots_before)
+    if grows and (job.phase != "done" or draft.lacks_state):
         raise Refused(
-            f"run {first.id} has the same key or folder, and ran bond cap {first.max_bond} without the "
-            "readings that error bars need.\n"
-            "  To fix: give this run its own --dir or --key. The earlier run stays as it is."
+            f"run {job.id} has the same key or folder, and can be given more "
+            f"{'caps' if new.ladder else 'shots'} only once it is done.\n"
+            "  To fix: let it finish, or give this run its own --dir or --key."
         )
     if repeat in (Relation.SAME, Relation.EXTENSION):
         return
@@ -55,7 +64,13 @@ def check_is_its_job(draft: Draft | JobDraft, new: Spec) -> None:
     advice = "repeat its command to go on with it, or give this run its own --dir or --key."
     if repeat is Relation.OTHER_CAPS and (ladder := job.spec.ladder) and ladder.tolerance is None:
         advice += f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
-    if repeat is Relation.OTHER_CAPS and isinstance(draft, JobDraft) and draft.entry.is_being_extended:
+    if repeat is Relation.OTHER_CAPS and shots_now < shots_before:
+        advice += f" It has {shots_before:,} shots, of which these are the first."
+    if repeat is Relation.OTHER_CAPS and job.phase == "active" and not draft.is_being_extended:
+        advice += f" `bondchain accept {job.id}` ends it with what it has." * bool(
+            job.spec.ladder or shots_now
+        )
+    if repeat is Relation.OTHER_CAPS and draft.is_being_extended:
         advice += (
             f" It is being extended: `bondchain cancel {job.id}` brings back its finished result. "
             "In a folder, say `bondchain cluster up` first."

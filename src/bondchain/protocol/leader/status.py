@@ -25,7 +25,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.leader.binding import arithmetic_of, need_of
 from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.queue import estimate_claim
-from bondchain.protocol.ledger import Job, Ledger, Run, Saved, files_of
+from bondchain.protocol.ledger import Job, Ledger, Run, Saved, Spec, files_of
 from bondchain.protocol.messages import profile
 from bondchain.protocol.names import job_of, short_id
 from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
@@ -103,8 +103,9 @@ def job_status(
         gates_done = min(gates_done, job.spec.gate_count)  # A point may have more than a typical one.
         members_done = main.members_done + sum(run.spec.inputs.shot is None for run in done_members)
         members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], runs)
+        members_done = main.member_count if job.phase == "done" and job.spec.outline.wanted else members_done
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
-        main = replace(main, shots_done=_count_shots(members_done, ledger.saved[name], job.spec.outline))
+        main = replace(main, shots_done=_count_shots(members_done, ledger.saved[name], job.spec))
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
     state, reason = _job_state(job, unfinished, stale)
@@ -228,7 +229,7 @@ def run_status(
     members_done = _count_small_members(saved, outline) if outline else 0
     if outline and (members_done or saved.begun) and not controller:  # Only that knows each member's gates.
         whole_count = members_done - sum(each.member_count for each in saved.begun)
-        gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
+        gates_done = run.spec.gate_count * whole_count // max(1, _wanted_count(outline) - len(outline.large))
         gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
     if run.phase in ("cancelled", "failed"):
         gates_done = max(gates_done, run.gates_when_ended)
@@ -278,10 +279,10 @@ def run_status(
         restart_count=run.restart_count,
         nodes_reason=controller.nodes_reason if controller and plan else "",
         swings=tuple(cut.swing for cut in layout.cuts) if layout else (),
-        member_count=outline.member_count if outline else 0,
+        member_count=_wanted_count(outline) if outline else 0,
         members_done=members_done,
-        shot_count=outline.shot_counts[0] if outline and outline.shot_counts else 0,
-        shots_done=_count_shots(members_done, saved, outline) if outline else None,
+        shot_count=_shot_count(run.spec),
+        shots_done=_count_shots(members_done, saved, run.spec),
         long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
         lenders=plan.layout.members if plan else (),
     )
@@ -303,15 +304,31 @@ def _holders_in_sight(roster: Roster, name: str, named: tuple[str, ...]) -> tupl
 def _count_small_members(saved: Saved, outline: ListOutline) -> int:
     """Of those that are saved. A batch's range may include large ones."""
     large, batches = sorted(outline.large), [each.batch for each in saved.batches]
+    if outline.wanted:
+        return sum(outline.wants(at) and at not in outline.large for each in batches for at in range(*each))
     return sum(each.member_count for each in saved.begun) + sum(
         stop - first - (bisect_left(large, stop) - bisect_left(large, first)) for first, stop in batches
     )
 
 
-def _count_shots(members_done: int, saved: Saved, outline: ListOutline) -> int | None:
-    """Of one circuit, whose groups of shots are all of one size but for the last."""
-    if not (outline.is_one_circuit and outline.shot_counts):
+def _wanted_count(outline: ListOutline) -> int:
+    return len(outline.wanted_members) if outline.wanted else outline.member_count
+
+
+def _shot_count(spec: Spec) -> int:
+    if not (spec.outline and spec.outline.shot_counts):
+        return 0
+    return spec.shot_count if spec.outline.wanted else spec.outline.shot_counts[0]
+
+
+def _count_shots(members_done: int, saved: Saved, spec: Spec) -> int | None:
+    """Of one circuit. Until shots are added, its groups are all of one size but for the last."""
+    if not ((outline := spec.outline) and outline.is_one_circuit and outline.shot_counts):
         return None
+    if outline.wanted:
+        shots, numbers = outline.shots_by_member(spec.inputs.added_shots), outline.wanted_members
+        ended = {at for each in saved.batches for at in range(*each.batch)}
+        return sum(len(shots[at]) for at in numbers if at in ended or members_done == len(numbers))
     (shot_count, group_size), group_count = outline.shot_counts, outline.member_count
     is_last_saved = any(each.batch.stop == group_count for each in saved.batches)
     return max(0, members_done * group_size - is_last_saved * (group_count * group_size - shot_count))

@@ -56,10 +56,16 @@ PACE_WINDOW_S = 30.0
 class BatchController(Controller):
     def __init__(self, run: Run, saved: Saved, listed: MemberList, roster: Roster) -> None:
         super().__init__(run, Timeline(None), roster)
-        # Running totals over the members, to which the large ones add nothing.
-        rows = [(0, 0, 0) if each.is_large else (1, each.cost_s, each.gate_count) for each in listed.members]
+        # Running totals over the members, to which the large ones and the unwanted ones add nothing.
+        outline = run.spec.outline
+        assert outline
+        rows = [
+            (1, each.cost_s, each.gate_count) if outline.wants(at) and not each.is_large else (0, 0, 0)
+            for at, each in enumerate(listed.members)
+        ]
         self._counts, self._costs_s, self._gate_counts = np.cumsum([(0, 0, 0), *rows], axis=0, dtype=float).T
         self._members, self._member_count = listed.members, len(listed.members)
+        self._wanted = outline.wanted or [(0, self._member_count)]
         self.progress = Progress(2, 0, (), roster.clock.now_s)  # Of this, only the count of gates is used.
         self._pace, self._observed = MovingRate(PACE_WINDOW_S), Saved()
         self._unsaved = self._gaps([])
@@ -235,6 +241,8 @@ class BatchController(Controller):
         """Do so with the shots that may have outgrown their node, and say whether there were any."""
         spec, outline = draft.run.spec, draft.run.spec.outline
         assert outline is not None
+        if draft.is_being_extended:  # It had better fail, and go back to its finished result.
+            return False
         for number, shots in self._suspects(draft.run, loss):
             member = self._members[number]
             each_shot = (ShotApart.of(number, member, shot) for shot in shots)
@@ -373,12 +381,12 @@ class BatchController(Controller):
         return Batch(first, cut)
 
     def _gaps(self, taken: Iterable[Batch]) -> list[Batch]:
-        """The ranges between these batches, if they have a small member."""
-        gaps, reached = [], 0
+        """The wanted ranges between these batches, if they have a small member."""
+        gaps, reached = list[Batch](), 0
         for first, stop in [*sorted(taken), Batch(self._member_count, self._member_count)]:
             assert first >= reached, f"member {first} is in two batches"
-            if first > reached and self._counts[first] > self._counts[reached]:
-                gaps.append(Batch(reached, first))
+            parts = (Batch(max(reached, start), min(first, end)) for start, end in self._wanted)
+            gaps += (each for each in parts if self._counts[each.stop] > self._counts[each.first])
             reached = stop
         return gaps
 

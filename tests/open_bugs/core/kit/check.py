@@ -122,7 +122,8 @@ for at, line in enumerate(calls):
         expected = (
             "has ended",
             "already done",
-            "no climb to end",
+            "cannot end early",
+            "nothing to keep",
             "finished a climb by its bars",
             "first member",
         )
