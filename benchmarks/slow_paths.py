@@ -22,11 +22,16 @@ import bondchain
 from bondchain.primitives import Estimator, Sampler
 
 FOLDER = tempfile.TemporaryDirectory()
+CHOSEN = [slice(None)]  # Which of each case's inputs to time.
 HEAD = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
 
 
 def bonds(count):
     return [*range(0, count - 1, 2), *range(1, count - 1, 2)]
+
+
+def chosen(*inputs):
+    return inputs[CHOSEN[0]]
 
 
 def file_of(content):
@@ -84,10 +89,9 @@ def definitions(scale):
 def loops(scale):
     count, steps = 1500, int(100 * scale)
     head = f"{HEAD}gate bond(t) a, b {{ cx a, b; rz(t) b; cx a, b; }}\nqubit[{count}] q;\n"
-    for name, gate, angle in [
-        ("ramp", "bond", "0.4 + 0.0001 * s"),
-        ("ramp and slope", "cp", "0.001 * s + 0.0000001 * i"),
-    ]:
+    for name, gate, angle in chosen(
+        ("ramp", "bond", "0.4 + 0.0001 * s"), ("ramp and slope", "cp", "0.001 * s + 0.0000001 * i")
+    ):
         layers = (f"for int i in [{at}:2:{count - 2}] {{ {gate}({angle}) q[i], q[i + 1]; }}" for at in (0, 1))
         looped = f"for int s in [1:{steps}] {{ rx(0.3 + 0.0001 * s) q; {' '.join(layers)} }}\n"
         value, lines = eval(f"lambda s, i: {angle}"), []
@@ -99,7 +103,7 @@ def loops(scale):
 
 def unitaries(scale):
     count, steps = 1500, int(100 * scale)
-    for name, size in ("64 matrices", 64), ("all different", None):
+    for name, size in chosen(("64 matrices", 64), ("all different", None)):
         places = bonds(count) * (steps if size else max(1, steps // 4))
         pool = [UnitaryGate(random_unitary(4, seed=seed)) for seed in range(size or len(places))]
         circuit, choices = QuantumCircuit(count), np.random.default_rng(1).permutation(len(places))
@@ -109,7 +113,7 @@ def unitaries(scale):
 
 
 def evolution(scale):
-    for name, count, anneals in ("ramp", 1500, False), ("anneal", 400, True):
+    for name, count, anneals in chosen(("ramp", 1500, False), ("anneal", 400, True)):
         compare_forms(f"evolution, {name}", *evolution_steps(count, int(60_000 * scale) // count, anneals))
 
 
@@ -149,7 +153,7 @@ def sigmas(bits, others):
 def readout(scale):
     model = noise.NoiseModel()
     model.add_all_qubit_readout_error(noise.ReadoutError([[0.98, 0.02], [0.05, 0.95]]))
-    for count, shots in (40, int(2000 * scale)), (12, int(10_000 * scale)):
+    for count, shots in chosen((40, int(2000 * scale)), (12, int(10_000 * scale))):
         circuit = measured(kicked_ising(count, 5))
         (bits, own_s), (others, aer_s) = by_sampler(circuit, shots, model), by_aer(circuit, shots, model)
         show(f"readout errors, {count} qubits", own_s, aer_s, "Aer", sigmas(bits, others))
@@ -162,14 +166,16 @@ def thermal(scale):
         return run(measured(kicked_ising(50, 6)), 32, shots=int(300 * scale), noise_model=model, seed=1)
 
     _, pauli_s = shots_under(noise.depolarizing_error(0.01, 2))
-    for t2 in 80, 150:  # Aer makes a mixture with resets of the first, and Kraus operators of the second.
+    for t2 in chosen(
+        80, 150
+    ):  # Aer makes a mixture with resets of the first, and Kraus operators of the second.
         error = noise.thermal_relaxation_error(100, t2, 0.5)
         result, own_s = shots_under(error.tensor(error))
         show(f"thermal, T2 = {t2}", own_s, pauli_s, "Pauli noise", f"Mean Z {result.values.mean():.6f}")
 
 
 def monitored(scale):
-    for count, steps, every in (50, 6, 5), (24, 12, 8):
+    for count, steps, every in chosen((50, 6, 5), (24, 12, 8)):
         circuit, shots = measured(kicked_ising(count, steps, every)), int(300 * scale)
         (bits, own_s), (others, aer_s) = by_sampler(circuit, shots), by_aer(circuit, shots)
         show(f"monitored, {count} qubits", own_s, aer_s, "Aer", sigmas(bits, others))
@@ -185,7 +191,7 @@ def scrambling(count, layers):
 
 def tables(scale):
     count = int(1500 * scale)
-    for name, circuit in ("random", scrambling(count, 12)), ("Ising", kicked_ising(count, 12)):
+    for name, circuit in chosen(("random", scrambling(count, 12)), ("Ising", kicked_ising(count, 12))):
         row, _ = run(circuit, 32, correlations=f"ZZ {count // 2} :")
         full, _ = run(circuit, 32, correlations="ZZ")
         table, (line,) = full.correlations["ZZ"], row.correlations.values()
@@ -196,7 +202,7 @@ def tables(scale):
 
 def samples(scale):
     """The yardstick is one complex128 product for each site, and nothing else."""
-    for count, layers, max_bond, shots in (
+    for count, layers, max_bond, shots in chosen(
         (40, 12, 256, int(10_000 * scale)),
         (100, 16, 64, int(20_000 * scale)),
     ):
@@ -213,7 +219,7 @@ def samples(scale):
 
 def optimiser(scale):
     rng, estimator = np.random.default_rng(0), Estimator(64)
-    for count, repeats in (8, 2), (50, 3), (300, 6), (300, 7), (100, 9):
+    for count, repeats in chosen((8, 2), (50, 3), (300, 6), (300, 7), (100, 9)):
         ansatz = efficient_su2(count, reps=repeats, entanglement="pairwise")
         terms = [(2 * each, [at, at + 1], 1.0) for at in range(count - 1) for each in "XYZ"]
         energy = SparsePauliOp.from_sparse_list(terms, count)
@@ -231,7 +237,10 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--scale", type=float, default=1, help="of the steps, the shots, or a table's side")
+    parser.add_argument("--input", type=int, help="time only this one of each case's, counting from 0")
     arguments = parser.parse_args()
+    if arguments.input is not None:
+        CHOSEN[0] = slice(arguments.input, arguments.input + 1)
     warnings.simplefilter("ignore")
     for circuit in 2 * [file_of(f"{HEAD}qubit[2] q; for int i in [0:1] {{ h q[i]; }}")]:
         run(circuit, 1)  # Imports belong to no case.

@@ -51,6 +51,7 @@ Release 0.3 added these:
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
+| [drawing-ahead.md](gate/drawing-ahead.md) | Weak damping is drawn without the state, and readout errors without trajectories |
 | [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
 | [no-whole-sites.md](gate/no-whole-sites.md) | The residual, compensation and the reweighting as sums of what components report |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
@@ -83,6 +84,7 @@ Release 0.3 added these:
 | [sums.md](readout/sums.md) | Estimate a sum by how its terms' errors add, and a sum of runs by what cancels between them |
 | [local-reading.md](readout/local-reading.md) | Read local values from their own sites, follow the sectors so that charges add up, and keep a series out of the gates' way |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
+| [tables-and-samples.md](readout/tables-and-samples.md) | A string stops once it has faded, and samples go in single precision |
 | [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
 | [fewer-mechanisms.md](readout/fewer-mechanisms.md) | What was merged in the readout, the program file and the compiler, and what looked doubled but stays |
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
@@ -113,6 +115,7 @@ Release 0.3 added these:
 | [hot-region-on-one-node.md](cores/hot-region-on-one-node.md) | A job that seemed to leave its cores idle had a crowded host |
 | [pool.md](cores/pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [small-runs.md](cores/small-runs.md) | Small runs stay in the caller's process |
+| [own-threads.md](cores/own-threads.md) | And use several of its threads |
 | [quick-start.md](cores/quick-start.md) | Start a job's processes side by side, before the command has finished importing |
 
 | Between machines: `network/` | |
@@ -167,6 +170,7 @@ Release 0.3 added these:
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 | [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |
+| [more-and-fewer-shots.md](saving/more-and-fewer-shots.md) | A job of shots is stopped or added to in the ledger, with no new input file |
 | [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
 | [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word |
 | [equal-or-refused.md](saving/equal-or-refused.md) | A key finds its job only if the program and the request are equal |

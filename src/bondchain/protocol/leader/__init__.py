@@ -4,6 +4,7 @@
     term.py         what a new leader does first, and what it does at each tick
     commands.py     what people ask for
     repeats.py      whether a submission is the job with its key, or extends it
+    shot_count.py   stopping a job of shots with what it has saved, and adding shots to it
     call_log.py     the latest calls, so that a repeat undoes none
     disk_watch.py   disks that are gone, absent, or another store's
     drains.py       draining a machine, until its disk says that it may be wiped

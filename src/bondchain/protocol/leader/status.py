@@ -103,7 +103,10 @@ def job_status(
         gates_done = min(gates_done, job.spec.gate_count)  # A point may have more than a typical one.
         members_done = main.members_done + sum(run.spec.inputs.shot is None for run in done_members)
         members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], runs)
-        members_done = main.member_count if job.phase == "done" and job.spec.outline.wanted else members_done
+        if (
+            job.phase == "done" and job.spec.outline.wanted
+        ):  # It was stopped, and the other runs do not count.
+            members_done, gates_done = main.member_count, job.spec.gate_count
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
         main = replace(main, shots_done=_count_shots(members_done, ledger.saved[name], job.spec))
     unfinished = [each for each in statuses.values() if each.ended_at is None]
