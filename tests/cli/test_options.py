@@ -89,8 +89,9 @@ def test_only_a_tolerance_does_without_a_bond_cap(circuit, tmp_path):
 def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circuit, tmp_path):
     where = "--dir", tmp_path / "run", "--nodes", 2
     assert not result_of("run", circuit, tmp_path, "--max-bond", 4, "--dir", tmp_path / "plain")["ladder"]
-    refused = bondchain("run", circuit, "--max-bond", 4, "--error-bars", "--dir", tmp_path / "plain")
-    assert refused.returncode == 2 and "error bars need" in refused.stderr and "To fix" in refused.stderr
+    with_bars = "--max-bond", 4, "--error-bars"
+    grown = result_of("run", circuit, tmp_path, *with_bars, "--dir", tmp_path / "plain")
+    assert grown["error_bars"] == result_of("reference", circuit, tmp_path, *with_bars)["error_bars"]
     shorter = result_of("run", circuit, tmp_path, "--max-bond", "4,6", *where)
     longer = result_of("run", circuit, tmp_path, "--max-bond", "4,6,8", *where)
     assert longer["ladder"][0]["timing"]["gates_s"] == shorter["ladder"][0]["timing"]["gates_s"]

@@ -50,6 +50,8 @@ def asked_counts(stored: Spec, new: Spec) -> tuple[int, int]:
     """How many shots a job has, and how many a submission with its files asks for. Zeros for other jobs."""
     if not (stored.outline and stored.outline.is_one_circuit and new.outline and new.outline.shot_counts):
         return 0, 0
+    if stored.inputs.contents() != new.inputs.contents():
+        return 0, 0
     outline = replace(stored.outline, shot_counts=new.outline.shot_counts)
     return replace(stored, outline=outline).shot_count, (new.asked_shots or new.outline.shot_counts)[0]
 
