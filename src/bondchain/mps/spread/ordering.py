@@ -1,7 +1,9 @@
 """The order for one part of a gate: what it is to fetch and to compute, and how much memory that takes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
+
+import numpy as np
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import for_kernel
@@ -9,9 +11,20 @@ from bondchain.mps.spread.bundles import Catalogue, Excerpt, Operand, blocks_in_
 from bondchain.mps.spread.components import GatePart, PairComponent
 from bondchain.mps.spread.dealing import Hand
 from bondchain.mps.spread.header import BundleName, SiteHeader
-from bondchain.mps.spread.orders import Exchange, PartAction, PartName, PartOrder, PartTerms, Wave
-from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel
-from bondchain.mps.tensor import Array
+from bondchain.mps.spread.orders import (
+    Audience,
+    Exchange,
+    PartAction,
+    PartName,
+    PartOrder,
+    PartTerms,
+    RowRanges,
+    Wave,
+)
+from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel, row_flags
+from bondchain.mps.tensor import Array, Place
+
+_Wanted = tuple[dict[Place, range], ...]  # For each old site, some rows of some blocks.
 
 
 class OrderWriter:
@@ -30,18 +43,21 @@ class OrderWriter:
         orders = (self.order(PartName(0, 0, 0, 0), part, (), hand) for part in parts)
         return sum(order.memory_bytes for order in orders) <= hand.room_bytes
 
-    def order(self, name: PartName, part: GatePart, slices: Sequence[GatePart], hand: Hand) -> PartOrder:
+    def order(self, name: PartName, part: GatePart, parts: Sequence[GatePart], hand: Hand) -> PartOrder:
+        """`parts` are all of the deal."""
         attempt, truncation = part.attempt, self._truncation
         terms = PartTerms(
             attempt.max_bond, float(truncation.cutoff), truncation.threshold or 0.0, attempt.is_single,
             attempt.route, attempt.compensates, part.slice_index, part.slice_count,
             tuple(own.first_strip for own in part.components), tuple(part.probed),
         )  # fmt: skip
-        operands, excerpts, waves = self._inputs(part)
+        operands, excerpts, batch_sizes = self._inputs(part)
         old_sites = [(own, own.allocate(False), s) for own, s in zip(operands, self._schmidts, strict=True)]
         _, kernel_bytes, scratch_bytes = plan_in_kernel(terms, self._matrix, old_sites, hand.threads)
         fetched_bytes = sum(own.size_bytes for own in excerpts if own.holder != hand.node)
-        merging_bytes = scratch_bytes + fetched_bytes if waves else max(scratch_bytes, fetched_bytes)
+        merging_bytes = (
+            scratch_bytes + fetched_bytes if batch_sizes[1:] else max(scratch_bytes, fetched_bytes)
+        )
         merging_bytes += sum(own.size_bytes for own in operands)
         return PartOrder(
             name=name,
@@ -59,50 +75,92 @@ class OrderWriter:
             new_bundles=self.new_bundles(name),
             weighing_length=sum(part.weighing_lengths),
             shape=(sum(own.rows for own in part.components), sum(own.columns for own in part.components)),
-            slice_nodes=tuple(own.node for own in slices),
-            exchanges=tuple(_exchanges(part, slices)),
-            waves=tuple(waves),
+            slices=_audience(part.components[0], parts),
+            exchanges=tuple(_exchanges(part, parts)),
+            waves=tuple(_waves(part)),
+            batch_sizes=tuple(batch_sizes),
         )
 
-    def _inputs(self, part: GatePart) -> tuple[list[Operand], list[Excerpt], list[Wave]]:
-        missing = part.wanted(0), part.wanted(1)
+    def _inputs(self, part: GatePart) -> tuple[list[Operand], list[Excerpt], list[int]]:
+        """Gives also the size of each batch of excerpts."""
+        wanted, excerpts, batch_sizes = (part.wanted(0), part.wanted(1)), list[Excerpt](), list[int]()
         patterns = [
-            part.attempt.patterns[side]._replace(places=tuple(sorted(missing[side]))) for side in (0, 1)
+            own._replace(places=tuple(sorted(wanted[side]))) for side, own in enumerate(part.attempt.patterns)
         ]
-        targets, excerpts, waves = list(map(blocks_in_tensor, patterns)), list[Excerpt](), []
-        weighed: set[PairComponent] = set()
-        for wave in *part.waves, None:
-            earlier_count = len(excerpts)
-            for side, catalogue in enumerate(self.catalogues):
-                places = set().union(*(own.places[side] for own in wave)) if wave else set(missing[side])
-                wanted = {place: missing[side].pop(place) for place in places & missing[side].keys()}
-                excerpts += catalogue.excerpts(wanted, targets[side], len(excerpts))
-            if wave:
-                weighed.update(wave)
-                flags = bytes(own in weighed for own in part.components)
-                waves.append(
-                    Wave(flags, len(excerpts) - earlier_count, replace(part, components=wave).weighing_s)
-                )
+        targets = list(map(blocks_in_tensor, patterns))
+        for batch in _batches(part, wanted):
+            for side in 1, 0:
+                excerpts += self.catalogues[side].excerpts(batch[side], targets[side], len(excerpts))
+            batch_sizes.append(len(excerpts) - sum(batch_sizes))
         operands = [
             Operand(pattern.table(), part.attempt.is_single, header.spread.row_factors)
             for pattern, header in zip(patterns, self._headers, strict=True)
         ]
-        return operands, excerpts, waves
+        return operands, excerpts, batch_sizes
 
     def _most_bytes(self, part: GatePart, merging_bytes: int, scratch_bytes: int, kernel_bytes: int) -> int:
         """With the rows that it sends and is sent. Other slices may be an action ahead."""
         merged, squared, vectors = map(
             part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE, PartAction.FIND)
         )
+        merged += len(part.merging.components[1:]) * merged // part.merging.part_count
         report_doubles = sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._headers[1].site.schmidt)
         peaks = merging_bytes + (merged or squared), scratch_bytes + merged + squared, kernel_bytes + vectors
         return max(peaks) + 16 * report_doubles
 
 
-def _exchanges(part: GatePart, slices: Sequence[GatePart]) -> list[Exchange]:
-    found = []
-    for action in filter(part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE)):
-        pieces = tuple(part.pieces(action))
-        taken_count = sum(len(other.pieces(action)) for other in slices if other is not part)
-        found.append(Exchange(action, pieces, part.cost_s(action) / max(1, len(pieces)), taken_count))
-    return found
+def _batches(part: GatePart, wanted: _Wanted) -> Iterator[_Wanted]:
+    """What each wave needs, or each piece of the merge. The last gets all that is left."""
+    left, right = map(dict, wanted)
+    for wave in part.waves:
+        places = [set().union(*(own.places[side] for own in wave)) for side in (0, 1)]
+        yield tuple(
+            {own: rest.pop(own) for own in places[side] & rest.keys()}
+            for side, rest in enumerate([left, right])
+        )
+    for states in part.merged_pieces()[:-1] if part.first_shared == PartAction.MERGE else ():
+        rows = {place: states[place[0]] for place in left if place[0] in states}
+        yield rows, right
+        left, right = left | {place: range(own.stop, left[place].stop) for place, own in rows.items()}, {}
+    yield left, right
+
+
+def _waves(part: GatePart) -> Iterator[Wave]:
+    weighed: set[PairComponent] = set()
+    for wave in part.waves:
+        weighed.update(wave)
+        yield Wave(
+            bytes(own in weighed for own in part.components), replace(part, components=wave).weighing_s
+        )
+
+
+def _audience(component: PairComponent, parts: Sequence[GatePart]) -> Audience:
+    numbers = [number for number, part in enumerate(parts) if part.components[0] is component]
+    return Audience(min(numbers, default=0), tuple(parts[n].node for n in numbers), component.columns)
+
+
+def _exchanges(part: GatePart, parts: Sequence[GatePart]) -> Iterator[Exchange]:
+    """One that has no rows to make has an empty piece, to begin the matrix that it takes the others' into."""
+    own, merged = part.components[0], part.merging.components
+    if part.first_shared == PartAction.MERGE:
+        others = [other for other in parts if other.components[0] in merged and other is not part]
+        sectors, pieces = range(len(part.attempt.patterns[0].left_sizes)), []
+        for states in part.merged_pieces() or [{}]:
+            edges = [
+                edge
+                for a in sectors
+                for edge in ((states[a].start, states[a].stop) if a in states else (0, 0))
+            ]
+            given = np.array([*edges, *(each.first_strip for each in merged)], np.int32).tobytes()
+            pieces.append((given, tuple(each.rows_of(states) for each in merged)))
+        count = sum(bool(own.rows_of(states)) for other in others for states in other.merged_pieces())
+        audiences, piece_s = tuple(_audience(each, parts) for each in merged), part.cost_s(PartAction.MERGE)
+        yield Exchange(PartAction.MERGE, audiences, tuple(pieces), piece_s / len(pieces), count)
+    if part.shared_bytes(PartAction.SQUARE):
+        count = sum(
+            len(other.squared_pieces()) for other in parts if other.components[0] is own and other is not part
+        )
+        ranges: list[RowRanges] = [((rows.start, rows.stop),) for rows in part.squared_pieces()] or [()]
+        pieces = [(row_flags(own.columns, rows), (rows,)) for rows in ranges]
+        piece_s = part.cost_s(PartAction.SQUARE) / len(pieces)
+        yield Exchange(PartAction.SQUARE, (_audience(own, parts),), tuple(pieces), piece_s, count)
