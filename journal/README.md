@@ -16,7 +16,7 @@ Release 0.3 added these:
 | The problem | What was decided |
 |---|---|
 | Bonds of many thousands did not fit, or left cores idle | Gates [claim only the memory of their blocks](gate/memory.md), [do less work](gate/two-stages.md) and [use 32 threads](cores/thirty-two-threads.md). [Readings](readout/large-bonds.md) do likewise |
-| A narrow chain could not fill a cluster | A gate is [cut into parts](gate/loans.md), which [idle machines compute](network/lending.md) where [the balancer](balancing/lenders.md) expects a gain |
+| A narrow chain could not fill a cluster | A gate is [cut into parts](gate/loans.md), which [a group of machines computes](network/groups.md) where [the balancer](balancing/groups.md) expects a gain |
 | A gate of minutes looked like a hang, and delayed checkpoints | It is [judged by its count of work](saving/long-gates.md), and large sites [stay close together](saving/large-horizon.md) |
 | Grids and other graphs ran one swap at a time | [Whole layers are routed at once](compiler/weaving.md) |
 | Error bars were hundreds of times too wide | [A tight estimate](readout/error-estimates.md) stands beside each. [Compensated truncation](gate/compensated-truncation.md) stays off by default, and [mixed precision](gate/mixed-precision.md) was removed |
@@ -141,7 +141,8 @@ Release 0.3 added these:
 | [same-machines.md](balancing/same-machines.md) | Where three million small gates wait on 24 machines, and when a run may move early |
 | [large-sites.md](balancing/large-sites.md) | A cut swings over large gates only as far as its link needs, and plans go by blocks and precision |
 | [hot-regions.md](balancing/hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
-| [lenders.md](balancing/lenders.md) | The balancer plans ranges and lenders together, and lenders are not in the store |
+| [lenders.md](balancing/lenders.md) | The balancer planned ranges and lenders together, and lenders were not in the store |
+| [groups.md](balancing/groups.md) | Cuts and members are chosen together, once for the bonds that are coming |
 | [running-ahead.md](balancing/running-ahead.md) | How far sites may run ahead, and which gate goes first |
 
 | Saving a run: `saving/` | |

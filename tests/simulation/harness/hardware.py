@@ -3,7 +3,7 @@
 Each machine has one link, which carries so much in each direction, and one disk. Whatever uses one of these
 at the same time shares it evenly, as TCP streams do, unless it is a copy that gives way to sites:
 
-    a site or a cargo       the sender's link and the receiver's. The cargoes of gathers give way as copies do
+    a site or a cargo       the sender's link and the receiver's. Cargoes have no order of urgency here
     a shard                 is encoded and hashed by one thread, and is then served as it goes to the disk
     a copy of a shard       both links and the receiver's disk. Its source has it in the page cache
     a load                  one thread, and the disk if the page cache has had to let go of its shards
@@ -98,10 +98,7 @@ class Hardware(Network):
                 continue
             if size_bytes and not has_crossed:
                 ends = ("out", source), ("in", self.listeners[address].machine.name)
-                yielding = {"is_copy": True, "yields_on": ends.__iter__} if message.lane == "gathers" else {}
-                self.begin(
-                    Flow(size_bytes, ends, partial(self._send_next, key, True), lambda: True, **yielding)
-                )
+                self.begin(Flow(size_bytes, ends, partial(self._send_next, key, True), lambda: True))
                 return
             super().send(*waiting.pop(0))
             has_crossed = False

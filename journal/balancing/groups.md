@@ -1,0 +1,60 @@
+# Cuts and members are chosen together, once for the bonds that are coming
+
+## The problem
+
+[Groups](../network/groups.md) let several machines compute one range. The leader must say where the chain is cut, how many machines each range gets, and which. With [lenders](lenders.md) it cut first and named helpers afterwards.
+On 96 machines, one owner with three sites then [set the pace of every layer](../testing/where-the-time-goes.md), while 55 lenders were half idle.
+
+## The choice
+
+`mps/spread_cost.py` gives the time of a layer for a range and a size of group. For each of 64 times that a layer might take, the fewest machines that keep to it are a shortest path along the chain (`placement/groups.py`).
+Cheap bonds are merged first, so a path has at most a few hundred steps. The time that wins is the least after a quarter of a percent for each machine's risk, and 4% for having no spares.
+
+| Option | Outcome |
+|---|---|
+| The old balancer, with a group as one large node | Not built. It shares out work, and here the largest component and the links set the time |
+| One planner for all chains | Not built. Swings, reserves and running ahead matter only to small gates, so a run uses the old one unless groups are foreseen to gain 1.25 times |
+| Leaving groups at that same gain | In a replay, a dense job at 2 Gbit/s went in and out again, and was left with 13 owners. A run that has members now weighs having none as any other move |
+| The larger of a node's share and the largest component | It gave U(1) gates two machines each, since both then take equally long. They are now added in the fourth power |
+| No price for a wide range | Six sites on 15 machines tied with two on five. Each further gate now costs 4% |
+
+A plan for 96 machines takes the leader 10 to 60 ms, and is made at most once a second when gates are long. In a replay of the target's jobs that was 2 to 4% of its core.
+
+## What real machines taught
+
+The job was Hubbard at bond 32,768, on machines of 8 cores with about 1.2 Gbit/s. None of these changes was timed by itself.
+
+| Seen | Cause | Change |
+|---|---|---|
+| 18 machines: five moves in the last three layers, which took 170 s for 70 | Bonds that had finished looked free, and a move seemed to cost nothing | Near the end the plan looks back. A move costs one or two crossings of a site, and gains nothing in three layers |
+| 18: the first checkpoint came after 315 s | Large sites ran ahead by the pace of cheaper layers, and one loss was expected each hour | They lead by two layers while they grow. Each machine is expected to be lost twice a day. Copies stop giving way after one interval |
+| 96: sixteen layouts in the first 90 s, with cores 11 to 38% busy | Bonds grow by a quarter in each layer, and are several layers apart. So equal bonds seemed to differ fourfold in cost | While the largest grows fast, all that keep up are taken to be at the cap. With sites two layers out of step either way, a test gets one layout from bond 600 on |
+| 96: three machines lost 12 to 36% to their hosts, and one kept the slowest site 60 s behind, beside three idle spares | Speeds went by CPU time, which stolen time does not raise | Nodes report their speed by the clock. One under 0.85 of the median gives its place to a spare |
+| 96: no second checkpoint was ever named | Only the owners' disks were counted | All the group's are |
+
+**Our wrong guess** was that a replay of exact bonds, layer by layer, would show how the planner behaves. It made one to four moves where the real run made sixteen, because all its sites were in one layer.
+
+## The model of whole jobs
+
+`bondchain plan` and `benchmarks/target_model.py` use the same planner, for each band of layers. Its layers are too short, since real gates vary and wait for each other, so they are taken 1.2 times as long.
+That one factor is fitted to the first, third and fourth of these rows, which are therefore no independent check. Only the pace of a core comes from each run besides (`python -m benchmarks.target_model --check`).
+
+| Run | Pace | Seconds of gates | Modelled | Modelled with `--no-lend` |
+|---|---|---|---|---|
+| H: two charges, 32 × 1, 1 Gbit/s | 1.06 | 27 | 28 | 41 |
+| U: a hot region, 16 × 2, 2 Gbit/s | 1.93 | 29 | 43 | 123 |
+| Z2: 14 × 2, 5 Gbit/s | 2.40 | 63 | 61 | 160 |
+| Six layers of two charges, 96 × 8, 1.2 Gbit/s | 1.35 | 240 | 218 | 407 |
+
+The model was already a half too slow for U's circuit on whole gates. These are its minutes of gates on 96 × 8 at a pace of 0.64, with 2 and 10 Gbit/s:
+
+| | None | Z2 | U(1) | Two U(1) |
+|---|---|---|---|---|
+| With `--no-lend` | 19, 17 | 34, 31 | 47, 42 | 19, 16 |
+| With groups | 19, 11 | 28, 20 | 19, 14 | 10, 9.0 |
+| The aim | 21, 14 | 26, 22 | 15, 11 | 7.5, 7.2 |
+
+The aims came from another model of a gate's cost, whose first row was 31, 29; 53, 49; 39, 37; and 15, 13. So the first two columns flatter us, and the last two do the opposite.
+
+**What stands in the way.** A layer cannot end before its largest component has fetched its blocks and been computed. At 2 Gbit/s, slicing that component moves nearly as many seconds of bytes as it saves.
+With two charges, 45 groups of two need 90 machines. With fewer, four sites go to three machines, which is a third slower, since no owner of 32 GiB has room for six.
