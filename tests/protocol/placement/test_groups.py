@@ -2,6 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from bondchain.mps.gate import Truncation
+from bondchain.protocol.placement.balancer import Balancer
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.link_speed import LinkSpeed
@@ -80,8 +82,8 @@ def test_each_large_gate_of_a_wide_chain_gets_a_group_and_some_nodes_are_kept_sp
     assert sizes.count(2) >= 44 and sum(sizes) <= 97
 
 
-def test_guests_and_nodes_that_are_small_or_badly_linked_take_no_part() -> None:
-    changes = {0: {"is_guest": True}, 2: {"is_guest": True}, 3: {"threads": 1}, 4: {"link": SLOW}}
+def test_guests_and_nodes_that_fail_often_or_are_small_or_badly_linked_take_no_part() -> None:
+    changes = {0: {"is_guest": True}, 2: {"is_aside": True}, 3: {"threads": 1}, 4: {"link": SLOW}}
     workers = [replace(each, **changes.get(k, {})) for k, each in enumerate(crew(10))]
     assert set(planned(SHORT_CHAIN, workers).layout.range_of) == {"n1", "n5", "n6", "n7", "n8", "n9"}
 
@@ -120,6 +122,38 @@ def test_bonds_that_grow_fast_and_out_of_step_get_their_last_layout_at_once() ->
         if bonds.max() > 1000:
             layouts.add(driver.layout)
     assert group_sizes(driver).count(2) >= 40 and len(layouts) == 1
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("seed", range(40))
+def test_any_chain_on_any_nodes_gets_a_layout_that_names_only_those_nodes(seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    site_count = int(rng.choice([1, 2, 3, 5, 12, 40, 300]))
+    active = slice(None) if seed % 3 else slice(site_count // 3, site_count // 2 + 1)
+    balancer = Balancer(brickwork(site_count, 30 * (site_count > 1), active), Truncation(2**15), True)
+    balancer.may_spread, layout = True, None
+    for step in range(12):
+        workers = [
+            replace(
+                each,
+                threads=int(rng.choice([1, 8, 8, 32])),
+                memory_bytes=int(rng.choice([2**28, 2**35, 2**35, 2**40])),
+                link=[None, SLOW, FAST, FAST][rng.integers(4)],
+                is_guest=rng.random() < 0.1,
+                speed=[None, 0.0, rng.uniform(1, 9)][rng.integers(3)],
+            )
+            for each in crew(int(rng.choice([1, 2, 3, 9, 40])))
+            if each.name == "n0" or rng.random() < 0.9
+        ]
+        bonds = np.pad(2 ** rng.integers(0, rng.integers(1, 16), site_count - 1, endpoint=True), 1).clip(1)
+        layers = np.minimum(3 * step + rng.integers(3, size=site_count), 30 * (site_count > 1))
+        state = ChainState(layers, bonds, 30, fills=rng.choice([0.05, 0.25, 0.5, 1.0]))
+        balancer.useful_threads(state)
+        move = balancer.propose(10.0 * step, state, workers, layout)
+        layout, by_name = move.layout if move else layout, {each.name: each for each in workers}
+        assert layout.ranges[-1].stop == site_count and layout.range_of.keys() <= by_name.keys()
+        assert layout.shared_out.ranges[-1].stop == site_count
+        assert not (move and layout.members and any(by_name[name].is_guest for name in layout.range_of))
 
 
 def test_no_move_is_made_in_the_last_layers_and_the_members_stay_for_the_last_gates() -> None:

@@ -29,7 +29,8 @@ DOUBT = 1.08  # Other cuts and sizes often seem so much better only because the 
 
 def fit_for_groups(workers: Sequence[Worker], link: LinkSpeed) -> list[Worker]:
     """`link` is a typical one. A guest is sent no header, so a layout with members has no guest at all."""
-    own = [each for each in workers if not (each.is_guest or is_far_worse(each.link or link, link))]
+    steady = (each for each in workers if not (each.is_guest or each.is_aside))
+    own = [each for each in steady if not is_far_worse(each.link or link, link)]
     if not own:
         return []
     threads, memory_bytes = median(each.threads for each in own), median(each.memory_bytes for each in own)

@@ -44,6 +44,7 @@ class Worker(Struct, frozen=True):
     arithmetic: str = ""  # Its fingerprint.
     is_guest: bool = False
     speed: float | None = None  # At long gates, by the clock: see node/pace.py.
+    is_aside: bool = False  # It fails often, and is used only for its memory.
 
     def place_in_line(self) -> tuple[int, str, int, str]:
         """To sort by: the nodes of one machine side by side, and n9 before n10."""

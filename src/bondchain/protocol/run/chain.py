@@ -521,7 +521,8 @@ class RunController(Controller):
         self.balancer.is_spread = run.failure_history.has_run_out_of_memory
         self.balancer.may_spread = may_have_members(run, self._roster)
         self.balancer.reads_locally = self.progress.reads_locally
-        now_s = self._roster.clock.now_s
+        now_s, aside = self._roster.clock.now_s, set(self._roster.outages.aside())
+        workers = [replace(each, is_aside=True) if each.name in aside else each for each in workers]
         return self.balancer.propose(now_s, self.progress.chain(), workers, layout, checkpoint)
 
     def _note_times(self, draft: Draft, reports: Reports) -> None:
