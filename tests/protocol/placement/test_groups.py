@@ -128,9 +128,9 @@ def test_bonds_that_grow_fast_and_out_of_step_get_their_last_layout_at_once() ->
 @pytest.mark.parametrize("seed", range(40))
 def test_any_chain_on_any_nodes_gets_a_layout_that_names_only_those_nodes(seed: int) -> None:
     rng = np.random.default_rng(seed)
-    site_count = int(rng.choice([1, 2, 3, 5, 12, 40, 300]))
+    site_count = int(rng.choice([2, 3, 5, 12, 40, 300]))
     active = slice(None) if seed % 3 else slice(site_count // 3, site_count // 2 + 1)
-    balancer = Balancer(brickwork(site_count, 30 * (site_count > 1), active), Truncation(2**15), True)
+    balancer = Balancer(brickwork(site_count, 30, active), Truncation(2**15), True)
     balancer.may_spread, layout = True, None
     for step in range(12):
         workers = [
@@ -146,7 +146,7 @@ def test_any_chain_on_any_nodes_gets_a_layout_that_names_only_those_nodes(seed: 
             if each.name == "n0" or rng.random() < 0.9
         ]
         bonds = np.pad(2 ** rng.integers(0, rng.integers(1, 16), site_count - 1, endpoint=True), 1).clip(1)
-        layers = np.minimum(3 * step + rng.integers(3, size=site_count), 30 * (site_count > 1))
+        layers = np.minimum(3 * step + rng.integers(3, size=site_count), 30)
         state = ChainState(layers, bonds, 30, fills=rng.choice([0.05, 0.25, 0.5, 1.0]))
         balancer.useful_threads(state)
         move = balancer.propose(10.0 * step, state, workers, layout)

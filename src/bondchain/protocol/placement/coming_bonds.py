@@ -60,7 +60,7 @@ class ComingBonds:
     def dimensions(self, chain: ChainState, done: Array, threads: float, link: LinkSpeed) -> Array:
         """Those to plan for, on nodes with so many threads. `done` counts each bond's gates so far."""
         dear_bytes, cap = DEAR_CROSSING_S * link.bytes_per_s, float(self._max_bond)
-        if not (chain.is_measured and len(done)) or site_bytes(cap, cap) < dear_bytes:
+        if not chain.is_measured or site_bytes(cap, cap) < dear_bytes:
             return chain.bonds
         if done.sum() < self._done_count:  # The run has gone back to a checkpoint.
             self._growth = Growth()
