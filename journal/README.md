@@ -52,6 +52,7 @@ Release 0.3 added these:
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
 | [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
+| [spread-gates.md](gate/spread-gates.md) | A gate on blocks that stay where they were written: slices, waves and dealing |
 | [no-whole-sites.md](gate/no-whole-sites.md) | The residual, compensation and the reweighting as sums of what components report |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 

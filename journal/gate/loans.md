@@ -1,5 +1,7 @@
 # One gate in parts that any machine can compute
 
+[Spread gates](spread-gates.md) have replaced this code, whose last commit is 2092df1c.
+
 **The problem.** A narrow chain or a hot spot has 6 to 45 large gates at a time, and a gate ran on one machine. So most of 96 machines stood idle, however the cuts moved.
 This entry is about the arithmetic of lending (`mps/loans/`, `kernel/loan.c`, `kernel/script.c`): what a part is, how it keeps the whole gate's bits, and what one gate gains.
 

@@ -5,7 +5,7 @@ Under a low threshold that was a third of the gate. [Groups](../network/groups.m
 
 ## The design
 
-Each is now a sum of what components report, in whole gates too. The owner's calls of the kernel read no entry of an old site. `tests/mps/loans/test_any_dealing.py` gives them sites full of NaN, and deals the parts at random.
+Each is now a sum of what components report, in whole gates too. The owner's calls of the kernel read no entry of an old site. `tests/mps/spread/test_any_dealing.py` gives them only headers, and deals the parts at random.
 
 | | A component reports | The gate | Why any dealing has the same bits |
 |---|---|---|---|
@@ -53,7 +53,9 @@ These were argued, and not built.
 | Estimate the residual from 16 random vectors | A slice could do that with only its own vectors, but a loss of rank one would be off by a quarter |
 | One slice writes a component that needs its residual | In a dense gate on four machines, 26 units of work in a row for the 20 of before |
 
-## What is left
+## What was left
+
+[Spread gates](spread-gates.md) have since ended both.
 
 - **A slice that needs the residual finds all of its component's vectors,** since no row's residual can be found from some of them. Slices that exchange their vectors would spare that.
 - **The owner of a lent gate still checks each answer against the old blocks** (`mps/loans/checks.py`), because a lender may answer wrongly. It checks tallies against the new blocks or the weights, and that an image
