@@ -12,7 +12,7 @@ from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.readers.qasm3.layers import Layers
+from bondchain.circuit.readers.qasm3.layers import GateLoops
 from bondchain.errors import BadInput
 
 HEAD = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
@@ -91,7 +91,7 @@ def ramping_loops(rng):
 def test_a_layer_gives_the_program_or_the_refusal_of_its_passes(seed, tmp_path, monkeypatch):
     text = ramping_loops(random.Random(seed))
     at_once = outcome(text, tmp_path)
-    monkeypatch.setattr(Layers, "is_layer", lambda *_: False)
+    monkeypatch.setattr(GateLoops, "is_layer", lambda *_: False)
     assert outcome(text, tmp_path) == at_once
 
 
