@@ -12,6 +12,7 @@ from scipy.stats import unitary_group
 
 from benchmarks.calibration.families import Edge, Gate, Random, bricks, hop, on_each, random_turn, turn
 from benchmarks.calibration.hard_families import CX, cat, chain, filled
+from bondchain.readout.request import PauliString
 
 SWAP = np.eye(4)[[0, 2, 1, 3]]
 FERMIONIC_SWAP = SWAP @ np.diag([1, 1, 1, -1])
@@ -30,6 +31,7 @@ class Trap:
     saved_after: int = 0  # So many gates run first, at the smaller cap, and their state is saved.
     is_turned: bool = False  # It runs with X and Z exchanged, which the oracle need not know.
     is_imported: bool = False  # The saved state comes back as bare tensors, and the first part cuts nothing.
+    sums: list[list[PauliString]] = field(default_factory=list)  # Only climbs.py reads these.
 
 
 def spread_evenly(rng: Random, low: float, high: float) -> float:

@@ -18,6 +18,12 @@ class CompilerGaveOut(BadInput):
     """Reading a file crashed, or ran out of time or memory. On another host it might not have."""
 
 
+class Outgrown(BadInput):
+    """A state has outgrown the memory."""
+
+    OPENING = "the bonds have outgrown the memory"  # Also of a cluster's reason, once it has proof.
+
+
 class Corrupt(OSError):
     """Bytes from a disk are not the bytes that were written."""
 

@@ -11,6 +11,7 @@ a conserved charge (symmetry/), lower measurements and noise (dynamic/), and do 
     barriers.py     where a circuit may be read before its end
     light_cone.py   which gates can affect the observables
     cone_groups.py  which terms share a light cone
+    weak_turns.py   how weak the gates are, for a tolerance
     fans.py         layers of distant gates that are phases on the sectors of bonds
     qpy_lists.py    splits a QPY file that has several circuits
     sweep.py        a parametrised circuit and its values become the members of a list

@@ -89,6 +89,7 @@ class Parsed(NamedTuple):
     is_joined: bool = False  # It has one batch, from a `Joiner`, whose matrices the compiler may overwrite.
     synthesis_error: float = 0.0  # As in `Header`.
     unused_noise: UnusedNoise | None = None
+    turns: Array | float = 0.0  # Of its gates before they were fused, if the options ask: see weak_turns.py.
 
 
 class RoutedGates(Struct, frozen=True):

@@ -16,6 +16,7 @@ from bondchain.circuit import library
 from bondchain.circuit.compiler import program_of, refusals_named
 from bondchain.circuit.operations import NONE, Operations, Parsed, Repeat, are_unitary, place, shrink, weave
 from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.weak_turns import turns_by_octave
 from bondchain.errors import BadInput
 from bondchain.mps.basis import Distance
 from bondchain.mps.tensor import Array
@@ -82,7 +83,8 @@ class Shape(Struct, frozen=True, dict=True, omit_defaults=True):
         batch, row_ends = shrink(woven, self.qubit_count, self.options.keeps_steps), np.append(0, ends)
         repeats = tuple(loop.moved(row_ends) for loop in self.loops if self.options.keeps_steps)
         facts = self.qubit_count, [batch], wiring, set(self.standard_names)
-        return Parsed(*facts, repeats=repeats, synthesis_error=self.synthesis_error)
+        turns = turns_by_octave(woven, self.options)
+        return Parsed(*facts, repeats=repeats, synthesis_error=self.synthesis_error, turns=turns)
 
     @cached_property
     def _call_count(self) -> int:

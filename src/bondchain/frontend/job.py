@@ -337,11 +337,11 @@ def _options_for(job: JobDescription) -> CompileOptions:
         job.names_a_shot,
         start=job.start_survey.outline if job.start_survey else None,
         bra=job.bra_survey.outline if job.bra_survey else None,
-        max_bond=None if job.ladder else job.truncation.max_bond,
+        max_bond=job.truncation.max_bond,
         weaves=job.weaves,
         keep_layout=job.warn_of_layout,
         noise=job.noise,
-    )
+    ).for_ladder(job.ladder)
 
 
 def _compile_file(job: JobDescription, source: Path, path: Path) -> Written:

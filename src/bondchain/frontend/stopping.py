@@ -1,10 +1,11 @@
-"""How a user ends a climb to a tolerance at the cap where its error estimates met it.
+"""How a user ends a climb to a tolerance at the rung where its error estimates met it.
 
 That gives the result of `--trust estimate`, whose rungs are the first of every climb (results/tolerance.py).
 Ctrl-C does so only for a run that would otherwise be lost, and only once the user has been told. For a run
 that is kept, it must go on meaning "stop for now": the rung under way may have hours of work to save.
 """
 
+from bondchain.results.ladder import describe_estimate_met
 from bondchain.schemas.status import Status
 
 BY_INTERRUPT = "To stop there and keep that result, interrupt the run once (Ctrl-C)."
@@ -24,11 +25,11 @@ def describe_acceptance(status: Status) -> str:
     """What becomes of a climb whose estimates have just been accepted."""
     run, climb = status.id, status.climb
     if climb and climb.estimate_met_at:
-        return f"Run {run} ends at cap {climb.estimate_met_at:,}, whose error estimates meet the tolerance."
+        return f"Run {run} ends at {describe_estimate_met(climb)}, whose error estimates meet the tolerance."
     if status.ended_at is not None:
-        return f"Run {run} has ended, and no cap's error estimates meet the tolerance."
+        return f"Run {run} has ended, and no rung's error estimates meet the tolerance."
     return (
-        f"No cap's error estimates meet the tolerance yet, so run {run} goes on until one's do, or to its "
+        f"No rung's error estimates meet the tolerance yet, so run {run} goes on until one's do, or to its "
         f"limit. To stop it now, say `bondchain cancel {run}`. `bondchain result {run} --partial` then "
         "gives the best that it has."
     )

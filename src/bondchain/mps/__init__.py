@@ -5,6 +5,7 @@
     gate.py         the gate, a pure function of two sites
     fans.py         a phase between one qubit and all those on one side of it
     update.py       the same rule in plain NumPy, to read and to test against
+    cuts.py         what a bond notes of its single cuts, under a threshold
     precision.py    when that goes in single precision
     contraction.py  other products of tensors, for readings and measurements
     basis.py        the basis in which a site is stored

@@ -14,6 +14,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import astuple, force_setattr, replace
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, T
+from bondchain.mps.cuts import CUTS
 from bondchain.mps.dynamic import drawing
 from bondchain.mps.dynamic.table import as_array
 from bondchain.mps.fans import apply_fan
@@ -36,7 +37,8 @@ MOST_DRIFT = 1e-4  # The amplitude that single precision may blur on a bond, for
 
 _SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
-_RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
+_RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d{CUTS.itemsize}s")
+_NO_CUTS = bytes(CUTS.itemsize)
 _BATCH = struct.Struct("n3d3i4d8x")  # And this is its Batch, with no script.
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
@@ -60,6 +62,7 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     rule: str | UnsetType = UNSET  # One of RULES. "plain" is held as UNSET, so that it is never stored.
     # A threshold is off by default. frontend/options.py says why. Journal: journal/gate/threshold.md.
     threshold: float | UnsetType = UNSET  # 0 is held as UNSET, for the same reason.
+    drift: float | UnsetType = UNSET  # In place of MOST_DRIFT. A tolerance sets it for its rungs.
 
     def __post_init__(self) -> None:
         if self.rule == "plain":
@@ -69,6 +72,10 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def rule_name(self) -> str:
         return "plain" if self.rule is UNSET else self.rule
+
+    @property
+    def most_drift(self) -> float:
+        return MOST_DRIFT if self.drift is UNSET else self.drift
 
     def least_weight(self, place: T) -> T:
         """The least share of the weight with which a bond keeps the state at this place, counted from 1."""
@@ -197,8 +204,8 @@ def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     allows_single = truncation.precision != "double"
     switches = allows_single, truncation.rule == "compensated"
     costs = *COST_TERMS_S, SINGLE_PRECISION_COST
-    limits = min(truncation.max_bond, 2**31), truncation.cutoff, truncation.threshold or 0.0, MOST_DRIFT
-    return _BATCH.pack(*limits, threads, *switches, *costs)
+    limits = min(truncation.max_bond, 2**31), truncation.cutoff, truncation.threshold or 0.0
+    return _BATCH.pack(*limits, truncation.most_drift, threads, *switches, *costs)
 
 
 def record_of(site: Site) -> bytes:
@@ -206,7 +213,18 @@ def record_of(site: Site) -> bytes:
 
 
 def site_with_record(index: int, tensor: BlockTensor, schmidt: Array, record: bytes) -> Site:
-    return Site(index, tensor, schmidt, *_RECORD.unpack(record))
+    return Site(index, tensor, schmidt, *_fields_of(record))
+
+
+def _fields_of(record: bytes) -> list[Any]:
+    fields = [*_RECORD.unpack(record)]
+    fields[-1] = b"" if fields[-1] == _NO_CUTS else fields[-1].rstrip(b"\0")
+    return fields
+
+
+def cuts_in(record: bytes) -> bytes:
+    """Whole, or empty if it has none."""
+    return b"" if record.endswith(_NO_CUTS) else record[-CUTS.itemsize :]
 
 
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
@@ -220,5 +238,5 @@ def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
 
 def site_from_kernel(old: Site, tensor: tuple[Any, ...], schmidt: bytes, record: bytes) -> Site:
     """From what `write_site` in kernel/module.c makes."""
-    rest: tuple[Any, ...] = *_RECORD.unpack(record), old.bits
+    rest: tuple[Any, ...] = *_fields_of(record), old.bits
     return Site(old.index, BlockTensor(*tensor), np.frombuffer(schmidt), *rest)

@@ -12,7 +12,7 @@ all the same, so the sum of a bond's blurs is limited, and is spent on its last 
 
 import numpy as np
 
-from bondchain.mps.gate import MOST_DRIFT, Truncation
+from bondchain.mps.gate import Truncation
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 
@@ -65,9 +65,8 @@ def may_drift(outer_bonds: tuple[int, int], right: Site, truncation: Truncation,
     is_hidden = truncation.least_weight(bond) * 0.5**right.single_precision_misses >= HIDING_WEIGHT
     fills_registers = right.tensor.data.size >= 2 * HIDDEN_SINGLE_FROM * bond
     blur = single_blur(max(bond, *outer_bonds))
-    return (
-        is_hidden and fills_registers and right.blurred + blur * (1 + LATER_BLUR * later_gates) <= MOST_DRIFT
-    )
+    is_affordable = right.blurred + blur * (1 + LATER_BLUR * later_gates) <= truncation.most_drift
+    return is_hidden and fills_registers and is_affordable
 
 
 def stands_in_single(schmidt: Array, discarded: float, right: Site, max_bond: int) -> bool:

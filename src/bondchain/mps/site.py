@@ -16,6 +16,7 @@ from typing import IO, Any
 import numpy as np
 from msgspec import Struct
 
+from bondchain.mps.cuts import CUTS, joined_cuts, unpack_cuts
 from bondchain.mps.tensor import TABLE_TYPE, Array, BlockTensor
 from bondchain.system.claims import claim, spend
 from bondchain.system.parser_race import despite_parser_race
@@ -54,6 +55,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     mixed_precision_gates: float = 0.0  # No gate adds to these two. Stored shards have them.
     mixed_precision_misses: float = 0.0
     bond_gates: float = 0.0  # How many gates the left bond has had in this run. A threshold goes by that.
+    cuts: bytes = b""  # Of the left bond in this run, if that has a threshold: see cuts.py.
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
     counts: tuple[int, ...] = ()  # What one step of a sweep of fans hands to the next: see fans.py.
 
@@ -124,6 +126,8 @@ def write_sites(
     arrays |= {"raw": np.ones(1, np.uint8)} if is_raw else {}
     arrays |= {f"bits_{site.index}": np.array(site.bits, "<u4") for site in sites if site.bits}
     arrays |= {f"counts_{site.index}": np.array(site.counts, "<i4") for site in sites if site.counts}
+    if any(site.cuts for site in sites):
+        arrays["cuts"] = unpack_cuts(joined_cuts(site.cuts for site in sites))
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
 
@@ -133,7 +137,10 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
         table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
         if len(set(table["index"].tolist())) != len(table):
             raise ValueError("it lists a site twice")
-        rows = (dict(zip(table.dtype.names or (), row, strict=True)) for row in table.tolist())
+        rows = [dict(zip(table.dtype.names or (), row, strict=True)) for row in table.tolist()]
+        if "cuts.npy" in shard.NameToInfo:
+            for row, cuts in zip(rows, _read_array(shard, "cuts", [CUTS], 1), strict=True):
+                row["cuts"] = cuts.tobytes().rstrip(b"\0")
         return [_read_site(shard, row) for row in rows if wanted is None or row["index"] in wanted]
 
 

@@ -20,6 +20,7 @@ SiteView = tuple[int, bytes, Array, bytes, bytes, Axis]
 INDEX: Final = 0
 ENTRIES: Final = 2
 SCHMIDT: Final = 3
+RECORD: Final = 4
 
 
 class Wanted(IntFlag):

@@ -337,7 +337,7 @@ class JobDraft(_EntryDraft[Job]):
     def has_unjudged_rung(self) -> bool:
         """The rung under way has read its last point, and the policy has yet to hear of that."""
         climb = self.entry.decision.climb
-        under_way = self.members.get(climb.next_cap) if climb and climb.next_cap else None
+        under_way = self.members.get(climb.rung_under_way or 0) if climb else None
         return under_way is not None and under_way.saved.is_read
 
     def note_finished_form(self) -> None:
@@ -441,6 +441,7 @@ class JobDraft(_EntryDraft[Job]):
         """Its checkpoints stay for the next try, also if the job has had to make up for a loss since."""
         job = self.entry
         has_failed = (job.finished_form or job).reason.startswith(EXTENSION_FAILED)
+        has_failed |= bool(job.decision.climb and job.decision.climb.lacked_memory)
         return has_failed and not job.is_being_extended and member not in job.decision.members
 
     def changes(self, ledger: Ledger) -> Changes:

@@ -27,11 +27,12 @@ import numpy as np
 from msgspec import msgpack
 
 from bondchain.mps.contraction import raise_if_failed
+from bondchain.mps.gate import cuts_in
 from bondchain.mps.native import kernel
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.mps.views import INDEX, SCHMIDT, Rows, Wanted, site_of
+from bondchain.mps.views import INDEX, RECORD, SCHMIDT, Rows, Wanted, site_of
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.short_strings import (
     SUMMARY_COLUMNS,
@@ -80,6 +81,7 @@ class LocalReader(ShortStrings):
         raise_if_failed(failure)
         of_sites, of_blocks, of_pairs = rows
         found = results_of(Rows(of_sites, of_blocks)) if alone else []
+        found += self._cuts_of((view[INDEX], cuts_in(view[RECORD])) for view in alone)
         if views.lefts:
             found.append(PartialResult(Topic.PAIRS, views.lefts[0][INDEX], len(views.lefts), of_pairs))
         for view in alone if self._takes_digests else ():

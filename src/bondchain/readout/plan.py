@@ -22,7 +22,7 @@ from bondchain.readout.local import LocalReader
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
 from bondchain.readout.point import SITE_TOTALS, Point, pack
-from bondchain.readout.request import Quantities, Request
+from bondchain.readout.request import Quantities, Request, check_gap
 from bondchain.readout.samples import sample_walks
 from bondchain.readout.short_strings import ShortStrings
 from bondchain.readout.steps import PartialResult, Topic
@@ -61,6 +61,7 @@ class ReadoutPlan:
     ) -> None:
         self._program, self._order, self._is_final = program, order, is_final
         self._probed_totals = SITE_TOTALS if request.probes else ()
+        self._check_gap = check_gap(program.header.depth)
         request = request_on_sites(request, order)
         quantities = quantities_on_sites(quantities, order, program.header.cones, program.header.qubit_count)
         quantities = without_idle_sites(quantities, program.header.places)
@@ -128,6 +129,7 @@ class ReadoutPlan:
             bits=self.short.bits(found[Topic.BITS], layer),
             probed=pack(gathered.probed),
             site_totals=b"".join(pack(of_sites[name][:held_count]) for name in self._probed_totals),
+            cuts=self.short.cuts(found[Topic.CUTS]) if is_final or layer % self._check_gap == 0 else b"",
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
             critical_path_s=float(of_sites["path_s"].max()) if is_final else 0.0,

@@ -108,8 +108,9 @@ class Point(Struct, frozen=True):
     matrix_elements: dict[str, Amplitude] = {}
     samples: list[str] = []  # At a final point, or at every point if the request says so.
     bits: str = ""  # Of a dynamic program: character i is classical bit i, as the gates so far have left it.
-    probed: bytes = b""  # For this and the next, see Probes.
+    probed: bytes = b""  # For this and the next two, see Probes.
     site_totals: bytes = b""
+    cuts: bytes = b""
     state_digest: str = ""  # This and the next two are filled in only at a final point.
     kernel_cpu_s: float = 0.0
     critical_path_s: float = 0.0
@@ -144,6 +145,8 @@ class Probes(Struct, frozen=True):
     compiler_error: float = 0.0  # See mps/allowances.py.
     reach: float | None = None  # A bound on `travelled`. With none, that is the layer.
     reading: Way = "traversed"
+    cuts: bytes = b""  # Under a threshold, at the checks and at the end: those of every bond (mps/cuts.py).
+    turns: tuple[float, ...] | None = None  # See `Header.turns`.
 
     def __post_init__(self) -> None:
         """A point from before 0.2 has no totals, so it gets the most that they can have been.

@@ -16,7 +16,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import PRECISIONS, RULES, Truncation
+from bondchain.mps.gate import MOST_DRIFT, PRECISIONS, RULES, Truncation
 from bondchain.mps.program import ConeLetters, Header
 from bondchain.readout import ladders
 
@@ -373,10 +373,14 @@ def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
         stride = math.ceil(len(header.barrier_layers) / FIDELITY_CHECKS) or 1
         layers.update(header.barrier_layers[stride - 1 :: stride])
     elif may_stop or request.probes:
-        check_count = FIDELITY_CHECKS if may_stop else PROBE_CHECKS
-        gap = max(FIDELITY_CHECK_LAYERS, math.ceil(header.depth / check_count))
+        gap = check_gap(header.depth, FIDELITY_CHECKS if may_stop else PROBE_CHECKS)
         layers.update(range(gap, header.depth, gap))
     return tuple(sorted(layers))
+
+
+def check_gap(depth: int, check_count: int = PROBE_CHECKS) -> int:
+    """The layers from one check to the next."""
+    return max(FIDELITY_CHECK_LAYERS, math.ceil(depth / check_count))
 
 
 def series_layers(request: Request, header: Header) -> set[int]:
@@ -622,6 +626,8 @@ def check_truncation(truncation: Truncation) -> None:
             f"the threshold cannot be {truncation.threshold}.",
             "it is the least share of the weight for a bond's 256th state: from 0 to 1, such as 1e-8.",
         )
+    if not 0 <= truncation.most_drift <= MOST_DRIFT:
+        raise BadInput(f"the drift cannot be {truncation.drift}.", "leave it out: a tolerance sets it.")
     if truncation.precision not in PRECISIONS:
         raise BadInput(
             f"the precision cannot be {_quote(truncation.precision)}.",

@@ -29,6 +29,7 @@ from msgspec import msgpack
 
 from bondchain.mps.basis import basis_rotations
 from bondchain.mps.contraction import EACH_VALUE, FLIPS, Contractions, Operand, turning_weights
+from bondchain.mps.cuts import joined_cuts
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site, stored_arrays
 from bondchain.mps.tensor import Array, BlockTensor, Place
@@ -152,10 +153,15 @@ class ShortStrings:
         start = sites[0].index
         rows = [(len(s.schmidt), *_running_totals_of(s)) for s in sites]
         found = [PartialResult(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
+        found += self._cuts_of((site.index, site.cuts) for site in sites)
         if self._takes_bits:
             ones = [bit for site in sites for bit in site.bits]
             found.append(PartialResult(Topic.BITS, start, len(sites), msgpack.encode(ones)))
         return found
+
+    def _cuts_of(self, of_sites: Iterable[tuple[int, bytes]]) -> list[PartialResult]:
+        noted = {index: cuts for index, cuts in of_sites if cuts} if self._probed_bonds else {}
+        return [PartialResult(Topic.CUTS, min(noted), 0, msgpack.encode(noted))] if noted else []
 
     def _schmidt_values(self, resting: Resting, threads: int) -> PartialResult:
         """The entropy of the site's right bond, and its Schmidt values if they are wanted."""
@@ -174,6 +180,11 @@ class ShortStrings:
         ones = {bit for data in found for bit in msgpack.decode(data)}
         holders, _ = sources_at(layer, self._header.wiring, self._header.earlier_values)
         return "".join("01"[bit in ones] for bit in holders) if self._takes_bits else ""
+
+    def cuts(self, found: list[bytes]) -> bytes:
+        """As in `Probes`."""
+        noted = dict(item for data in found for item in msgpack.decode(data, type=dict[int, bytes]).items())
+        return joined_cuts(noted.get(site, b"") for site in range(1, self._header.site_count) if noted)
 
     def gather(self, found: Mapping[Topic, list[bytes]]) -> OfSites:
         summaries = np.frombuffer(b"".join(found[Topic.SUMMARIES])).reshape(-1, len(SUMMARY_COLUMNS))

@@ -196,7 +196,7 @@ class ReadingChoice(_Body):
 
 
 class Topic(IntEnum):
-    """What a partial result is about. All but the last come from single sites and pairs."""
+    """What a partial result is about. All but walks come from single sites and pairs."""
 
     SUMMARIES = 0
     DIGESTS = 1
@@ -205,6 +205,7 @@ class Topic(IntEnum):
     SCHMIDT_VALUES = 4
     BITS = 5
     WALK = 6
+    CUTS = 7  # They come along with the sites' summaries, and count as no items.
 
 
 class PartialResult(Struct, frozen=True, array_like=True, gc=False):

@@ -12,7 +12,7 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Outgrown
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.native import single_threaded
@@ -153,7 +153,7 @@ def run_job(
     policy.study(program.header, request)
     points: dict[int, list[Point]] = {}
     results: dict[int, Result] = {}
-    decision = policy.next(points)
+    decision, main_sites = policy.next(points), None
     run = partial(run_reference, start=start, until=until, on_gate=on_gate, on_reading=on_reading)
     run = partial(run, bra=bra, run_layers=run_layers, read=read)
 
@@ -167,10 +167,20 @@ def run_job(
 
     while not decision.is_final:
         member = next(each for each in decision.members if each not in results)
-        results[member], sites = run(program, policy.truncation_of(member), request, goes_on=is_still_wanted)
+        try:
+            results[member], sites = run(
+                program, policy.truncation_of(member), request, goes_on=is_still_wanted
+            )
+        except Outgrown:
+            if run_layers or not (last_word := policy.without_memory(decision, member)):
+                raise
+            decision = last_word
+            continue
         if member == decision.main:
             main_sites = sites
         del sites  # Another member's would only take up memory during the next run.
+    if main_sites is None:  # They had to make room for a rung that did not fit.
+        _, main_sites = run(program, policy.truncation_of(decision.main), request)
     return replace(policy.combine(decision, results), arithmetic=own_arithmetic(policy.scope)), main_sites
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 from bondchain.frontend.options import JOB_OPTIONS, SPEED
 from bondchain.frontend.text_files import can_be_listed
 from bondchain.readout.run_together import seems_several
-from bondchain.results.ladder import Climb, choose_ladder
+from bondchain.results.ladder import choose_ladder
 from bondchain.results.result import Result
 
 MOST_OBSERVE_CHARACTERS = 300  # In the command that repeats the run.
@@ -32,7 +32,7 @@ def command(result: Result) -> list[str]:
     words += [] if result.origin.point is None else ["--parameters", PARAMETERS_FILE]
     given = asdict(result.settings) | asdict(result.settings.request)
     if repeats_climb:
-        given |= {"tolerance": result.tolerance, "trust": result.trust}
+        given |= {"tolerance": result.tolerance, "trust": result.trust, "threshold": None}
     if is_later_stage(result):
         given |= _options_of_stage(result)
     else:
@@ -80,7 +80,7 @@ def _is_ended_climb(result: Result) -> bool:
     An earlier release did not keep the limit. Its caps are the better guide, unless one alone gives no bars.
     """
     caps = [rung.max_bond for rung in result.ladder or [result]]
-    is_own_ladder = caps == Climb(result.rungs).whole_caps
+    is_own_ladder = caps == [rung.max_bond for rung in result.rungs if not rung.given_up]
     has_limit = result.bond_limit is not None
     return is_own_ladder and result.tolerance_met is not None and (has_limit or not result.ladder)
 

@@ -19,7 +19,8 @@
     flips.py       what those errors allow for an event that no shot has had
     units.py       how errors are squared without underflow
     ladder.py      one circuit at several bond caps
-    tolerance.py   choosing those caps to meet a tolerance
+    tolerance.py   choosing rungs to meet a tolerance
+    climb_estimates.py  the error estimates of such a climb
     estimates.py   error estimates from two bond caps: the rule
     error_bars.py  the wider bars, which also guard against traps; and putting both into a result
     evidence.py    what the two caps show of each value

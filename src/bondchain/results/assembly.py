@@ -107,7 +107,8 @@ def _bits_set_without_shots(header: Header, last: Point, measured_qubits: Sequen
 
 def _settings(truncation: Truncation, request: Request) -> Settings:
     of_gates = truncation.precision, truncation.update, truncation.rule_name
-    return Settings(truncation.max_bond, truncation.cutoff, request, *of_gates, truncation.threshold or None)
+    of_threshold = truncation.threshold or None, None if truncation.drift is UNSET else truncation.drift
+    return Settings(truncation.max_bond, truncation.cutoff, request, *of_gates, *of_threshold)
 
 
 def result_of_list(members: Sequence[Result]) -> Result:
@@ -271,6 +272,8 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         discarded_weights=pack(point.discarded_weights),
         discarded_amplitudes=pack(point.discarded_amplitudes),
         site_totals=point.site_totals,
+        cuts=point.cuts,
+        turns=header.turns if point.cuts else None,
         other_order=None if order == last_order else order,
         readout_mismatch=point.readout_mismatch,
         reading=point.reading,

@@ -16,12 +16,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
-from bondchain.readout.request import Request
 from bondchain.results.estimates import error_of_the_cap, estimate
 from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms
-from bondchain.results.losses import Nearby, losses_over_time
+from bondchain.results.losses import losses_over_time
 from bondchain.results.result import Result, Series
 
 LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficients is on terms that are lost.
@@ -68,14 +66,16 @@ def errors_over_time(comparison: Comparison) -> Errors:
     return errors
 
 
-def with_error_bars(smaller: Result, larger: Result) -> Result:
+def with_error_bars(smaller: Result, larger: Result, own_estimates: Array | None = None) -> Result:
     """The larger cap's result, with a bar and an estimate for each value. Both runs must have read probes.
 
     Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars,
-    and the worst case for its estimates.
+    and the worst case for its estimates. A climb brings its `own_estimates`, as [point, value].
     """
     comparison = Comparison(smaller, larger)
     errors = errors_over_time(comparison)
+    if own_estimates is not None:
+        errors = errors._replace(estimates=np.fmin(_rounded_up(own_estimates), errors.bars))
     observables, tables = _by_name(errors.bars, larger)
     estimates, table_estimates = _by_name(errors.estimates, larger)
 
@@ -211,18 +211,3 @@ def ladder_with_error_bars(rungs: Sequence[Result]) -> list[Result]:
         cap = smaller_cap(probed, rung.max_bond) if rung.probes else None
         ladder.append(replace(with_error_bars(probed[cap], rung) if cap else rung, probes=[]))
     return ladder
-
-
-class Exposure:
-    """What one cap shows by itself: how much weight it has discarded near the values that are asked for."""
-
-    def __init__(self, request: Request, header: Header) -> None:
-        self._terms = Terms(request, header)
-
-    def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
-        """The most near any value, times its coefficients; and whether some value can no longer get a bar."""
-        nearby, weights, is_any_lost = Nearby(np.array(discarded_weights, float)), [], False
-        for terms in self._terms.parts():
-            weights.append(terms.weight(nearby).max())
-            is_any_lost |= bool((terms.lost(nearby) > LOST_SHARE * terms.scale).any())
-        return float(np.max(weights)), is_any_lost

@@ -126,11 +126,18 @@ class Comparison:
         """What the larger cap tells by itself: the most that each value can be off at this point."""
         larger = self.readings[at]
         terms = self.terms.at(larger.probes)
-        cones = self._widest_cones(terms, larger)
+        cones = self.widest_cones(terms, larger)
         guard = np.inf if larger.probes.wiped_out else self._guard(terms, cones)
         return np.asarray(np.minimum(guard + floor_of(terms, cones), terms.furthest_from(larger.values)))
 
-    def _widest_cones(self, terms: "Terms", run: _RunAtPoint) -> WidestCones:
+    def steps(self, at: int) -> tuple[Array, Array]:
+        """How far each value moved, and each of [left qubit of a pair, Pauli]. Both runs have the point."""
+        larger, there = self.readings[at], copy(self)
+        smaller, there.terms = self._smaller[larger.probes.gate_index], self.terms.at(larger.probes)
+        (paulis, _), (smaller_paulis, _) = map(there._read_probes, (larger.probes, smaller.probes))
+        return np.abs(larger.values - smaller.values), paulis - smaller_paulis
+
+    def widest_cones(self, terms: "Terms", run: _RunAtPoint) -> WidestCones:
         return WidestCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
 
     def _guard(self, terms: "Terms", cones: WidestCones) -> Array:
@@ -155,7 +162,7 @@ class Comparison:
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
-        cones = self._widest_cones(terms, larger)
+        cones = self.widest_cones(terms, larger)
         likely_cones = LightCones(*ends, terms.letter_counts, larger.probes, larger.probes.travelled)
         shared = SharedLosses(likely_cones, smaller.probes, self._cutoff, is_unmoved)
         return Evidence(
@@ -276,15 +283,22 @@ class Terms:
         """No state gives values that are further from these, as a Pauli string lies between -1 and 1."""
         return np.asarray(self.scale + np.abs(values - self.constants).clip(max=self.scale))
 
-    def weight(self, nearby: Nearby) -> Array:
-        return self._weighted(nearby.of(self.first, self.last))
-
     def lost(self, weight: Nearby | Carried) -> Array:
         return self._weighted(weight.of(self.first, self.last) > LOST_WEIGHT)
 
     def mean(self, by_term: Array) -> Array:
         total = self._total(np.abs(self._coefficients) * by_term)
         return np.asarray(total / np.where(self.scale > 0, self.scale / self._units, 1))
+
+    def largest(self, by_term: Array) -> Array:
+        """Of each value's terms, times the size of its coefficient."""
+        found = np.zeros(len(self.constants))
+        np.maximum.at(found, self._owners, np.abs(self._coefficients) * by_term)
+        return np.asarray(found * self._units)
+
+    @property
+    def is_sum(self) -> Array:
+        return np.bincount(self._owners, minlength=len(self.constants)) > 1
 
     def mean_near(self, loss: Nearby | Carried) -> Array:
         return self.mean(loss.of(self.first, self.last))

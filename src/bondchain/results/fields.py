@@ -191,18 +191,28 @@ class Settings(Struct, frozen=True):
     update: str = "full"  # no warm gates ("auto", which only 0.2 and 0.3 had),
     truncation: str = "plain"  # and, like 0.2, no other truncation.
     threshold: float | None = None
+    drift: float | None = None  # The limit on a threshold's single precision, if a tolerance has set it.
 
 
 class Rung(Struct, frozen=True):
-    """How the run at one bond cap of a ladder ended. Only a tolerance fills in more than the first two."""
+    """How one run of a ladder ended. Only a tolerance fills in more than the first two."""
 
     max_bond: int
     layer: int  # The last that it read.
-    given_up: bool = False  # It was too far from the tolerance to be worth finishing.
-    compared_with: int | None = None  # The cap that gave it error bars: its own, if that never mattered.
+    given_up: bool = False  # Up to release 0.3: it was too far from the tolerance to be worth finishing.
+    compared_with: int | None = None  # The cap of the rung that gave it error bars, which may be itself.
     largest_bar: Bar = None  # Of every value at every point in time.
     worst: tuple[str, float, Bar] | None = None  # The final value with the largest bar: name, value, bar.
     largest_estimate: float | None = None  # As `largest_bar`. None without a comparison, or before 0.3.
+    # Up to release 0.3 a tolerance climbed in the cap alone, and its rungs lack these.
+    threshold: float | None = None
+    widest: int | None = None  # Its largest bond at any time.
+    number: int | None = None
+
+    @property
+    def member(self) -> int:
+        """Its number in its job: see `truncation_of_rung` in ladder.py."""
+        return self.number or self.max_bond
 
 
 class Origin(Struct, frozen=True):

@@ -1,19 +1,20 @@
 """Ladders: one circuit at several bond caps, for error bars or until a tolerance is met.
 
-A *rung* is the run at one cap. This file has what a user asks for (`Ladder`) and is told (`Climb`).
-policies.py says which rungs run, and tolerance.py how a tolerance chooses their caps.
+A *rung* is one run of a ladder. This file has what a user asks for (`Ladder`) and is told (`Climb`).
+policies.py says which rungs run, and tolerance.py how a tolerance chooses them.
 """
 
 import math
 from collections.abc import Sequence
-from typing import Annotated, get_args
+from typing import Annotated, NamedTuple, get_args
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import Truncation
+from bondchain.mps.gate import MOST_DRIFT, Truncation
 from bondchain.mps.program import Header
+from bondchain.mps.tensor import MOST_BOND
 from bondchain.readout.request import (
     MAX_POINTS,
     Request,
@@ -30,8 +31,44 @@ MOST_RESULTS = 3  # All rungs together may be so many times as large as the larg
 FIRST_CAP = 16  # A gate at a smaller one is hardly quicker.
 THRESHOLD_POWER = 4  # See `truncation_of_rung`.
 CAP_MULTIPLE = 8  # The kernel's tiles are filled best by such bonds.
+MOST_RUNGS = 16  # Of a climb.
+FIRST_THRESHOLD, LAST_STEP = 1.6e-3, 100  # After so many halvings, a threshold cuts less than rounding.
+FIRST_ROOM = 352  # No more states can pass the first threshold.
+NO_DRIFT = 31  # See `Footing`.
+_FIRST_FOOTING = 2**31  # Above any cap.
 
 Cap = Annotated[int, Meta(ge=1, lt=2**31)]
+
+
+class Footing(NamedTuple):
+    """The settings of a climb's rung. Its number in the job holds them all, as they must never change."""
+
+    step: int  # How often the first threshold is halved.
+    drift_halvings: int  # The same for the limit on its drift, up to NO_DRIFT.
+    cap: int
+
+    @classmethod
+    def of(cls, number: int) -> "Footing | None":
+        """None if the number is simply a cap."""
+        rest, cap = divmod(number - _FIRST_FOOTING, MOST_BOND)
+        return cls(*divmod(rest, NO_DRIFT + 1), cap + 1) if number >= _FIRST_FOOTING else None
+
+    @property
+    def number(self) -> int:
+        rest = self.step * (NO_DRIFT + 1) + self.drift_halvings
+        return _FIRST_FOOTING + rest * MOST_BOND + min(self.cap, MOST_BOND) - 1
+
+    @property
+    def threshold(self) -> float:
+        return math.ldexp(FIRST_THRESHOLD, -self.step)
+
+
+class SavedRungs(Struct, frozen=True):
+    """A climb that is asked for less than before begins with the rungs that it has, by their numbers."""
+
+    rungs: tuple[int, ...] = ()
+    ended_count: int = 0  # It does not stop below the last of so many. One more may be under way.
+    lacks_memory: bool = False  # It goes no further, as the next rung did not fit.
 
 
 class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
@@ -39,15 +76,16 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
 
     caps: Annotated[tuple[Cap, ...], Meta(min_length=1, max_length=MOST_CAPS)]  # Ascending.
     tolerance: float | None = None
-    trust: Trust = "bars"  # Every bar must be below half the tolerance, or else all guards below it.
+    trust: Trust = "bars"  # Every bar must be below half the tolerance, or else every estimate below it.
 
     @property
     def max_bond(self) -> int:
         return self.caps[-1]
 
     @property
-    def first_cap(self) -> int:
-        return self.caps[0] if self.tolerance is None else min(FIRST_CAP, self.max_bond // 2)
+    def first_rung(self) -> int:
+        """Of a tolerance. Its cap leaves room for a rung with twice that."""
+        return Footing(0, NO_DRIFT, min(FIRST_ROOM, self.max_bond // 2)).number
 
     def covers(self, other: "Ladder") -> bool:
         """Does it ask for at least as much? What either trusts is left aside."""
@@ -70,7 +108,7 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
             raise BadInput(f"the tolerance cannot be {self.tolerance}.", "choose one above 0, such as 1e-3.")
         if truncation.threshold:
             raise BadInput(
-                "a tolerance cannot be given with a threshold: it climbs in the bond cap.",
+                "a tolerance cannot be given with a threshold: it chooses its own.",
                 "leave out one of the two. With a threshold, ask for error_bars (--error-bars).",
             )
         if len(self.caps) > 1:
@@ -82,13 +120,13 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
             )
 
     def most_rungs(self, qubit_count: int) -> int:
-        """With a tolerance: if every step were the shortest, up to a cap that the bonds cannot exceed."""
+        """With a tolerance: about one for each third by which its bonds can grow."""
         if self.tolerance is None:
             return len(self.caps)
-        count, cap = 1, self.first_cap
+        count, cap = 1, min(FIRST_CAP, self.max_bond // 2)
         while cap < min(self.max_bond, 2 ** min(qubit_count // 2, 31)):
             count, cap = count + 1, min(rounded_cap(cap / FAR_ENOUGH), 2 * cap)
-        return count
+        return min(count, MOST_RUNGS)
 
     def check_size(self, request: Request, header: Header) -> None:
         """The leader holds the results of all rungs at once, so the limits are on their sum."""
@@ -131,14 +169,17 @@ def choose_ladder(
     return Ladder(tuple(caps)) if len(caps) > 1 else None
 
 
-def truncation_of_rung(truncation: Truncation, cap: int) -> Truncation:
-    """Of the rung with this cap, from that of the ladder's largest.
+def truncation_of_rung(truncation: Truncation, number: int) -> Truncation:
+    """From that of the job. The number is a `Footing`'s, or else the rung's cap.
 
     Rungs with one threshold would share all that it cuts, and might not differ at all. So half the cap goes
-    with 16 times the threshold, which leaves about 4 times the error.
+    with 16 times the job's threshold, which leaves about 4 times the error.
     """
-    threshold = (truncation.threshold or 0.0) * (truncation.max_bond / cap) ** THRESHOLD_POWER
-    return replace(truncation, max_bond=cap, threshold=min(threshold, 1.0))
+    if footing := Footing.of(number):
+        drift = math.ldexp(MOST_DRIFT, -footing.drift_halvings) * (footing.drift_halvings < NO_DRIFT)
+        return replace(truncation, max_bond=footing.cap, threshold=footing.threshold, drift=drift)
+    threshold = (truncation.threshold or 0.0) * (truncation.max_bond / number) ** THRESHOLD_POWER
+    return replace(truncation, max_bond=number, threshold=min(threshold, 1.0))
 
 
 def rounded_cap(cap: float) -> int:
@@ -153,7 +194,12 @@ class Climb(Struct, frozen=True):
     tolerance_met: bool | None = None  # Known at the end, if there is a tolerance.
     likely_cap: int | None = None  # A guess at the cap that would meet it, even if that is not allowed,
     likely_cost: float | None = None  # and at that rung's time, as a multiple of the last whole rung's.
-    estimate_met_at: int | None = None  # The first cap at which `--trust estimate` would have ended.
+    estimate_met_at: int | None = None  # The cap of the first rung at which `--trust estimate` would end.
+    # The numbers of that rung and of the one under way. Up to release 0.3, those were their caps.
+    estimate_met_by: int | None = None
+    next_number: int | None = None
+    next_threshold: float | None = None
+    lacked_memory: bool = False  # It has ended because its next rung did not fit.
 
     @property
     def is_past_estimate(self) -> bool:
@@ -161,9 +207,38 @@ class Climb(Struct, frozen=True):
         return bool(self.estimate_met_at and self.next_cap)
 
     @property
-    def whole_caps(self) -> list[int]:
-        """Of the rungs that were not given up."""
-        return [rung.max_bond for rung in self.rungs if not rung.given_up]
+    def whole_rungs(self) -> list[int]:
+        """The numbers of those that were not given up."""
+        return [rung.member for rung in self.rungs if not rung.given_up]
+
+    @property
+    def rung_under_way(self) -> int | None:
+        return self.next_number or self.next_cap
+
+    @property
+    def up_to_estimate(self) -> tuple[Rung, ...]:
+        """The rungs of `--trust estimate`, or none if the estimates have yet to meet the tolerance."""
+        last = self.estimate_met_by or self.estimate_met_at or 0
+        return tuple(rung for rung in self.rungs if rung.member <= last)
+
+    def trying(self, number: int | None) -> "Climb":
+        if number and (footing := Footing.of(number)):
+            return replace(self, next_cap=footing.cap, next_number=number, next_threshold=footing.threshold)
+        return replace(self, next_cap=number, next_number=None, next_threshold=None)
+
+
+def describe_limits(cap: int, threshold: float | None) -> str:
+    """What tells a climb's rungs apart."""
+    return f"threshold {threshold:.2g}" if threshold else f"cap {cap:,}"
+
+
+def describe_rung(rung: Rung) -> str:
+    bond = f" (bond {rung.widest:,})" if rung.widest else ""
+    return describe_limits(rung.max_bond, rung.threshold) + bond
+
+
+def describe_estimate_met(climb: Climb) -> str:
+    return describe_rung(climb.up_to_estimate[-1])
 
 
 def describe_outlook(climb: Climb) -> str:
@@ -171,5 +246,5 @@ def describe_outlook(climb: Climb) -> str:
         return ""
     return (
         f"A cap of about {climb.likely_cap:,} may meet the tolerance, "
-        f"and take {climb.likely_cost:,g} times as long as {climb.whole_caps[-1]} did."
+        f"and take {climb.likely_cost:,g} times as long as the last rung."
     )

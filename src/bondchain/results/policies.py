@@ -2,7 +2,7 @@
 
 A *job* is one submission, one place in the queue and one result. A *member* is one run of one program, with
 settings that never change. A member is known by a number, whose meaning is up to the policy: in a ladder
-it is the bond cap, and among circuits or shots its place in their list. A *policy* is two pure functions:
+it stands for the rung's settings, and in a list it is the place. A *policy* is two pure functions:
 
     next(points so far)   ->  the members that the job needs, and whether that is the last word
     combine(results)      ->  the job's result
@@ -25,12 +25,12 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
-from bondchain.results.error_bars import ladder_with_error_bars, smaller_cap, with_error_bars
-from bondchain.results.ladder import Climb, Ladder, truncation_of_rung
+from bondchain.results.error_bars import ladder_with_error_bars
+from bondchain.results.ladder import Climb, Ladder, SavedRungs, truncation_of_rung
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
-from bondchain.results.tolerance import CapSearch, meets_tolerance, why_not_met, with_errors_of
+from bondchain.results.tolerance import RungSearch, judge, rung_of, why_not_met
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 
@@ -76,6 +76,10 @@ class Policy(ABC):
         """What stands of a decision for another ladder, until `next` is asked. The points lack values."""
         return self.next(points)
 
+    def without_memory(self, decision: Decision, member: int) -> Decision | None:
+        """The last word, if the job has a result although this member has outgrown the memory."""
+        return None
+
     def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
         """The members whose results `combine` takes, given those that have read their last point."""
         return list(decision.members)
@@ -85,10 +89,10 @@ class Policy(ABC):
         """The job's result, or the best so far. `results` are those of the `shown` members, so far."""
 
 
-def policy_for(ladder: Ladder | None, truncation: Truncation) -> Policy:
+def policy_for(ladder: Ladder | None, truncation: Truncation, saved: SavedRungs | None = None) -> Policy:
     if ladder is None:
         return PlainRun(truncation)
-    return GivenCaps(ladder, truncation) if ladder.tolerance is None else Tolerance(ladder, truncation)
+    return GivenCaps(ladder, truncation) if ladder.tolerance is None else Tolerance(ladder, truncation, saved)
 
 
 class PlainRun(Policy):
@@ -147,69 +151,79 @@ class GivenCaps(_LadderPolicy):
 
 
 class Tolerance(_LadderPolicy):
-    """One cap after another, each chosen from the results of those before it."""
+    """One rung after another, each chosen from the results of those before it."""
 
     reads_values = True
     scope_of_work = Scope.RESULTS
 
+    def __init__(self, ladder: Ladder, truncation: Truncation, saved: SavedRungs | None) -> None:
+        super().__init__(ladder, truncation)
+        self._saved = saved or SavedRungs()
+
     def study(self, header: Header, request: Request) -> None:
-        self._search = CapSearch(self._ladder, header, self._truncation, request)
+        self._search = RungSearch(self._ladder, self._saved, header, self._truncation, request)
 
     def next(self, points: PointsByMember) -> Decision:
-        return _decision_for(self._search.climb(points) if points else Climb(next_cap=self._ladder.first_cap))
+        return _decision_for(
+            self._search.climb(points) if points else Climb().trying(self._ladder.first_rung)
+        )
 
     def take_over(self, decision: Decision, ladder: Ladder | None, points: PointsByMember) -> Decision:
         """The rungs stand, but not the verdict. That of the estimates does if only the trust has changed."""
-        climb, trust = decision.climb or Climb(), self._ladder.trust
-        met_at = climb.estimate_met_at if ladder and replace(ladder, trust=trust) == self._ladder else None
-        if met_at and trust == "estimate":
-            rungs = tuple(rung for rung in climb.rungs if rung.max_bond <= met_at)
-            return _decision_for(Climb(rungs, tolerance_met=True, estimate_met_at=met_at))
-        return Decision(decision.members, False, Climb(climb.rungs, climb.next_cap, estimate_met_at=met_at))
+        before, trust = decision.climb or Climb(), self._ladder.trust
+        climb = Climb(before.rungs)
+        if ladder and replace(ladder, trust=trust) == self._ladder:
+            climb = replace(
+                climb, estimate_met_at=before.estimate_met_at, estimate_met_by=before.estimate_met_by
+            )
+        if climb.estimate_met_at and trust == "estimate":
+            return _decision_for(replace(climb, rungs=climb.up_to_estimate, tolerance_met=True))
+        return Decision(decision.members, False, climb.trying(before.rung_under_way))
+
+    def without_memory(self, decision: Decision, member: int) -> Decision | None:
+        climb = decision.climb or Climb()
+        if member != climb.rung_under_way or not any(rung.compared_with for rung in climb.rungs[-1:]):
+            return None
+        return _decision_for(replace(climb.trying(None), tolerance_met=False, lacked_memory=True))
 
     def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
-        """After an extension or a loss, the climb may not have come to the largest cap that is finished."""
-        judged = set(finished).intersection((decision.climb or Climb()).whole_caps)
-        larger = [] if decision.is_final else [cap for cap in finished if cap > max(judged, default=0)]
-        return list(dict.fromkeys([*decision.members, *larger]))
+        """After an extension or a loss, the climb may not have come to the finest rung that is finished."""
+        judged = set(finished).intersection((decision.climb or Climb()).whole_rungs)
+        finer = [] if decision.is_final else [each for each in finished if each > max(judged, default=0)]
+        return list(dict.fromkeys([*decision.members, *finer]))
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
-        """The best so far is the largest whole rung, since that has bars."""
+        """The best so far is the finest whole rung, since that has bars."""
         climb = decision.climb or Climb()
         # A rung whose points were lost is being run again, and has no digest until it has finished.
-        whole = sorted(cap for cap, result in results.items() if result.state_digest)
+        whole = sorted(member for member, result in results.items() if result.state_digest)
         if not whole:
             return self._join(Climb(), [replace(results[max(results)], probes=[])])
-        if whole != climb.whole_caps:
-            climb = _with_whole_rungs(climb, {cap: results[cap].probes[-1].layer for cap in whole})
-        rungs = []
-        for rung in (each for each in climb.rungs if not each.given_up):
-            result = results[rung.max_bond]
-            if rung.compared_with:
-                result = with_error_bars(results[rung.compared_with], result)
-            rungs.append(result)
-        return self._join(self._held_against(climb, rungs[-1]), rungs)
+        own = [results[member] for member in whole]
+        judged = [judge(own[: at + 1]) for at in range(len(own))]
+        today = tuple(rung_of(member, each, own) for member, each in zip(whole, judged, strict=True))
+        if whole != climb.whole_rungs:
+            climb = Climb(today)
+        elif climb.tolerance_met and not judged[-1].misses[self._ladder.trust].error < (
+            self._ladder.tolerance or 0
+        ):
+            # The stored verdict was reached by the bars of its day, and those of this result are today's.
+            climb = Climb((*climb.rungs[:-1], today[-1]), tolerance_met=False)
+        return self._join(climb, [each.result for each in judged])
 
-    def _held_against(self, climb: Climb, result: Result) -> Climb:
-        """The stored verdict was reached by the bars of its day, and those of this result are today's."""
-        if not climb.tolerance_met or meets_tolerance(result, self._ladder):
-            return climb
-        return Climb((*climb.rungs[:-1], with_errors_of(result, climb.rungs[-1])), tolerance_met=False)
+
+def rungs_to_keep(decision: Decision, limit: int) -> SavedRungs:
+    """For a climb that is now asked for less: those that it has ended or begun, within its new limit."""
+    climb = decision.climb or Climb()
+    whole = [rung for rung in climb.rungs if not rung.given_up]
+    ended = [rung.member for rung in takewhile(lambda rung: (rung.widest or rung.max_bond) <= limit, whole)]
+    goes_on = len(ended) == len(whole) and (climb.next_cap or limit + 1) <= limit
+    return SavedRungs((*ended, *[climb.rung_under_way or 0] * goes_on), len(ended))
 
 
 def _decision_for(climb: Climb) -> Decision:
-    under_way = [climb.next_cap] if climb.next_cap else []
-    return Decision((*under_way, *reversed(climb.whole_caps)), not under_way, climb)
-
-
-def _with_whole_rungs(climb: Climb, last_layers: Mapping[int, int]) -> Climb:
-    """With no verdict, and with just these caps as its whole rungs."""
-    rungs = {rung.max_bond: rung for rung in climb.rungs if rung.given_up}
-    judged = {rung.max_bond: rung for rung in climb.rungs if not rung.given_up}
-    for cap, layer in last_layers.items():
-        still_holds = cap in judged and judged[cap].compared_with in (None, *last_layers)
-        rungs[cap] = judged[cap] if still_holds else Rung(cap, layer, False, smaller_cap(last_layers, cap))
-    return Climb(tuple(rungs[cap] for cap in sorted(rungs)))
+    under_way = [number] if (number := climb.rung_under_way) else []
+    return Decision((*under_way, *reversed(climb.whole_rungs)), not under_way, climb)
 
 
 class CircuitList(Policy):

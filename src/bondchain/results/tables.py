@@ -11,10 +11,17 @@ from typing import Self
 import msgspec
 
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.mps.tensor import MOST_BOND
 from bondchain.readout.point import Amplitude
 from bondchain.readout.request import CONTROL_CHARACTER, cut_name
 from bondchain.results.fields import MOST_SWEPT, Bar, ResultFields, Rung, Series
-from bondchain.results.ladder import Climb, describe_outlook
+from bondchain.results.ladder import (
+    Climb,
+    describe_estimate_met,
+    describe_limits,
+    describe_outlook,
+    describe_rung,
+)
 
 WIDEST_PADDING = 40  # A longer cell, such as a whole Hamiltonian, does not widen its column.
 DECIMALS = 12
@@ -183,6 +190,12 @@ def _column_names(names: Iterable[str], has_estimates: bool, has_overlap: bool) 
         yield " overlap with the bra"
 
 
+def rung_label(result: ResultFields) -> str:
+    """The threshold of a climb's rung, or of a run with no cap. Otherwise the cap."""
+    goes_by_threshold = result.settings.drift is not None or result.max_bond >= MOST_BOND
+    return describe_limits(result.max_bond, result.settings.threshold if goes_by_threshold else None)
+
+
 def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
     """A row for each of these observables, and a column for each bond cap that was read at the same time."""
     rungs = [rung for rung in result.ladder if rung.gate_index == result.gate_index] or [result]
@@ -201,7 +214,7 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
             return [name, *values, f"not converged from layer {result.not_converged_from[name]:,}"]
         return [name, *values, _bar_text(bar)]
 
-    heading = ["observable", *(f" cap {rung.max_bond}" for rung in rungs)]
+    heading = ["observable", *(f" {rung_label(rung)}" for rung in rungs)]
     heading += [ESTIMATE] if result.error_estimates else []
     heading += ["error bar"] if result.error_bars else []
     return TextTable(list(map(row, names)), heading, _time_of(result) if _other_times(result) else "")
@@ -344,7 +357,8 @@ def _totals(result: ResultFields) -> list[TextTable]:
 
 def truncation_facts(result: ResultFields) -> dict[str, str]:
     return {
-        "largest bond": f"{max(result.bond_dimensions, default=1):,} of {result.max_bond:,}",
+        "largest bond": f"{max(result.bond_dimensions, default=1):,}"
+        + (f" of {result.max_bond:,}" if result.max_bond < MOST_BOND else ""),
         "truncation error": f"{result.truncation_error:.3e}",
         "fidelity estimate": f"{result.fidelity_estimate:.6g}",
         "pessimistic fidelity": format_fidelity(result.log_fidelity_pessimistic),
@@ -368,8 +382,7 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
 
 def _thresholds(result: ResultFields) -> str:
     """The caps of a ladder have different ones, and those may be all that tells its columns apart."""
-    by_cap = (f"{rung.settings.threshold or 0:g} at cap {rung.max_bond}" for rung in result.ladder)
-    return ", ".join(by_cap) or f"{result.settings.threshold:g}"
+    return ", ".join(f"{rung.settings.threshold or 0:.3g}" for rung in result.ladder or [result])
 
 
 def notes(result: ResultFields) -> list[str]:
@@ -391,7 +404,7 @@ def notes(result: ResultFields) -> list[str]:
             found.append(f"Not converged: {count:,} of {sum(map(len, bars)):,} entries of the table {key}.")
     if result.tolerance is not None:
         outcome = tolerance_outcome(result)
-        found.append(f"The tolerance of {result.tolerance:g} is {outcome}, at cap {result.max_bond}.")
+        found.append(f"The tolerance of {result.tolerance:g} is {outcome}, at {rung_label(result)}.")
     if _may_gain_by_compensation(result):
         found.append(
             "The cap has cut this state. With strong, interacting gates, --truncation compensated often "
@@ -432,18 +445,19 @@ def describe_climb(climb: Climb) -> list[str]:
     lines = list(map(_describe_rung, climb.rungs))
     if climb.is_past_estimate:
         lines.append(
-            f"the error estimates meet the tolerance at cap {climb.estimate_met_at}; the bars need more"
+            f"the error estimates meet the tolerance at {describe_estimate_met(climb)}; the bars need more"
         )
     if climb.next_cap:
-        lines.append(f"trying cap {climb.next_cap}. {describe_outlook(climb)}".rstrip(". "))
+        limits = describe_limits(climb.next_cap, climb.next_threshold)
+        lines.append(f"trying {limits}. {describe_outlook(climb)}".rstrip(". "))
     return lines
 
 
 def _describe_rung(rung: Rung) -> str:
     if rung.given_up:
-        return f"cap {rung.max_bond}: given up at layer {rung.layer:,}"
+        return f"{describe_rung(rung)}: given up at layer {rung.layer:,}"
     if rung.worst is None:
-        return f"cap {rung.max_bond}: done"
+        return f"{describe_rung(rung)}: done"
     name, value, bar = rung.worst
     least_sure = f"{name} = {_down_to_error(value, bar, rung.largest_estimate).lstrip()}" + (
         "" if bar is None else f" {_bar_text(bar)}"
@@ -451,7 +465,7 @@ def _describe_rung(rung: Rung) -> str:
     largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
     if rung.largest_estimate is not None:
         largest += f", largest error estimate {rung.largest_estimate:.1e}"
-    return f"cap {rung.max_bond}: {largest}; {_harmless(least_sure)}"
+    return f"{describe_rung(rung)}: {largest}; {_harmless(least_sure)}"
 
 
 def _number(value: float, decimals: int = DECIMALS) -> str:

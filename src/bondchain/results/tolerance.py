@@ -1,155 +1,278 @@
-"""How a tolerance chooses its bond caps.
+"""How a tolerance chooses its rungs.
 
-The search always walks up from the first cap, and goes through each rung's points in order. So asking it
-late, when a rung has read points that were not needed, changes nothing.
+A climb lowers the threshold in *steps*, each of which halves it (ladder.py). It always walks up from its
+first rung and looks only at whole rungs, so asking it late changes nothing.
 
-A climb has two *stages*. The first aims at error estimates below the tolerance, and is all that
-`--trust estimate` runs. By default a second goes on from there, and aims at the error bars. So a default
-climb can be cut short at any time, and then has the very result of `--trust estimate`.
+It has two *stages*. The first aims at error estimates below the tolerance (climb_estimates.py), and is all
+that `--trust estimate` runs. By default a second goes on from there, until the error bars leave a `MARGIN`.
+So a default climb can be cut short at any time, and then has the very result of `--trust estimate`.
 
-Most of the time goes into the last rung, so the cap doubles until the goal looks near. To tell, the logarithm
-of the weight discarded near the observables is extrapolated along the square root of the cap, and the errors
-as a power of that weight. journal/readout/tolerance.md and error-estimates.md have the measurements.
-
-No estimate can see every loss that both caps share. So the first stage also asks that the worst which the
-losses can do, the bars' *guard*, be below the tolerance. The second ends only at bars that leave a `MARGIN`.
+Most of the time goes into the last rung. Errors go as the root of the threshold, so each rung forecasts the
+one that will do, and the next leaps towards that. A rung's cap is a generous guess at its bonds, and so binds
+only at the limit. journal/readout/climb.md has the measurements.
 """
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
-from typing import get_args
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps.gate import Truncation
+from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND, Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
-from bondchain.results.error_bars import Exposure, with_error_bars
-from bondchain.results.evidence import FAR_ENOUGH, Comparison, Terms, floor_at_any_cap
+from bondchain.results.climb_estimates import Cutting, can_estimate, partners_of, parts_of_estimates
+from bondchain.results.error_bars import with_error_bars
+from bondchain.results.evidence import Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
-from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
+from bondchain.results.ladder import (
+    LAST_STEP,
+    MOST_RUNGS,
+    NO_DRIFT,
+    Climb,
+    Footing,
+    Ladder,
+    SavedRungs,
+    describe_estimate_met,
+    describe_outlook,
+    describe_rung,
+    rounded_cap,
+    truncation_of_rung,
+)
 from bondchain.results.result import Bar, Result, Rung
 
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
-NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
-WEIGHT_EXPONENT = 0.7  # The errors that decide shrink about as this power of the discarded weight.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
-HOPELESS = 60.0  # Twice the cap seldom makes up for bars that miss the tolerance by such a factor.
-COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
+DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to an estimate.
+CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
+# In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
+SHORTEST_LEAP, GAP, LEAP, LONG_LEAP = 2, 4, 6, 12
+ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.5, "bars": 0.45}  # Of the threshold.
+MOST_GROWTH, USUAL_GROWTH = 1 / 3, 0.2  # Bonds grow as such a power of the threshold.
+TIME_EXPONENT = 0.7  # And the time at most as this one.
+SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
+SPENT_SHARE = 0.75  # Once the limit makes this share of the cuts, a lower threshold gains little.
+HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
+COST_EXPONENT = 2.5  # A rung's time grows about as this power of its bonds.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
 LONGEST_NAME = 80  # Of an observable, in a status.
 
-PointsByCap = Mapping[int, Sequence[Point]]
+PointsByRung = Mapping[int, Sequence[Point]]
 _Rows = Iterable[Iterable[Bar]]
 
 
-class _EndedRung(Struct, frozen=True):
+class Miss(NamedTuple):
+    """How far a rung is from the goal of one stage."""
+
+    error: float  # What must be below the tolerance.
+    own: float  # The part of that which a finer rung lowers,
+    lasting: float  # and the part which none does.
+
+
+class Judged(NamedTuple):
+    result: Result  # With its bars and estimates, if it has a partner.
+    partner: int | None  # Its place among the rungs.
+    misses: Mapping[Trust, Miss]
+    cautious: Miss  # Of the estimates, with the worst case for what the rungs share.
+
+
+def judge(results: Sequence[Result]) -> Judged:
+    """The last of a climb's whole rungs so far."""
+    cuttings, last = list(map(Cutting.of, results)), results[-1]
+    partners = partners_of(cuttings)
+    if not partners and _only_cutoff_cuts(cuttings[-1], last.settings.cutoff):
+        partners = [len(results) - 1]
+    has_three = can_estimate(cuttings)
+    parts = parts_of_estimates([*(results[at] for at in partners[::-1] if has_three), last])
+    is_cheap = sum(each.work_s for each in cuttings) < CHEAP_S
+    own = (
+        parts.cautious
+        if is_cheap and not _only_cutoff_cuts(cuttings[-1], last.settings.cutoff)
+        else parts.own
+    )
+    if partners:
+        estimates = np.minimum(parts.own + parts.floor, parts.worst) if has_three else None
+        last = with_error_bars(results[partners[0]], last, estimates)
+    deciding, most_own, lasting, worst = (
+        float(each.max(initial=0))
+        for each in (np.minimum(own + parts.floor, parts.worst), parts.own, parts.lasting, parts.worst)
+    )
+    bar = _width(largest_bar(last))
+    by_estimate = Miss(max(deciding, _width(largest_estimate(last))), most_own, lasting)
+    by_bars = Miss(
+        MARGIN * bar, MARGIN * max(0.0, (bar if bar < math.inf else worst) - lasting), MARGIN * lasting
+    )
+    cautious = by_estimate._replace(own=float(parts.cautious.max(initial=0)))
+    return Judged(last, next(iter(partners), None), {"estimate": by_estimate, "bars": by_bars}, cautious)
+
+
+def _only_cutoff_cuts(cutting: Cutting, cutoff: float) -> bool:
+    """Then a finer rung would give the same. No gate has more than four times the states that it keeps."""
+    most = 4 * cutting.widest
+    is_threshold_idle = most * cutting.threshold * (most / THRESHOLD_BOND) ** 2 <= cutoff
+    return cutting.largest**2 <= 1.01 * cutoff or (is_threshold_idle and not cutting.share_of_cap)
+
+
+class _EndedRung(NamedTuple):
     rung: Rung
-    weight: float  # The most that was discarded near an observable, times the size of its coefficients.
-    cut_nothing: bool = False  # The cap never mattered, so a larger one would give the same.
-    errors: Mapping[Trust, Bar] = {}  # The `deciding_error` of each stage, if the rung had a partner.
+    cutting: Cutting
+    misses: Mapping[Trust, Miss]
+    cautious: Miss  # Of the estimates, with the worst case for what the rungs share.
 
 
-class CapSearch:
+class RungSearch:
     """The search for one circuit. It remembers what it has worked out, which changes only its speed."""
 
-    def __init__(self, ladder: Ladder, header: Header, truncation: Truncation, request: Request) -> None:
+    def __init__(
+        self, ladder: Ladder, saved: SavedRungs, header: Header, truncation: Truncation, request: Request
+    ) -> None:
         assert ladder.tolerance is not None
-        self._ladder, self._tolerance = ladder, ladder.tolerance
+        self._ladder, self._tolerance, self._saved = ladder, ladder.tolerance, saved
         self._header, self._truncation, self._request = header, truncation, request
-        self._exposure = Exposure(request, header)
-        self._ended: dict[int, _EndedRung] = {}
-        self._passed: dict[int, int] = {}  # For each cap, how many points gave no reason to give it up.
+        self._scale = max(float(part.scale.max(initial=0)) for part in Terms(request, header).parts())
+        self._ended: dict[tuple[int, ...], _EndedRung] = {}  # By the rungs up to it.
 
-    def climb(self, points: PointsByCap) -> Climb:
-        """`points` has, for each cap, those that its rung has read so far, in order."""
-        ended: list[_EndedRung] = []
-        cap = self._ladder.first_cap
-        while last := self._end_of(cap, points, ended):
-            ended.append(last)
-            is_met = _width(last.errors.get(self._ladder.trust)) < self._tolerance
-            if is_met or last.cut_nothing:
-                return replace(_climbed(ended, self._tolerance), tolerance_met=is_met)
-            if cap == self._ladder.max_bond:
-                return replace(_outlook(ended, self._tolerance, self._ladder.trust), tolerance_met=False)
-            cap = min(_next_cap(ended, self._tolerance), self._ladder.max_bond)
-        return replace(_outlook(ended, self._tolerance, self._ladder.trust), next_cap=cap)
+    def climb(self, points: PointsByRung) -> Climb:
+        """`points` has, for each rung that was begun, those that it has read so far, in order."""
+        saved = self._saved if self._saved.rungs else self._of_earlier_release(points)
+        given = iter(saved.rungs or [self._ladder.first_rung])
+        ended, climb, member = list[_EndedRung](), Climb(), next(given)
+        while (own := points.get(member)) and own[-1].final:
+            ended.append(last := self._end_of((*climb.whole_rungs, member), points))
+            climb = Climb(
+                (*climb.rungs, last.rung),
+                estimate_met_at=climb.estimate_met_at,
+                estimate_met_by=climb.estimate_met_by,
+            )
+            if len(ended) < saved.ended_count:
+                member = next(given)
+                continue
+            if not climb.estimate_met_by and last.misses["estimate"].error < self._tolerance:
+                climb = replace(climb, estimate_met_at=last.rung.max_bond, estimate_met_by=member)
+            if last.misses[self._ladder.trust].error < self._tolerance:
+                return replace(climb, tolerance_met=True)
+            stage: Trust = "bars" if climb.estimate_met_by else "estimate"
+            if saved.lacks_memory or self._is_at_its_end(last, stage):
+                climb = self._with_outlook(climb, ended)
+                return replace(climb, tolerance_met=False, lacked_memory=saved.lacks_memory)
+            member = next(given, 0) or self._next_rung(ended, stage)
+        return self._with_outlook(climb, ended).trying(member)
 
-    def _end_of(self, cap: int, points: PointsByCap, below: Sequence[_EndedRung]) -> _EndedRung | None:
-        """How the rung ended. None if it has to go on, or if its points have been lost since."""
-        if not (own := points.get(cap)):
-            return None
-        ended = self._ended.get(cap) or self._give_up(cap, own, below)
-        if ended is None and own[-1].final:
-            ended = self._assess(cap, points, below)
-        if ended is None or own[-1].layer < ended.rung.layer:
-            return None
-        self._ended[cap] = ended
-        return ended
+    def _of_earlier_release(self, points: PointsByRung) -> SavedRungs:
+        """Those climbed in the cap alone. They go on so, and leave out the rungs that they had given up."""
+        caps = sorted(each for each in points if Footing.of(each) is None and each <= self._ladder.max_bond)
+        whole = [cap for cap in caps[:-1] if points[cap] and points[cap][-1].final]
+        return SavedRungs((*whole, *caps[-1:]))
 
-    def _give_up(self, cap: int, points: Sequence[Point], below: Sequence[_EndedRung]) -> _EndedRung | None:
-        """A rung that misses the tolerance is needed for the next one's bars, unless that will miss too."""
-        if cap > NEAR_ENOUGH * self._ladder.max_bond:
-            return None  # The largest cap gives the best answer there is, and needs one below it.
-        aims_at_bars = _stage(below, self._tolerance) == "bars"
-        for point in points[self._passed.get(cap, 0) :]:
-            if point.final:
-                break
-            weight, can_get_no_bar = self._exposure.of(point.discarded_weights)
-            is_hopeless = (_likely_error(below, weight, "bars") or 0.0) > HOPELESS * self._tolerance
-            if can_get_no_bar or point.wiped_out or (aims_at_bars and is_hopeless):
-                return _EndedRung(Rung(cap, point.layer, given_up=True), weight)
-            self._passed[cap] = self._passed.get(cap, 0) + 1
-        return None
+    def _end_of(self, members: tuple[int, ...], points: PointsByRung) -> _EndedRung:
+        if members not in self._ended:
+            results = [
+                assemble(
+                    self._header, truncation_of_rung(self._truncation, each), self._request, points[each], ""
+                )
+                for each in members
+            ]
+            judged, cutting = judge(results), Cutting.of(results[-1])
+            self._ended[members] = _EndedRung(
+                rung_of(members[-1], judged, results), cutting, judged.misses, judged.cautious
+            )
+        return self._ended[members]
 
-    def _assess(self, cap: int, points: PointsByCap, below: Sequence[_EndedRung]) -> _EndedRung:
-        """Give a whole rung its bars, from the nearest suitable cap below it."""
-        last = points[cap][-1]
-        weight, _ = self._exposure.of(last.discarded_weights)
-        smaller_caps = Climb(_rungs(below)).whole_caps
-        smaller_error = points[smaller_caps[-1]][-1].truncation_error if smaller_caps else None
-        cut_nothing = _cut_nothing(cap, self._truncation.cutoff, points[cap], smaller_error)
-        suitable = [each for each in smaller_caps if NEAR_ENOUGH * cap <= each <= FAR_ENOUGH * cap]
-        partner = cap if cut_nothing else max(suitable, default=None)
-        if partner is None:
-            return _EndedRung(Rung(cap, last.layer), weight)
-        result = with_error_bars(self._result(partner, points), self._result(cap, points))
-        rung = with_errors_of(result, Rung(cap, last.layer, compared_with=partner))
-        errors = {trust: deciding_error(result, trust) for trust in get_args(Trust)}
-        return _EndedRung(rung, weight, cut_nothing, errors)
-
-    def _result(self, cap: int, points: PointsByCap) -> Result:
-        return assemble(self._header, replace(self._truncation, max_bond=cap), self._request, points[cap], "")
-
-
-def _cut_nothing(
-    cap: int, cutoff: float, points: Sequence[Point], smaller_error: float | None = None
-) -> bool:
-    """Was it only ever the cutoff that truncated?
-
-    A gate can give a bond at most twice the dimension of its narrower neighbour. So the cap is idle while
-    that stays within it, which each point shows. Bonds may also swell and shrink again between two points.
-    Then the discarded weight tells, since the cutoff alone takes no more than its value at each gate. A
-    start state may have brought more along, but then a smaller cap has ended with the same, `smaller_error`.
-    """
-    for point in points:
-        bonds = [1, *point.bond_dimensions, 1]
-        if any(2 * min(left, right) > cap for left, right in zip(bonds, bonds[2:], strict=False)):
+    def _is_at_its_end(self, last: _EndedRung, stage: Trust) -> bool:
+        """No finer rung would meet the tolerance, or give a much better answer."""
+        cutting, miss, footing = last.cutting, last.misses[stage], Footing.of(last.rung.member)
+        is_at_limit = cutting.cap >= self._ladder.max_bond
+        if _only_cutoff_cuts(cutting, self._truncation.cutoff):
+            return True
+        if footing is None or footing.step == LAST_STEP:
+            return is_at_limit
+        if last.rung.compared_with is None:
             return False
-    error, most_by_cutoff = points[-1].truncation_error, points[-1].gate_index * cutoff
-    is_as_at_smaller_cap = smaller_error is not None and abs(error - smaller_error) <= most_by_cutoff
-    return error <= most_by_cutoff or is_as_at_smaller_cap
+        if miss.lasting > HOPELESS_SHARE * self._tolerance and miss.own < max(
+            self._tolerance, miss.lasting / 4
+        ):
+            return True
+        is_spent = is_at_limit and cutting.share_of_cap > SPENT_SHARE
+        return is_spent and miss.own * cutting.share_of_cap**4 + miss.lasting > self._tolerance
+
+    def _steps_left(self, miss: Miss, goal: Trust) -> int:
+        room = self._tolerance - miss.lasting
+        if miss.lasting > HOPELESS_SHARE * self._tolerance:
+            room = max(self._tolerance, miss.lasting / 4)
+        elif goal == "estimate":
+            room -= min(DRIFT_SHARE * self._tolerance, 2 * MOST_DRIFT * self._scale, room / 2)
+        return math.ceil(math.log2(max(miss.own / (AIM * room), 1)) / ERROR_EXPONENTS[goal])
+
+    def _next_rung(self, ended: Sequence[_EndedRung], stage: Trust) -> int:
+        last, limit = ended[-1], self._ladder.max_bond
+        if (footing := Footing.of(last.rung.member)) is None:
+            return min(2 * last.rung.max_bond, limit)
+        leap = self._leap(ended, stage)
+        step = min(footing.step + leap, LAST_STEP)
+        growth = 2 ** (MOST_GROWTH * leap) * SPARE_BOND * (2 if last.cutting.is_at_cap else 1)
+        cap = max(footing.cap, rounded_cap(last.cutting.widest * growth))
+        if step == LAST_STEP or len(ended) + 1 >= MOST_RUNGS:
+            step, cap = LAST_STEP, limit
+        return Footing(step, NO_DRIFT if stage == "bars" else self._drift_halvings, min(cap, limit)).number
+
+    def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> int:
+        """In steps. One that cannot be the last ends far enough below that to be compared with it."""
+        last, cuttings = ended[-1], [each.cutting for each in ended]
+        needed = self._steps_left(last.misses[stage], stage)
+        if stage == "bars":
+            return min(LONG_LEAP, needed - LEAP) if needed > LONG_LEAP else max(needed, GAP)
+        leap = min(LEAP, needed - GAP) if needed > LEAP else max(needed, SHORTEST_LEAP)
+        leap = leap if can_estimate(cuttings) else GAP
+        # While rungs are cheap they aim at the worst case, which needs no comparison across the leap.
+        left_s = CHEAP_S - sum(each.work_s for each in cuttings)
+        if left_s <= 0 or last.cutting.is_at_cap:
+            return leap
+        affordable = math.log2(left_s / max(last.cutting.work_s, 1e-6)) / TIME_EXPONENT
+        return max(leap, math.floor(min(affordable, LONG_LEAP, self._steps_left(last.cautious, stage))))
+
+    @property
+    def _drift_halvings(self) -> int:
+        """A drift moves a value by up to twice itself, for each unit of its coefficients."""
+        excess = 2 * MOST_DRIFT * self._scale / (DRIFT_SHARE * self._tolerance)
+        return math.ceil(min(math.log2(max(excess, 1)) - 1e-9, NO_DRIFT))
+
+    def _with_outlook(self, climb: Climb, ended: Sequence[_EndedRung]) -> Climb:
+        """With a guess at the bond that would be enough and at its cost, from the rungs that no cap bound."""
+        free = [each for each in ended if not each.cutting.is_at_cap]
+        if not free or free[-1].rung.largest_estimate is None:
+            return climb
+        last, exponent = free[-1].cutting, USUAL_GROWTH
+        if before := next((each.cutting for each in free[-2::-1] if each.cutting.is_far_below(last)), None):
+            exponent = math.log(last.widest / before.widest) / math.log(before.threshold / last.threshold)
+        steps = min(self._steps_left(free[-1].misses[self._ladder.trust], self._ladder.trust), LAST_STEP)
+        bond = min(
+            last.widest * 2 ** (steps * min(exponent, MOST_GROWTH)),
+            2.0 ** min(self._header.held_count // 2, 30),
+        )
+        widest = ended[-1].cutting.widest
+        cap = rounded_cap(max(bond, SPARE_BOND * widest if ended[-1].cutting.is_at_cap else widest))
+        return replace(climb, likely_cap=cap, likely_cost=float(f"{(cap / widest) ** COST_EXPONENT:.2g}"))
 
 
-def with_errors_of(result: Result, rung: Rung) -> Rung:
+def rung_of(member: int, judged: Judged, results: Sequence[Result]) -> Rung:
+    """What people are told of the last of these."""
+    result = judged.result
+    rung = Rung(result.max_bond, result.probes[-1].layer)
+    if threshold := result.settings.threshold:
+        rung = replace(rung, threshold=threshold, widest=Cutting.of(result).widest, number=member)
+    if judged.partner is None:
+        return rung
     name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
-    worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
-    bar, estimate = largest_bar(result), largest_estimate(result)
-    return replace(rung, largest_bar=bar, largest_estimate=estimate, worst=worst)
+    return replace(
+        rung,
+        compared_with=results[judged.partner].max_bond,
+        largest_bar=largest_bar(result),
+        largest_estimate=largest_estimate(result),
+        worst=(cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]),
+    )
 
 
 def largest_bar(result: Result) -> Bar:
@@ -172,21 +295,6 @@ def _largest(rows: _Rows, groups_of_tables: Iterable[Iterable[_Rows]]) -> Bar:
     return max((each for row in (*rows, *of_tables) for each in row), key=_width, default=None)
 
 
-def deciding_error(result: Result, trust: Trust) -> Bar:
-    """What must be below the tolerance."""
-    if trust == "bars":
-        return None if (bar := largest_bar(result)) is None else MARGIN * bar
-    if (estimate := largest_estimate(result)) is None:
-        return None
-    parts = Comparison(result, result).parts()
-    worst = (part.worst_errors(at).max(initial=0) for part in parts for at in range(len(part.readings)))
-    return max(estimate, *map(float, worst))
-
-
-def meets_tolerance(result: Result, ladder: Ladder) -> bool:
-    return ladder.tolerance is not None and _width(deciding_error(result, ladder.trust)) < ladder.tolerance
-
-
 def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     assert ladder.tolerance is not None
     last, cutoff = climb.rungs[-1], result.settings.cutoff
@@ -197,7 +305,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
         bar = f"an error estimate is {last.largest_estimate:.1e}"
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
-    missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
+    missed = f"The tolerance of {ladder.tolerance} was not met: at {describe_rung(last)}, {bar}."
     terms = Terms(result.settings.request, result)
     least_bar = max(float(floor_at_any_cap(part, result.probes[-1]).max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < MARGIN * least_bar:
@@ -205,17 +313,22 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     safe_cutoff = max(_safe_cutoff(terms, result.held_count, last.layer, ladder.tolerance), LEAST_CUTOFF)
     is_cutoff_suspect = cutoff > safe_cutoff
     to_what = f" to 1e{math.floor(math.log10(safe_cutoff))}" if is_cutoff_suspect else ""
-    if last.compared_with == last.max_bond:
-        advice = f"That cap cut nothing, so a larger one would not help. Lower the cutoff{to_what}."
-    else:
+    cutting = Cutting.of(result)
+    if climb.lacked_memory:
+        advice = f"The next rung outgrew the memory. {describe_outlook(climb)}".rstrip()
+    elif _only_cutoff_cuts(cutting, cutoff):
+        advice = f"Only the cutoff cut anything, so a larger cap would not help. Lower the cutoff{to_what}."
+    elif cutting.is_at_cap or not result.start_digest:
         advice = describe_outlook(climb) or "Raise the bond cap."
-        if is_cutoff_suspect:
+        if is_cutoff_suspect and ladder.trust == "bars":
             advice += f" What the cutoff takes may miss the tolerance at any cap, so lower it{to_what} too."
+    else:
+        advice = "A finer rung would not help."
     if result.start_digest:
         advice += " What the saved state had lost counts too: make it with a larger cap or a lower cutoff."
     if climb.estimate_met_at:
         advice += (
-            f" The estimates were below it at cap {climb.estimate_met_at:,}, where --trust estimate stops."
+            f" The estimates were below it at {describe_estimate_met(climb)}, where --trust estimate stops."
         )
     return f"{missed} {advice}"
 
@@ -236,59 +349,3 @@ def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance:
 
 def _width(bar: Bar) -> float:
     return math.inf if bar is None else bar
-
-
-def _rungs(ended: Sequence[_EndedRung]) -> tuple[Rung, ...]:
-    return tuple(each.rung for each in ended)
-
-
-def _climbed(ended: Sequence[_EndedRung], tolerance: float) -> Climb:
-    met = (each.rung.max_bond for each in ended if _width(each.errors.get("estimate")) < tolerance)
-    return Climb(_rungs(ended), estimate_met_at=next(met, None))
-
-
-def _stage(ended: Sequence[_EndedRung], tolerance: float) -> Trust:
-    """What the next rung aims at."""
-    return "bars" if _climbed(ended, tolerance).estimate_met_at else "estimate"
-
-
-def _likely_error(ended: Sequence[_EndedRung], weight: float, goal: Trust) -> float | None:
-    """The deciding error of a rung that discards this much, going by the last rung that had one."""
-    for each in reversed(ended):
-        if (error := each.errors.get(goal)) is not None and each.weight > 0:
-            return float(error * (weight / each.weight) ** WEIGHT_EXPONENT)
-    return None
-
-
-def _likely_cap(ended: Sequence[_EndedRung], tolerance: float, goal: Trust) -> float | None:
-    """The cap that would meet the tolerance, going by the last two whole rungs."""
-    whole = [each for each in ended if not each.rung.given_up]
-    if len(whole) < 2 or not 0 < whole[-1].weight < whole[-2].weight:
-        return None
-    before, last = whole[-2:]
-    if (error := _likely_error(ended, last.weight, goal)) is None:
-        return None
-    root, root_before = math.sqrt(last.rung.max_bond), math.sqrt(before.rung.max_bond)
-    slope = WEIGHT_EXPONENT * math.log(before.weight / last.weight) / (root - root_before)
-    further = math.log(error / AIM / tolerance) / slope if error and slope else 0.0
-    return min(max(0.0, root + further), 2.0**15) ** 2
-
-
-def _next_cap(ended: Sequence[_EndedRung], tolerance: float) -> int:
-    """Steps are of a third at least, or they would say little, and of a doubling at most."""
-    cap, likely = ended[-1].rung.max_bond, _likely_cap(ended, tolerance, _stage(ended, tolerance))
-    if likely is None or ended[-1].rung.given_up:
-        return 2 * cap
-    if rounded_cap(likely) > 2 * cap:
-        likely /= 2  # This rung will not be the last. It need only be large enough to compare that one with.
-    return min(rounded_cap(max(likely, cap / FAR_ENOUGH)), 2 * cap)
-
-
-def _outlook(ended: Sequence[_EndedRung], tolerance: float, trust: Trust) -> Climb:
-    """The rungs so far, with a guess at the cap that would be enough and at its cost."""
-    climb = _climbed(ended, tolerance)
-    if (likely := _likely_cap(ended, tolerance, trust)) is None:
-        return climb
-    cap = rounded_cap(max(likely, ended[-1].rung.max_bond / FAR_ENOUGH))
-    cost = (cap / climb.whole_caps[-1]) ** COST_EXPONENT
-    return replace(climb, likely_cap=cap, likely_cost=float(f"{cost:.2g}"))

@@ -231,12 +231,12 @@ class Preparation:
             bool(submission.names_a_shot),
             start=start.survey.outline if start else None,
             bra=bra.survey.outline if bra else None,
-            max_bond=None if submission.ladder else submission.truncation.max_bond,
+            max_bond=submission.truncation.max_bond,
             name=submission.name,
             allow_includes=False,
             noise=submission.noise,
             weaves=weaves,
-        )
+        ).for_ladder(submission.ladder)
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)
         task = CompileCircuit(chosen, request)

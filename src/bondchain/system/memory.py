@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 import psutil
 
-from bondchain.errors import BadInput, OutOfMemory, describe_shortage
+from bondchain.errors import BadInput, Outgrown, OutOfMemory, describe_shortage
 from bondchain.system.claims import MOST_OVERDRAWN_BYTES, NEGLIGIBLE_BYTES
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
@@ -119,10 +119,7 @@ def ensure_room(needed_bytes: int) -> int:
     if needed_bytes > room:
         room = _room_for_claim(needed_bytes, reusable_bytes=free_unused_memory())
     if needed_bytes > room:
-        raise BadInput(
-            f"the bonds have outgrown the memory: {describe_shortage(needed_bytes, room)}.",
-            HOW_TO_NEED_LESS,
-        )
+        raise Outgrown(f"{Outgrown.OPENING}: {describe_shortage(needed_bytes, room)}.", HOW_TO_NEED_LESS)
     return room
 
 

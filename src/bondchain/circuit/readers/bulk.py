@@ -17,6 +17,7 @@ from bondchain.circuit import library, loops, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, NONE, Gate, Operations, Parsed, PlacedCalls, Repeat
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
+from bondchain.circuit.weak_turns import turns_by_octave
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
@@ -67,8 +68,10 @@ def read_plain(text: bytes, version: int, options: CompileOptions, repeats: Sequ
     repeats = repeats if options.keeps_steps else ()  # Fusing would move their rows.
     loop_bytes = np.array([(each.start, each.stop) for each in repeats], int).reshape(-1, 2)
     loop_rows = np.zeros_like(loop_bytes)
+    turns: Array | float = 0.0
     for shapes, statements, numbers in loops.scan(text, BATCH):
         batch, ends = reader.read(shapes, statements, numbers)
+        turns += turns_by_octave(batch, options)
         if repeats:
             loop_rows += np.append(0, ends)[np.searchsorted(statements[:, 3], loop_bytes, "right")]
         joiner.add(operations.shrink(batch, reader.qubit_count, options.keeps_steps))
@@ -76,7 +79,7 @@ def read_plain(text: bytes, version: int, options: CompileOptions, repeats: Sequ
         refusals.check_gate_count(row_count)
     in_rows = map(Repeat, *loop_rows.T.tolist(), (each.pass_count for each in repeats))
     facts = reader.qubit_count, [joiner.finish(reader.qubit_count)], reader.wiring(), reader.standard_names
-    return Parsed(*facts, is_portable=True, repeats=tuple(in_rows), is_joined=True)
+    return Parsed(*facts, is_portable=True, repeats=tuple(in_rows), is_joined=True, turns=turns)
 
 
 class _BulkReader:

@@ -27,6 +27,7 @@ from bondchain.circuit.readers.gates.preparations import definition_on_zeros
 from bondchain.circuit.readers.gates.shared import blocks_of
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
+from bondchain.circuit.weak_turns import turns_by_octave
 from bondchain.mps.wiring import Wiring, has_moved
 
 MOST_COMPARED_CALLS = 256
@@ -48,7 +49,8 @@ class CallCollector:
         self._call_count = self._row_count = 0
         self._measured: set[int] = set()
         self._batches = [operations.NOTHING]
-        self._keeps_steps = converter.options.keeps_steps
+        self._keeps_steps, self._options = converter.options.keeps_steps, converter.options
+        self.turns: Array | float = 0.0  # As in `Parsed`.
         self.loops: list[Repeat] = []  # In calls.
         self._calls_so_far = 0  # In all batches.
         self._row_ends = [np.zeros(1, np.int64)]  # After this 0, for each batch: where each call's rows end.
@@ -113,6 +115,7 @@ class CallCollector:
         batch, ends = operations.weave(groups, self._call_count)
         if self._keeps_steps:
             self._row_ends.append(first_row + ends)
+        self.turns += turns_by_octave(batch, self._options)
         self._batches.append(operations.shrink(batch, self._qubit_count, self._keeps_steps))
         self._calls.clear()
         self._call_count = 0

@@ -99,6 +99,8 @@ def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -
             calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
             wiring = wiring_of(circuit, calls, options)
             batches, names = calls.flush(), converter.standard_names
-            return Parsed(circuit.num_qubits, batches, wiring, names, repeats=calls.repeats())
+            return Parsed(
+                circuit.num_qubits, batches, wiring, names, repeats=calls.repeats(), turns=calls.turns
+            )
     # Its draws must not depend on what is read, so it is always taken in the same way.
     return read_dynamic(circuit, GateConverter(replace(options, as_written=True), is_one_file))

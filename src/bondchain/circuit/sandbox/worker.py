@@ -77,16 +77,15 @@ def _compile_list(
     def kind_of(numbered: tuple[int, ListedCircuit]) -> tuple[bytes, CompileOptions]:
         """The points of one sweep are of a kind."""
         _, circuit = numbered
-        max_bond = None if circuit.ladder else truncation.max_bond
         options = CompileOptions.to_read(
             circuit.request,
             names_a_shot,
-            max_bond=max_bond,
+            max_bond=truncation.max_bond,
             noise=noise,
             allow_includes=False,
             bra=bra.outline if bra else None,
             weaves=weaves,
-        )
+        ).for_ladder(circuit.ladder)
         return circuit.shape, replace(options, start=start.outline if start else None)
 
     def compiled(circuits: Iterable[ListedCircuit]) -> Iterator[ListedCircuit]:

@@ -18,6 +18,12 @@
 #define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
+#define CUT_PERIOD 60 /* See cuts.py, which also says what the fields of Cuts mean. */
+
+typedef struct {
+    double work_s;
+    float widest, largest, at_cap, heaviest_at_cap, by_layer[CUT_PERIOD];
+} Cuts;
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
 typedef struct {
@@ -27,6 +33,7 @@ typedef struct {
     double warm_gates, warm_caution, earlier_gates, earlier_warm_gates;
     double path_amplitude, interference, reweighted, inherited_amplitude, surprise, crossed_weight;
     double undone, mixed_gates, mixed_misses, bond_gates;
+    Cuts cuts;
 } Record;
 
 /* This counts the runs that this one continues as well, so that it chooses as an unbroken run would. */
@@ -277,6 +284,18 @@ static void add_totals(Record *left, Record *right, const Outcome *out, Times be
     left->path_s = right->path_s = MAX(left->path_s, right->path_s) + (now.path_s - before.path_s);
 }
 
+static void note_cut(Cuts *cuts, const Batch *b, const Outcome *out, Size layer) {
+    double entries = out->left.entry_count + out->right.entry_count, amplitude = sqrt(out->discarded);
+    Size bond = out->right.left;
+    cuts->work_s += 3e-6 + entries * (2e-8 + 1e-10 * entries / bond);
+    cuts->widest = MAX(cuts->widest, bond), cuts->largest = MAX(cuts->largest, amplitude);
+    cuts->by_layer[layer % CUT_PERIOD] += amplitude;
+    if (bond < b->max_bond || out->discarded <= b->cutoff) return;
+    double heaviest = amplitude;
+    for (Size i = 0; i < bond; i++) heaviest = MIN(heaviest, out->right.schmidt[i]);
+    cuts->at_cap += amplitude, cuts->heaviest_at_cap = MAX(cuts->heaviest_at_cap, heaviest);
+}
+
 INLINE double fill(Tensor t) { return t.entry_count / (2.0 * t.left * t.right); }
 
 /* As cost.pair_cost_s. */
@@ -351,6 +370,7 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
             Times before = now;
             now = thread_times();
             add_totals(&left->record, &right->record, &out, before, now);
+            if (b->threshold) note_cut(&right->record.cuts, b, &out, layer);
             spent->gate_count++, spent->cpu_s += now.cpu_s - before.cpu_s;
             if ((spent->modelled_s += cost_s(b->cost_s, out.left, out.right)) >= budget_s) return;
             moved = true;

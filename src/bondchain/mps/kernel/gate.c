@@ -313,7 +313,7 @@ static bool choose_kept(Gate *g) {
     double unseen = unseen_weight(g);
     g->is_loss_unseen = unseen > 0 && tail < SEEN_PER_UNSEEN * unseen;
     bool adds_unseen = IS_SINGLE && g->settings.drift; /* There it may matter even beside a loss that is seen. */
-    g->out.discarded = (adds_unseen ? tail + unseen : fmax(tail, unseen)) / total;
+    g->out.discarded = (adds_unseen ? fmax(tail, 0) + unseen : fmax(tail, unseen)) / total;
     g->seen_loss = tail / total, g->kept_weight = total - tail;
 
     /* A bond that has shrunk to less than half of what hides single precision needs finer weights. */

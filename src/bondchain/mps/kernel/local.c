@@ -13,7 +13,7 @@ typedef struct {
 /* What a site tells by itself, beside the weights of its blocks. */
 typedef struct {
     double index, entropy, axis[3], left_bond;
-    char totals[sizeof(Record) - offsetof(Record, discarded)];
+    char totals[offsetof(Record, cuts) - offsetof(Record, discarded)];
 } SiteRow;
 
 enum { TOTALS = 1, BLOCK_WEIGHTS = 2, ENTROPY = 4 }; /* As `Wanted` in views.py. */

@@ -24,7 +24,7 @@ from bondchain.readout.request import FIDELITY_CHECKS, Request, reading_layers
 from bondchain.results.members import Member, MemberList
 
 SITE_IN_SHARD_BYTES = 2**12  # Beside its tensor.
-SITE_IN_POINT_BYTES = 2**8  # Its bond, its errors and its probes.
+SITE_IN_POINT_BYTES = 2**10  # Its bond, its errors, its probes and its cuts.
 CLASSICAL_BIT_BYTES = 4  # On each site that holds it.
 ANY_FILE_BYTES = 2**18  # For whatever else any file has.
 LARGEST_RESULT_BYTES = 2**30  # 64 bytes for each of the numbers that a request may ask for.

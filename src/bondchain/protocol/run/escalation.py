@@ -28,6 +28,7 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.errors import Outgrown
 from bondchain.protocol.failures import (
     NEGLIGIBLE_SHARE,
     SHORTAGES,
@@ -199,7 +200,7 @@ def _judge_shortage(
     if can_be_shared and prospects.absent:
         return Ruling(history, SHORT_PAUSE_S, prospects.absent, math.inf)
     verdict = (
-        f"the bonds {'have' if is_proven else 'seem to have'} outgrown the memory, even with "
+        f"{Outgrown.OPENING if is_proven else 'the bonds seem to have outgrown the memory'}, even with "
         f"{'every node' if can_be_shared else 'a node'} to itself. On {record.node}: {failure.text}.\n"
         f"  To fix: {HOW_TO_NEED_LESS}"
     )

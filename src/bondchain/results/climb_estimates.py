@@ -1,0 +1,204 @@
+"""The error estimates of a climb in the threshold, from three of its rungs.
+
+The error goes about as the root of the threshold, so a value's change from a rung with at least 16 times the
+threshold says what is left. That alone can miss a thousandfold, as all rungs may drop the same states. So an
+estimate has four parts. A cut's *amplitude* is the root of the share of the weight that it took.
+
+    rest      2.5 · change / (ratio^q − 1)   the change is the value's own, or that of any Pauli around it;
+                                             q is fitted to the three rungs, and is at most 1/2
+    stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
+              threshold, each held against the same gate's (mps/cuts.py)
+    weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it
+    heaviest  the amplitude of the heaviest state that was dropped
+
+It is the larger of the last and the sum of the others, and then gets what no rung can lower: the floor, and
+the worst that a saved start state's losses can do. It is no bound. journal/readout/climb.md says how many
+false claims each part prevents, and what still fools them all.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.mps.cuts import PERIOD, unpack_cuts
+from bondchain.mps.gate import THRESHOLD_BOND
+from bondchain.mps.tensor import Array
+from bondchain.readout.point import PROBE_REACH, Probes
+from bondchain.results.evidence import FAR_ENOUGH, Comparison, floor_at_any_cap, floor_of
+from bondchain.results.losses import site_total, spread
+from bondchain.results.result import Result
+
+LEAST_RATIO, MOST_RATIO = 16, 512  # Of the thresholds of two rungs whose change tells the error.
+SAFETY = 2.5
+EXPONENTS = np.linspace(0.1, 0.5, 41)  # Those that q may take.
+STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
+HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
+BINDING_SHARE = 0.05  # Of all amplitudes. A cap that cuts more has a say in a rung's errors.
+
+
+class Cutting(NamedTuple):
+    """What one rung shows by itself. Those of release 0.3 noted no cuts, and are taken to be at their cap."""
+
+    threshold: float
+    cap: int
+    widest: int
+    share_of_cap: float  # In the sum of all amplitudes.
+    largest: float  # Of any cut's amplitude.
+    path: float  # The largest sum of amplitudes along a chain of gates, since the start of the run.
+    work_s: float
+
+    @classmethod
+    def of(cls, result: Result) -> "Cutting":
+        last, threshold = result.probes[-1], result.settings.threshold or 0.0
+        inherited = site_total(last, "inherited_amplitude").max()
+        path = max(0.0, float(site_total(last, "path_amplitude").max() - inherited))
+        if not threshold:
+            return cls(0.0, result.max_bond, result.max_bond, 1.0, result.truncation_error**0.5, path, 0.0)
+        cuts = unpack_cuts(last.cuts)
+        widest = int(cuts["widest"].max(initial=max(result.plain_bond_dimensions, default=1)))
+        at_cap, of_all, work_s = (math.fsum(cuts[name].flat) for name in ("at_cap", "by_layer", "work_s"))
+        largest = float(cuts["largest"].max(initial=0))
+        return cls(threshold, result.max_bond, widest, at_cap / (of_all or 1), largest, path, work_s)
+
+    @property
+    def is_at_cap(self) -> bool:
+        return self.share_of_cap > BINDING_SHARE
+
+    def is_far_below(self, finer: "Cutting") -> bool:
+        """Does it differ enough from a later rung, in all that truncates that one?"""
+        has_smaller_bonds = self.widest <= FAR_ENOUGH * finer.cap or not finer.is_at_cap
+        return self.threshold >= LEAST_RATIO * finer.threshold and has_smaller_bonds
+
+    def ratio_to(self, finer: "Cutting") -> float:
+        """That of their thresholds. Where a cap cuts too, the losses say what that amounts to."""
+        given = self.threshold / finer.threshold
+        if not ((self.is_at_cap or finer.is_at_cap) and finer.path):
+            return given
+        seen = max((self.path / finer.path) ** 2, 1.01)
+        return min(given, seen) if finer.is_at_cap else seen
+
+
+def partners_of(rungs: Sequence[Cutting]) -> list[int]:
+    """The places of the rung that the last is compared with, and of that one's partner, as far as any are."""
+    places = [len(rungs) - 1]
+    for at in reversed(range(places[0])):
+        if len(places) < 3 and rungs[at].is_far_below(rungs[places[-1]]):
+            places.append(at)
+    return places[1:]
+
+
+def can_estimate(rungs: Sequence[Cutting]) -> bool:
+    """Of the last rung. If not, only the worst case can meet a tolerance."""
+    partners = partners_of(rungs)
+    return (
+        len(partners) == 2
+        and bool(rungs[-1].threshold)
+        and rungs[partners[0]].ratio_to(rungs[-1]) <= MOST_RATIO
+    )
+
+
+class Parts(NamedTuple):
+    """Of the estimates. Each is [point, value]."""
+
+    own: Array  # What a lower threshold or a larger cap makes smaller.
+    cautious: Array  # The same, with the worst case of any chain of gates for what the rungs share.
+    floor: Array  # All the rest.
+    lasting: Array  # The part of that which no rung can lower.
+    worst: Array  # The most that the value can be off, whatever the other rungs say.
+
+
+class _Shared(NamedTuple):
+    """Up to one check, for a string of two letters."""
+
+    layer: int
+    amplitude: float  # Stalled cuts and weak gates.
+    heaviest: float
+
+
+def parts_of_estimates(rungs: Sequence[Result]) -> Parts:
+    """For the last of one rung, or of three that `can_estimate`. One alone has only its worst case."""
+    late = Comparison(rungs[len(rungs) // 2], rungs[-1])
+    parts = Parts(*np.zeros((5, len(late.readings), late.terms.value_count)))
+    for part in late.parts():
+        own = slice(part.terms.values.start, part.terms.values.stop)
+        for at, reading in enumerate(part.readings):
+            terms = part.terms.at(reading.probes)
+            cones = part.widest_cones(terms, reading)
+            inherited = 2 * terms.scale * cones.inherited
+            parts.floor[at, own] = floor_of(terms, cones) + inherited
+            parts.lasting[at, own] = floor_at_any_cap(terms, reading.probes) + inherited
+            parts.worst[at, own] = part.worst_errors(at)
+    parts.own[:] = parts.cautious[:] = np.maximum(parts.worst - parts.floor, 0)
+    if len(rungs) == 3 and not any(each.wiped_out for each in rungs):
+        _lower_by_rule(parts, late, Comparison(*rungs[:2]), rungs)
+    return parts
+
+
+def _lower_by_rule(parts: Parts, late: Comparison, early: Comparison, rungs: Sequence[Result]) -> None:
+    coarse, middle, fine = map(Cutting.of, rungs)
+    ratio, early_ratio = middle.ratio_to(fine), coarse.ratio_to(middle)
+    factor = SAFETY / (ratio ** _exponent(late, early, ratio, early_ratio) - 1)
+    # What an earlier change becomes in the later one, if errors go as the root of the threshold.
+    carried = (1 - ratio**-0.5) / (early_ratio**0.5 - 1)
+    checks = list(_shared_losses(rungs[2].probes, rungs[1].probes, fine, middle))
+    for part, earlier in zip(late.parts(), early.parts(), strict=True):
+        own = slice(part.terms.values.start, part.terms.values.stop)
+        for at, reading in enumerate(part.readings):
+            terms, (step, pauli_steps) = part.terms.at(reading.probes), part.steps(at)
+            shared = next(each for each in checks if each.layer >= reading.probes.layer)
+            around = spread(abs(pauli_steps).max(axis=1), PROBE_REACH + 1)
+            change = np.maximum(step, terms.largest(np.maximum(around[terms.first], around[terms.last])))
+            # A sum's own change is often small by accident.
+            change = np.maximum(change, carried * earlier.steps(at)[0] * terms.is_sum)
+            weight = terms.scale * terms.mean(np.sqrt(np.maximum(terms.letter_counts / 2, 1)))
+            heaviest = terms.largest(np.full(len(terms.first), shared.heaviest))
+            for found, amplitude in (parts.own, 0.0), (parts.cautious, 2 * fine.path):
+                by_rule = np.maximum(factor * change + weight * max(amplitude, shared.amplitude), heaviest)
+                found[at, own] = np.minimum(found[at, own], by_rule)
+
+
+def _exponent(late: Comparison, early: Comparison, ratio: float, early_ratio: float) -> float:
+    """The largest with which the probes' later change would be no smaller than it is, given the earlier."""
+    late_change, early_change = (
+        math.sqrt(math.fsum(math.fsum(part.steps(at)[1].ravel() ** 2) for at in range(len(part.readings))))
+        for part in (next(late.parts()), next(early.parts()))
+    )
+    expected = (early_ratio**EXPONENTS - 1) / (1 - ratio**-EXPONENTS)
+    return float(EXPONENTS[expected * late_change <= early_change + 1e-12].max(initial=EXPONENTS[0]))
+
+
+def _shared_losses(
+    history: Sequence[Probes], coarser: Sequence[Probes], fine: Cutting, middle: Cutting
+) -> Iterator[_Shared]:
+    """At each check. Nothing says where the gates are that cut nothing, so a chain may go on anywhere."""
+    checks = [(own, other) for own, other in zip(history, coarser, strict=True) if own.cuts and other.cuts]
+    if not checks or checks[-1][0].layer < history[-1].layer:  # The circuit has no gates.
+        yield _Shared(history[-1].layer, 2 * fine.path, fine.largest)
+        return
+    shrinking = (fine.threshold / middle.threshold) ** STALLED_EXPONENT
+    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in pair], float) for pair in checks]
+    layers, paths = [0, *(own.layer for own, _ in checks)], np.zeros(len(sums[0][0]))
+    for (probes, _), (first, stop), (before, now) in zip(
+        checks, pairwise(layers), pairwise([0 * sums[0], *sums]), strict=True
+    ):
+        own, other = now - before
+        stalled = own * (own > shrinking * other)
+        for layer in range(first, min(stop, first + PERIOD)):
+            paths = spread(paths, 1) + stalled[:, layer % PERIOD]
+        cuts = unpack_cuts(probes.cuts)
+        largest = float(cuts["largest"].max())
+        by_threshold = math.sqrt(fine.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
+        heaviest = max(min(largest, by_threshold), float(cuts["heaviest_at_cap"].max()))
+        amplitude = 2 * min(float(paths.max()), fine.path) + _weak_turns(probes.turns, largest)
+        yield _Shared(probes.layer, amplitude, heaviest)
+
+
+def _weak_turns(by_octave: Sequence[float] | None, largest_cut: float) -> float:
+    """A program that was not compiled for a tolerance may have any."""
+    if by_octave is None:
+        return 2 * largest_cut
+    hidden = (total for k, total in enumerate(by_octave) if 2.0**-k < HIDDEN_PER_CUT * largest_cut)
+    return min(math.fsum(hidden), 2 * largest_cut)
