@@ -28,6 +28,7 @@ from bondchain.circuit.readers.gates.shared import blocks_of
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.circuit.weak_turns import turns_by_octave
+from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring, has_moved
 
 MOST_COMPARED_CALLS = 256
