@@ -16,7 +16,7 @@ from rich.table import Table
 from rich.text import Text
 
 from bondchain.mps.fidelity import is_doubtful
-from bondchain.results.ladder import Climb, Ladder
+from bondchain.results.ladder import Climb, Ladder, describe_limits
 from bondchain.results.tables import describe_climb
 from bondchain.schemas.long_task import LongTask
 from bondchain.schemas.status import Status
@@ -190,7 +190,7 @@ def _describe_placement(status: Status) -> str:
     """Such as "4 nodes, gate 8,000 saved on two machines"."""
     parts = [{0: status.state, 1: "1 node"}.get(len(status.nodes), f"{len(status.nodes)} nodes")]
     if status.ladder:
-        parts.append(f"cap {status.max_bond}")
+        parts.append(describe_limits(status.max_bond, status.climb and status.climb.next_threshold))
     if status.member_count:
         parts.append(f"{status.saved_members} saved")
     elif status.saved_gate_index is not None:

@@ -107,10 +107,6 @@ def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[A
         for name, each in asdict(settings.request).items()
         if name not in (*OF_ONE_RUN, "bra_digest") and each is not UNSET
     }
-    if (
-        "tolerance" not in given
-    ):  # A threshold and a tolerance exclude each other, so either replaces the other.
-        own["threshold"] = settings.threshold
     caps: Any = [earlier.max_bond]
     if not {"tolerance", "error_bars"} & given.keys():
         if earlier.tolerance is not None and not given.get("threshold"):
@@ -119,6 +115,8 @@ def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[A
             caps, own["error_bars"] = [rung.max_bond for rung in earlier.ladder], True
     if "tolerance" in own | given:
         caps, own["trust"] = earlier.bond_limit, earlier.trust
+    else:  # A tolerance chooses its own.
+        own["threshold"] = settings.threshold
     return caps if max_bond is None else max_bond, own | given
 
 

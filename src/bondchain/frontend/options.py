@@ -75,17 +75,20 @@ ACCURACY = [
     # Turn it on for values that you will rely on, if you know a good cap. Journal:
     # journal/readout/error-bars.md.
     JobOption("error_bars", bool, False, "Also run half the cap, for each value's error bar and estimate."),
-    # This finds the cap for you: all 133 runs that claimed a tolerance had met it. It is off because only you
-    # know the accuracy that you need, and because it took about 13 times as long as one run at the smallest
-    # cap that was enough. Turn it on if you know no good cap. Journal: journal/readout/tolerance.md and
-    # error-estimates.md.
+    # This finds the threshold for you. It is off because only you know the accuracy that you need. Turn it on
+    # if you know no good cap or threshold. Journal: journal/readout/climb.md.
     JobOption(
-        "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
+        "tolerance",
+        float,
+        None,
+        "Lower the threshold until all bars are below half of this. The cap is a limit.",
     ),
-    # "estimate" often saves a climb's last rung, which is most of its time. It is off because it leaves no
-    # margin above the worst case, which rests on an estimated light cone. Turn it on for quenches, kicks and
-    # other everyday circuits. Journal: journal/readout/shared-losses.md.
-    JobOption("trust", str, None, "estimate: stop with no margin below the tolerance. Default: bars."),
+    # With "estimate", a whole climb takes about as long as one run at the best cap, and the bars take tens of
+    # times longer. It is off because a circuit can be built to fool the estimates. Turn it on for quenches,
+    # kicks and other everyday circuits. Journal: journal/readout/climb.md.
+    JobOption(
+        "trust", str, None, "estimate: stop once the error estimates meet the tolerance. Default: bars."
+    ),
     # This gives the values of one state, the truncated one, so that an energy is variational and sums that a
     # symmetry cancels do cancel. It is off because local values are nearer to the truth on average, and a
     # traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024, it took 190 s of a run of 295 s.

@@ -5,7 +5,8 @@
     undoing.py    hot spots that cool, which no trial can show
     readings.py   timing the readings
     study.py      which trials one program gets, in the time that a plan may take
-    climb.py      the caps that a tolerance will need
+    thresholds.py the same from trials at higher thresholds
+    climb.py      the rungs that a tolerance will need
     hardware.py   the cores, memory and links that a plan is for, and how long gates take on them
     costs.py      the time and memory of one run
     jobs.py       those of a circuit with all its caps, and the plan that follows

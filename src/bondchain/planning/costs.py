@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.cost import speedup
+from bondchain.mps.gate import Truncation
 from bondchain.planning.hardware import Hardware, WorkTimes, gate_times, overlapped_s
 from bondchain.planning.readings import ReadingCost, sizes_to_read
 from bondchain.planning.study import Study
@@ -43,8 +44,8 @@ class RunCost(NamedTuple):
     why_too_large: str  # Empty if it fits.
 
 
-def cost_of_run(study: Study, cap: int, hardware: Hardware) -> RunCost:
-    outlook = study.outlook(cap)
+def cost_of_run(study: Study, truncation: Truncation, hardware: Hardware) -> RunCost:
+    outlook = study.outlook(truncation)
     modelled_s = outlook.gate_costs_s
     costs_s = modelled_s * hardware.pace if hardware.pace else study.real_s(modelled_s)
     costs_s += DYNAMIC_GATE_S * study.program.is_dynamic

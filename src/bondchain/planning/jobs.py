@@ -7,8 +7,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
-from bondchain.planning.climb import begin_climb, likely_caps
+from bondchain.planning.climb import begin_climb, likely_rungs, usual_threshold
 from bondchain.planning.costs import RunCost, cost_of_run
 from bondchain.planning.hardware import Hardware
 from bondchain.planning.plan import Plan, spoken_size
@@ -16,7 +17,7 @@ from bondchain.planning.study import Allowance, Study
 from bondchain.protocol.ledger import KEPT_MANIFESTS
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH
 from bondchain.protocol.run.interval import SHORTEST_INTERVAL_S
-from bondchain.results.ladder import Ladder
+from bondchain.results.ladder import Ladder, describe_limits
 
 CLIMB_SHARE = 0.4  # Of the time for the plan of a tolerance. The rest is for the trials.
 FAR_BEYOND_TRIALS = 8  # Bonds so many times the cap of the trials were foreseen only within a factor of two.
@@ -28,7 +29,7 @@ HOST_BYTES, NODE_BYTES, WORKER_BYTES = 320 * 2**20, 120 * 2**20, 85 * 2**20
 class JobCost(NamedTuple):
     cost: RunCost
     study: Study  # Of its circuit, or of the dearest one that was tried.
-    caps: list[int]
+    rungs: list[Truncation]  # A plain run has one.
     basis: str
     worker_count: int = 0  # If it runs in worker processes, as the small members of a list do.
 
@@ -38,37 +39,40 @@ def cost_of_circuit(
 ) -> JobCost:
     """With all its caps. The job takes `repeats` times as long. This gets a `share` of its plan's time."""
     has_tolerance = ladder is not None and ladder.tolerance is not None
-    climb = None
+    own, climb = study.truncation, None
+    if ladder and has_tolerance:
+        study.truncation = replace(own, threshold=usual_threshold(ladder))
 
-    def caps() -> list[int]:
-        return likely_caps(study, ladder, climb) if ladder else [study.truncation.max_bond]
+    def truncations() -> list[Truncation]:
+        return likely_rungs(own, ladder, climb) if ladder else [own]
 
     def job_s() -> float:
-        return repeats * cost_of_run(study, caps()[-1], hardware).seconds
+        return repeats * cost_of_run(study, truncations()[-1], hardware).seconds
 
     study.run(Allowance(share * (1 - CLIMB_SHARE * has_tolerance), hardware), job_s)
     if ladder and has_tolerance:
         allowance = Allowance(share * CLIMB_SHARE, hardware)
         allowance.revise(job_s())
-        climb = begin_climb(study, ladder, allowance.left_s)
+        climb = begin_climb(study, own, ladder, allowance.left_s)
 
-    *lower, top = rungs = [cost_of_run(study, cap, hardware) for cap in caps()]
+    *lower, top = rungs = [cost_of_run(study, each, hardware) for each in truncations()]
     seconds, work_s, path_s = np.sum([rung[:3] for rung in rungs], axis=0).tolist()
     # The rung before the largest has not yet given back all its memory when that one needs it.
     peak_bytes = top.peak_bytes + sum(rung.state_bytes for rung in lower[-1:])
     if not has_tolerance:  # Given caps run side by side, and the smaller ones end first.
         seconds, path_s = top.seconds + sum(rung.work_s for rung in lower) / hardware.cores, top.path_s
     cost = top._replace(seconds=seconds, work_s=work_s, path_s=path_s, peak_bytes=peak_bytes)
-    return JobCost(cost, study, caps(), _describe_trials(study))
+    return JobCost(cost, study, truncations(), _describe_trials(study))
 
 
 def _describe_trials(study: Study) -> str:
     whole, last = study.whole_trials, study.trials[-1]
-    parts = [f"whole runs at caps up to {whole[-1].cap:,}"] if whole else []
-    furthest = max(study.trials, key=lambda trial: (trial.band_count, trial.cap))
+    parts = [f"whole runs up to {describe_limits(whole[-1].cap, whole[-1].threshold)}"] if whole else []
+    furthest = max(study.trials, key=lambda trial: (trial.band_count, trial.cap, -trial.threshold))
     for trial in [last] if whole or furthest is last else [furthest, last]:
         if 0 < trial.band_count < len(study.bands.gates):
-            parts.append(f"the first {study.bands.layers[trial.band_count]:,} layers at cap {trial.cap:,}")
+            limits = describe_limits(trial.cap, trial.threshold)
+            parts.append(f"the first {study.bands.layers[trial.band_count]:,} layers at {limits}")
     return ", and ".join(parts) or "the program alone"
 
 
@@ -84,7 +88,7 @@ class Circumstances(NamedTuple):
 
 
 def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
-    cost, study, cap = job.cost, job.study, job.caps[-1]
+    cost, study, finest = job.cost, job.study, job.rungs[-1]
     seconds = given.compile_s + START_S + cost.seconds
     usable_cores = max(1, round(cost.work_s / max(cost.path_s, 1e-9)))
     node_count = hardware.node_count
@@ -100,8 +104,8 @@ def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
     )
     disk_bytes = min(2, hardware.machine_count) * (given.program_bytes + state_count * cost.state_bytes)
 
-    header, widest = study.program.header, study.outlook(cap).dimensions.max()
-    layer = study.first_layer_cut_by(cap)
+    header, widest = study.program.header, study.outlook(finest).dimensions.max()
+    layer = study.first_layer_cut_by(finest)
     points = study.series_layers
     plan = Plan(
         seconds=round(seconds, 1),
@@ -113,7 +117,8 @@ def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
         core_seconds=round(cost.work_s, 1),
         cores=hardware.cores,
         where=hardware.name,
-        caps=tuple(job.caps),
+        caps=tuple(each.max_bond for each in job.rungs),
+        thresholds=tuple(each.threshold for each in job.rungs if each.threshold),
         largest_bond=int(widest),
         cap_binds_at_layer=layer,
         cap_binds_at_point=int(np.searchsorted(points, layer)) if layer and points else None,
@@ -135,7 +140,7 @@ def _warnings(plan: Plan, job: JobCost, hardware: Hardware, given: Circumstances
         yield f"its checkpoints will not fit in the disk's free {spoken_size(given.free_disk_bytes)}"
     if job.study.given_start.is_out_of_reach:
         yield "the start state is too large to be tried here, so its bonds may grow less than planned"
-    tried_cap = max((trial.cap for trial in job.study.whole_trials), default=0)
+    tried_cap = max((min(trial.cap, trial.dimensions.max()) for trial in job.study.whole_trials), default=0)
     if (
         not job.study.is_exact
         and plan.cap_binds_at_layer is None

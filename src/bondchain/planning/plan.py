@@ -20,7 +20,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     core_seconds: float  # The CPU time, summed over all cores.
     cores: int  # How many cores the plan is for.
     where: str  # Whose cores those are, in words.
-    caps: tuple[int, ...]  # The bond caps that will be run.
+    caps: tuple[int, ...]  # The bond caps that will be run,
+    thresholds: tuple[float, ...] = ()  # and their thresholds, if they have any.
     largest_bond: int  # The largest bond dimension that is expected.
     # The first layer in which the cap cuts, counting from 1. None if it never does.
     cap_binds_at_layer: int | None
@@ -46,7 +47,8 @@ class Plan(Struct, frozen=True, kw_only=True):
             "state": spoken_size(self.state_bytes),
             "disk": spoken_size(self.disk_bytes),
             "usable cores": f"{self.usable_cores:,}, for {spoken_time(self.core_seconds)} of core time",
-            "caps": ", ".join(map(str, self.caps)) if len(self.caps) > 1 else "",
+            "caps": ", ".join(map(str, self.caps)) if len(self.caps) > 1 and not self.thresholds else "",
+            "thresholds": ", ".join(f"{each:.2g}" for each in self.thresholds) if len(self.caps) > 1 else "",
             "bonds": self._describe_bonds(),
             "gates": f"{self.gate_count:,}",
             "symmetry": self.symmetry,
@@ -56,6 +58,8 @@ class Plan(Struct, frozen=True, kw_only=True):
         return TextTable([row for row in rows.items() if row[1]])
 
     def _describe_bonds(self) -> str:
+        if self.cap_binds_at_layer is None and self.thresholds:
+            return f"up to about {self.largest_bond:,}"
         if self.cap_binds_at_layer is None:
             return f"up to about {self.largest_bond:,}, so the cap of {self.caps[-1]:,} will not bind"
         point = (

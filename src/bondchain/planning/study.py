@@ -1,11 +1,13 @@
 """Finding out about one program, in the time that a plan may take.
 
-The cap of the trials doubles for as long as the next should end in time. The last one has the run's own cap,
-and gets as far as it can. It shows the first layers as they will be, and how fast this host runs large gates.
+The cap of the trials doubles, or else their threshold falls, for as long as the next should end in time. The
+last one has the run's own, and gets as far as it can. It shows the first layers as they will be, and how fast
+this host runs large gates.
 """
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import count, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -19,14 +21,15 @@ from bondchain.mps.tensor import Array
 from bondchain.planning.bonds import Bands, Extrapolation, on_top_of
 from bondchain.planning.hardware import Hardware, gate_times
 from bondchain.planning.readings import ReadingCost, time_reading
-from bondchain.planning.trials import CapTrial, TimedCores, at_the_start, run_trial
+from bondchain.planning.thresholds import ByThresholds, trial_thresholds
+from bondchain.planning.trials import ROUNDING, CapTrial, TimedCores, at_the_start, run_trial
 from bondchain.protocol.placement.forecast import FILLS, expected_fill
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, series_layers
 from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.reference.state import StateSurvey
-from bondchain.results.ladder import FIRST_CAP, truncation_of_rung
+from bondchain.results.ladder import FIRST_CAP
 from bondchain.system.children import usable_cores
 from bondchain.system.memory import room_bytes, threads_that_fit
 
@@ -100,25 +103,32 @@ class Study:
 
     def run(self, allowance: Allowance, job_s: Callable[[], float]) -> None:
         """`job_s` gives the job's time, by what has been found so far."""
-        cap, own_cap = FIRST_CAP, self.truncation.max_bond
-        while cap < own_cap and not self.is_exact:
+        for coarser in self._coarser_truncations():
+            if self.is_exact:
+                break
             left_s = allowance.left_s - (READINGS_SHARE + OPENING_SHARE) * allowance.total_s
             if len(self.trials) < 2:
-                will_end = bool(self.trials) and self._time_of_trial_s(cap) <= left_s
+                will_end = bool(self.trials) and self._time_of_trial_s(coarser) <= left_s
                 left_s = left_s if will_end else FIRST_TRIALS_SHARE * allowance.total_s
-            elif self._time_of_trial_s(cap) > left_s:
+            elif self._time_of_trial_s(coarser) > left_s:
                 break
-            self._try(cap, left_s)
+            self._try(coarser, left_s)
             allowance.revise(job_s())
-            cap *= 2
         if not self.is_exact:
             left_s = allowance.left_s - READINGS_SHARE * allowance.total_s
-            self._try(own_cap, max(left_s, OPENING_SHARE * allowance.total_s))
+            self._try(self.truncation, max(left_s, OPENING_SHARE * allowance.total_s))
 
         self._time_readings(limit_s := max(allowance.left_s, READINGS_SHARE * allowance.total_s))
         allowance.revise(job_s())
         if allowance.left_s > 2 * limit_s:  # The readings have turned out to be much of the job.
             self._time_readings(allowance.left_s)
+
+    def _coarser_truncations(self) -> Iterator[Truncation]:
+        own = self.truncation
+        if own.threshold:
+            return (replace(own, threshold=each) for each in trial_thresholds(own.threshold))
+        caps = takewhile(lambda cap: cap < own.max_bond, (FIRST_CAP << power for power in count()))
+        return (replace(own, max_bond=cap) for cap in caps)
 
     def _time_readings(self, limit_s: float) -> None:
         if within := [layer for layer in self.series_layers if layer < self.program.depth]:
@@ -140,17 +150,21 @@ class Study:
     @property
     def is_exact(self) -> bool:
         """Has some trial shown all the bonds as they will be?"""
+        own = self.truncation
+        if own.threshold:  # A trial that has cut nothing more than the cutoff does is as good.
+            return any(
+                each.threshold <= own.threshold
+                or (each.discarded[-1] - each.discarded[0] <= (own.cutoff + ROUNDING) * each.clocks[-1]).all()
+                for each in self.whole_trials
+            )
         return any(
-            each.cap == self.truncation.max_bond
-            or (each.dimensions.max() < each.cap and not each.cut_in_passing(self.truncation).any())
+            each.cap == own.max_bond
+            or (each.dimensions.max() < each.cap and not each.cut_in_passing(own.cutoff).any())
             for each in self.whole_trials
         )
 
-    def outlook(self, cap: int) -> Outlook:
+    def outlook(self, truncation: Truncation) -> Outlook:
         """Up to the band in which the run ends."""
-        truncation = replace(
-            truncation_of_rung(self.truncation, min(cap, self.truncation.max_bond)), max_bond=cap
-        )
         outlook = self.extrapolation.outlook(truncation)
         if (survey := self.given_start.survey) and self.given_start.is_out_of_reach:
             dimensions = np.pad(survey.bond_dimensions, 1, constant_values=1)
@@ -161,14 +175,17 @@ class Study:
         if (least_fidelity := self.request.stop_below_fidelity) is None:
             return outlook
         # The pessimistic fidelity is below this estimate, so the run ends here at the latest.
-        is_lost = self.extrapolation.discarded(outlook, cap).cumsum() > -np.log(least_fidelity)
-        count = int(is_lost.argmax()) + 1 if is_lost.any() else len(outlook.gates)
-        rows = (each[: count + 1] for each in (outlook.dimensions, outlook.fills, outlook.precision_costs))
-        return Outlook(outlook.gates[:count], *rows)
+        is_lost = self.extrapolation.discarded(outlook.dimensions[1:, 1:-1], truncation).cumsum() > -np.log(
+            least_fidelity
+        )
+        kept = int(is_lost.argmax()) + 1 if is_lost.any() else len(outlook.gates)
+        rows = (each[: kept + 1] for each in (outlook.dimensions, outlook.fills, outlook.precision_costs))
+        return Outlook(outlook.gates[:kept], *rows)
 
-    def first_layer_cut_by(self, cap: int) -> int | None:
+    def first_layer_cut_by(self, truncation: Truncation) -> int | None:
         """Counting from 1. A bond that only just fills the cap is not cut."""
-        is_cut = self.outlook(2 * cap).dimensions[1:].max(axis=1) > cap
+        cap = truncation.max_bond
+        is_cut = self.outlook(replace(truncation, max_bond=2 * cap)).dimensions[1:].max(axis=1) > cap
         is_cut |= self.extrapolation.cuts_in_passing(cap)[: len(is_cut)]
         return self.bands.layers.item(is_cut.argmax() + 1) if is_cut.any() else None
 
@@ -177,21 +194,22 @@ class Study:
         paces = sorted(self._paces) or [(0.0, 1.0)]
         return np.asarray(modelled_s * np.interp(np.log(modelled_s), *np.transpose(paces)))
 
-    def _try(self, cap: int, limit_s: float) -> None:
+    def _try(self, truncation: Truncation, limit_s: float) -> None:
         limit_s += 0 if self.trials else PAGE_S_PER_SITE * len(self.start)
-        truncation, cores = replace(self.truncation, max_bond=cap), TimedCores(self.threads, limit_s)
+        cores = TimedCores(self.threads, limit_s)
         most_bytes = STATE_SHARE_OF_ROOM * room_bytes()
         trial = run_trial(self.program, truncation, self.start, self.bands.layers, cores, most_bytes)
         self.trials.append(trial)
-        self.extrapolation = Extrapolation(self.bands, self.trials, at_the_start(self.start), truncation)
+        kind = ByThresholds if truncation.threshold else Extrapolation
+        self.extrapolation = kind(self.bands, self.trials, at_the_start(self.start), truncation)
         seen, cpu_s = trial.outlook(self.bands.gates), (trial.cpu_s[-1] - trial.cpu_s[0]).sum()
         if seen.work_s and cpu_s:
             typical = np.average(np.log(seen.gate_costs_s), weights=seen.gates * seen.gate_costs_s)
             self._paces.append((float(typical), float(cpu_s / seen.work_s)))
 
-    def _time_of_trial_s(self, cap: int) -> float:
+    def _time_of_trial_s(self, truncation: Truncation) -> float:
         """If it ran to the end. What the last trial spent beside its gates is spent again."""
-        last, outlook = self.trials[-1], self.extrapolation.outlook(replace(self.truncation, max_bond=cap))
+        last, outlook = self.trials[-1], self.extrapolation.outlook(truncation)
         hardware = Hardware(1, self.threads, 0)
         before_s, after_s = (
             gate_times(each, self.real_s(each.gate_costs_s), self.bands.layers, hardware).seconds

@@ -1,5 +1,6 @@
 """A *trial*: the program at some cap, on all cores, for a limited time, with notes of its bonds."""
 
+import math
 import threading
 import time
 from collections.abc import Sequence
@@ -37,6 +38,7 @@ class CapTrial(NamedTuple):
     clocks: Array  # How many gates the site has had.
     sites: list[Site]  # Those of the last row.
     wall_s: float
+    threshold: float = 0.0
 
     @property
     def band_count(self) -> int:
@@ -46,10 +48,10 @@ class CapTrial(NamedTuple):
         """By band and bond: what one of these `gates` has added to a running total, on average."""
         return np.asarray(np.diff(totals[:, 1:], axis=0) / np.maximum(gates[: self.band_count], 1))
 
-    def cut_in_passing(self, truncation: Truncation) -> Array:
+    def cut_in_passing(self, cutoff: float) -> Array:
         """By band and bond: whether the cap has cut it, though it is narrower again at the band's end."""
-        most_per_gate = max(truncation.cutoff, self.cap * truncation.least_weight(self.cap))
-        most_without_cap = (most_per_gate + ROUNDING) * np.diff(self.clocks[:, 1:], axis=0)
+        most_per_gate = math.inf if self.threshold else cutoff + ROUNDING  # A threshold's cuts tell nothing.
+        most_without_cap = most_per_gate * np.maximum(np.diff(self.clocks[:, 1:], axis=0), 1)
         is_cut = np.diff(self.discarded[:, 1:], axis=0) > most_without_cap
         return np.asarray(is_cut & (self.dimensions[1:, 1:-1] < self.cap))
 
@@ -133,7 +135,8 @@ def run_trial(
                 break
             sites = cores.run_layers(program, sites, truncation, layer)
             rows.append(_measures(sites))
-    return _as_trial(truncation.max_bond, rows, sites, time.monotonic() - began_s)
+    trial = _as_trial(truncation.max_bond, rows, sites, time.monotonic() - began_s)
+    return trial._replace(threshold=truncation.threshold or 0.0)
 
 
 def at_the_start(sites: Sequence[Site]) -> CapTrial:

@@ -42,7 +42,7 @@ _FOR_SLOPES: dict[str, Any] = {"cutoff": 1e-24, "precision": "double", "exact_re
 @dataclass(slots=True)
 class EstimatorOptions:
     # With 0 there is no tolerance. `tolerance` in frontend/options.py says what one gains, why it is off and
-    # when to turn it on. Journal: journal/readout/tolerance.md.
+    # when to turn it on. Journal: journal/readout/climb.md.
     default_precision: float = 0.0  # For a pub that has none, when `run` is given none.
     seed_simulator: Any = None  # The values of a unitary circuit do not depend on it.
 
@@ -50,15 +50,15 @@ class EstimatorOptions:
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """Expectation values of the truncated state. They have no shot noise.
 
-    The `precision` of a pub, or else of `run`, or else `default_precision`, is a tolerance: the cap is
-    raised, up to `max_bond`, until every error bar is below half of it. The metadata then has
+    The `precision` of a pub, or else of `run`, or else `default_precision`, is a tolerance: the threshold is
+    lowered, within `max_bond`, until every error bar is below half of it. The metadata then has
     `tolerance_met` and the `max_bond` that each run ended with. A precision of 0 asks for one run at
     `max_bond`.
 
     With a tolerance, `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN
     where a value has not converged. A bar is meant to hold the exact value 95 times in 100. Else they are 0.
     Beside the bars, the data has the tighter `error_estimates`. With `trust="estimate"`, those are the `stds`
-    too, and a precision is met once they, and the worst that truncation can have done, are below it.
+    too, and a precision is met once they are below it.
 
     The values of a dynamic or noisy circuit are means over 1 / precision² trajectories, all at `max_bond`,
     and `stds` are their standard errors. That of a Pauli string is then about the precision or less. Here a

@@ -120,8 +120,8 @@ def truncation_error(result: Result) -> Plate | None:
     figure, axes = one_panel(2.6, "layer" if result.series else "gates applied", "truncation error")
     if result.series:
         for cap, series in series_by_cap(result).items():
-            axes.plot(series.layers, series.truncation_error, label=str(cap))
-        axes.legend(title="bond cap")
+            axes.plot(series.layers, series.truncation_error, label=cap)
+        axes.legend()
     else:
         axes.plot(*np.array([(frame.gates_done, frame.truncation_error) for frame in result.timeline]).T)
     drawing.make_logarithmic(axes)

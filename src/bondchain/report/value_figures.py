@@ -14,7 +14,7 @@ from bondchain.report import drawing
 from bondchain.report.drawing import COLOURS, INK, MOST_PANELS, Cells, Plate, labels, left_out, rows_of
 from bondchain.report.families import choose_curves, group_observables
 from bondchain.results.result import Result, Series
-from bondchain.results.tables import first_layer_not_converged
+from bondchain.results.tables import first_layer_not_converged, rung_label
 
 BARS_CAPTION = " Bands are the error bars."
 MEANS_CAPTION = " Bands are the standard errors of means over shots."
@@ -24,8 +24,8 @@ HATCH_CAPTION = " Hatched values have not converged."
 GAPS_CAPTION = " A grey strip stands for qubits that were not read, however many."
 
 
-def series_by_cap(result: Result) -> dict[int, Series]:
-    return {rung.max_bond: rung.series for rung in result.ladder or [result] if rung.series}
+def series_by_cap(result: Result) -> dict[str, Series]:
+    return {rung_label(rung): rung.series for rung in result.ladder or [result] if rung.series}
 
 
 def series_for_a_map(result: Result) -> Series | None:
@@ -152,13 +152,18 @@ def by_cap(result: Result) -> Plate | None:
     figure = drawing.new_figure(2.4 * len(groups))
     grid = figure.subplots(len(groups), 2, sharey="row", squeeze=False)
     caps, weights = [rung.max_bond for rung in rungs], [rung.truncation_error for rung in rungs]
+    if not (are_caps := rung_label(result).startswith("cap")):
+        caps = [int(max(rung.bond_dimensions, default=1)) for rung in rungs]
     for at, ((left, right), names) in enumerate(zip(grid, groups, strict=True)):
         for axes, across in (left, caps), (right, weights):
             _draw_rungs(axes, across, rungs, {name: label_of[name] for name in names})
         left.set_xscale("log", base=2)
         left.set_xticks(caps, map(str, caps))
         left.minorticks_off()
-        left.set(xlabel="bond cap", ylabel="value" if len(names) == 1 else "less the last value")
+        left.set(
+            xlabel="bond cap" if are_caps else "largest bond",
+            ylabel="value" if len(names) == 1 else "less the last value",
+        )
         left.set_title(f"⟨{shapes[at]}⟩" if at < len(shapes) else label_of[names[0]] * (len(names) == 1))
         right.set(xlabel="discarded weight")
         left.autoscale()
@@ -171,7 +176,7 @@ def by_cap(result: Result) -> Plate | None:
     if result.error_estimates and any(len(names) == 1 for names in groups):
         caption += " Whiskers are the error estimates."
     caption += drawing.noise_of_means(list(rung.standard_errors.values()) for rung in rungs)
-    rest = [f"cap {rung.max_bond}" for rung in result.ladder if rung.max_bond not in caps] + rest
+    rest = [rung_label(rung) for rung in result.ladder if not any(rung is each for each in rungs)] + rest
     title = "Final values by bond cap" if result.state_digest else "Last values by bond cap"
     return Plate("caps", title, caption + left_out(figure, rest), figure)
 
@@ -199,7 +204,7 @@ def convergence(result: Result) -> Plate | None:
         at_low, at_high = (dict(zip(each.plain_layers, each.values, strict=True)) for each in (low, high))
         layers = [layer for layer in at_low if layer in at_high]
         moved = [abs(at_low[layer] - at_high[layer]).max() for layer in layers]
-        axes.plot(layers, moved, label=f"cap {low_cap} → {high_cap}")
+        axes.plot(layers, moved, label=f"{low_cap} → {high_cap.partition(' ')[2]}")
     caption = "The most that any observable moves when the bond cap is raised."
     if series.error_bars:
         widest = np.max(list(series.error_bars.values()), axis=0)

@@ -5,7 +5,8 @@ threshold says what is left. That alone can miss a thousandfold, as all rungs ma
 estimate has four parts. A cut's *amplitude* is the root of the share of the weight that it took.
 
     rest      2.5 · change / (ratio^q − 1)   the change is the value's own, or that of any Pauli around it;
-                                             q is fitted to the three rungs, and is at most 1/2
+                                             q is fitted to the three rungs, and is at most 1/2. A value that
+                                             has moved nearly as far as the cuts allow gets their worst
     stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
               threshold, each held against the same gate's (mps/cuts.py)
     weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it
@@ -34,8 +35,10 @@ from bondchain.results.result import Result
 LEAST_RATIO, MOST_RATIO = 16, 512  # Of the thresholds of two rungs whose change tells the error.
 SAFETY = 2.5
 EXPONENTS = np.linspace(0.1, 0.5, 41)  # Those that q may take.
+USUAL_EXPONENT = 0.45
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
+COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
 BINDING_SHARE = 0.05  # Of all amplitudes. A cap that cuts more has a say in a rung's errors.
 
 
@@ -105,6 +108,7 @@ class Parts(NamedTuple):
 
     own: Array  # What a lower threshold or a larger cap makes smaller.
     cautious: Array  # The same, with the worst case of any chain of gates for what the rungs share.
+    likely: Array  # The same, at the usual q. That says better how far there is to go.
     floor: Array  # All the rest.
     lasting: Array  # The part of that which no rung can lower.
     worst: Array  # The most that the value can be off, whatever the other rungs say.
@@ -121,7 +125,7 @@ class _Shared(NamedTuple):
 def parts_of_estimates(rungs: Sequence[Result]) -> Parts:
     """For the last of one rung, or of three that `can_estimate`. One alone has only its worst case."""
     late = Comparison(rungs[len(rungs) // 2], rungs[-1])
-    parts = Parts(*np.zeros((5, len(late.readings), late.terms.value_count)))
+    parts = Parts(*np.zeros((6, len(late.readings), late.terms.value_count)))
     for part in late.parts():
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -131,7 +135,7 @@ def parts_of_estimates(rungs: Sequence[Result]) -> Parts:
             parts.floor[at, own] = floor_of(terms, cones) + inherited
             parts.lasting[at, own] = floor_at_any_cap(terms, reading.probes) + inherited
             parts.worst[at, own] = part.worst_errors(at)
-    parts.own[:] = parts.cautious[:] = np.maximum(parts.worst - parts.floor, 0)
+    parts.own[:] = parts.cautious[:] = parts.likely[:] = np.maximum(parts.worst - parts.floor, 0)
     if len(rungs) == 3 and not any(each.wiped_out for each in rungs):
         _lower_by_rule(parts, late, Comparison(*rungs[:2]), rungs)
     return parts
@@ -143,6 +147,7 @@ def _lower_by_rule(parts: Parts, late: Comparison, early: Comparison, rungs: Seq
     factor = SAFETY / (ratio ** _exponent(late, early, ratio, early_ratio) - 1)
     # What an earlier change becomes in the later one, if errors go as the root of the threshold.
     carried = (1 - ratio**-0.5) / (early_ratio**0.5 - 1)
+    cut_less = 2 * max(middle.path - fine.path, fine.path)
     checks = list(_shared_losses(rungs[2].probes, rungs[1].probes, fine, middle))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
@@ -155,8 +160,11 @@ def _lower_by_rule(parts: Parts, late: Comparison, early: Comparison, rungs: Seq
             change = np.maximum(change, carried * earlier.steps(at)[0] * terms.is_sum)
             weight = terms.scale * terms.mean(np.sqrt(np.maximum(terms.letter_counts / 2, 1)))
             heaviest = terms.largest(np.full(len(terms.first), shared.heaviest))
+            coherence = np.minimum(step / (COHERENT_SHARE * weight * cut_less + 1e-300), 1) ** 3
+            rest = np.maximum(factor * change, coherence * weight * 2 * fine.path)
+            parts.likely[at, own] = np.maximum(SAFETY * change / (ratio**USUAL_EXPONENT - 1), heaviest)
             for found, amplitude in (parts.own, 0.0), (parts.cautious, 2 * fine.path):
-                by_rule = np.maximum(factor * change + weight * max(amplitude, shared.amplitude), heaviest)
+                by_rule = np.maximum(rest + weight * max(amplitude, shared.amplitude), heaviest)
                 found[at, own] = np.minimum(found[at, own], by_rule)
 
 
@@ -192,13 +200,13 @@ def _shared_losses(
         largest = float(cuts["largest"].max())
         by_threshold = math.sqrt(fine.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
         heaviest = max(min(largest, by_threshold), float(cuts["heaviest_at_cap"].max()))
-        amplitude = 2 * min(float(paths.max()), fine.path) + _weak_turns(probes.turns, largest)
+        amplitude = 2 * min(float(paths.max()), fine.path) + _weak_turns(probes, largest)
         yield _Shared(probes.layer, amplitude, heaviest)
 
 
-def _weak_turns(by_octave: Sequence[float] | None, largest_cut: float) -> float:
-    """A program that was not compiled for a tolerance may have any."""
-    if by_octave is None:
+def _weak_turns(probes: Probes, largest_cut: float) -> float:
+    """A start state may hold any weak pair, and so may a program that was not compiled for a tolerance."""
+    if (by_octave := probes.turns) is None or site_total(probes, "inherited_amplitude").any():
         return 2 * largest_cut
     hidden = (total for k, total in enumerate(by_octave) if 2.0**-k < HIDDEN_PER_CUT * largest_cut)
     return min(math.fsum(hidden), 2 * largest_cut)

@@ -194,6 +194,7 @@ class Climb(Struct, frozen=True):
     tolerance_met: bool | None = None  # Known at the end, if there is a tolerance.
     likely_cap: int | None = None  # A guess at the cap that would meet it, even if that is not allowed,
     likely_cost: float | None = None  # and at that rung's time, as a multiple of the last whole rung's.
+    likely_threshold: float | None = None  # That rung's.
     estimate_met_at: int | None = None  # The cap of the first rung at which `--trust estimate` would end.
     # The numbers of that rung and of the one under way. Up to release 0.3, those were their caps.
     estimate_met_by: int | None = None

@@ -54,7 +54,7 @@ ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.5, "bars": 0.45}  # Of t
 MOST_GROWTH, USUAL_GROWTH = 1 / 3, 0.2  # Bonds grow as such a power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
-SPENT_SHARE = 0.75  # Once the limit makes this share of the cuts, a lower threshold gains little.
+SPENT_SHARE = 0.5  # Once the limit makes this share of the cuts, a lower threshold gains little.
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its bonds.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
@@ -76,7 +76,8 @@ class Judged(NamedTuple):
     result: Result  # With its bars and estimates, if it has a partner.
     partner: int | None  # Its place among the rungs.
     misses: Mapping[Trust, Miss]
-    cautious: Miss  # Of the estimates, with the worst case for what the rungs share.
+    cautious: Miss  # Of the estimates, with the worst case for what the rungs share,
+    likely: Miss  # and as they will probably go on.
 
 
 def judge(results: Sequence[Result]) -> Judged:
@@ -105,8 +106,12 @@ def judge(results: Sequence[Result]) -> Judged:
     by_bars = Miss(
         MARGIN * bar, MARGIN * max(0.0, (bar if bar < math.inf else worst) - lasting), MARGIN * lasting
     )
-    cautious = by_estimate._replace(own=float(parts.cautious.max(initial=0)))
-    return Judged(last, next(iter(partners), None), {"estimate": by_estimate, "bars": by_bars}, cautious)
+    cautious, likely = (
+        by_estimate._replace(own=float(each.max(initial=0))) for each in (parts.cautious, parts.likely)
+    )
+    return Judged(
+        last, next(iter(partners), None), {"estimate": by_estimate, "bars": by_bars}, cautious, likely
+    )
 
 
 def _only_cutoff_cuts(cutting: Cutting, cutoff: float) -> bool:
@@ -120,7 +125,8 @@ class _EndedRung(NamedTuple):
     rung: Rung
     cutting: Cutting
     misses: Mapping[Trust, Miss]
-    cautious: Miss  # Of the estimates, with the worst case for what the rungs share.
+    cautious: Miss  # Of the estimates, with the worst case for what the rungs share,
+    likely: Miss  # and as they will probably go on.
 
 
 class RungSearch:
@@ -176,9 +182,7 @@ class RungSearch:
                 for each in members
             ]
             judged, cutting = judge(results), Cutting.of(results[-1])
-            self._ended[members] = _EndedRung(
-                rung_of(members[-1], judged, results), cutting, judged.misses, judged.cautious
-            )
+            self._ended[members] = _EndedRung(rung_of(members[-1], judged, results), cutting, *judged[2:])
         return self._ended[members]
 
     def _is_at_its_end(self, last: _EndedRung, stage: Trust) -> bool:
@@ -231,7 +235,8 @@ class RungSearch:
         if left_s <= 0 or last.cutting.is_at_cap:
             return leap
         affordable = math.log2(left_s / max(last.cutting.work_s, 1e-6)) / TIME_EXPONENT
-        return max(leap, math.floor(min(affordable, LONG_LEAP, self._steps_left(last.cautious, stage))))
+        wanted = min(LONG_LEAP, self._steps_left(last.cautious, stage))
+        return max(leap, min(wanted, max(GAP, math.floor(affordable))))
 
     @property
     def _drift_halvings(self) -> int:
@@ -247,14 +252,18 @@ class RungSearch:
         last, exponent = free[-1].cutting, USUAL_GROWTH
         if before := next((each.cutting for each in free[-2::-1] if each.cutting.is_far_below(last)), None):
             exponent = math.log(last.widest / before.widest) / math.log(before.threshold / last.threshold)
-        steps = min(self._steps_left(free[-1].misses[self._ladder.trust], self._ladder.trust), LAST_STEP)
+        trust = self._ladder.trust
+        steps = min(
+            self._steps_left(free[-1].misses[trust] if trust == "bars" else free[-1].likely, trust), LAST_STEP
+        )
         bond = min(
             last.widest * 2 ** (steps * min(exponent, MOST_GROWTH)),
             2.0 ** min(self._header.held_count // 2, 30),
         )
         widest = ended[-1].cutting.widest
         cap = rounded_cap(max(bond, SPARE_BOND * widest if ended[-1].cutting.is_at_cap else widest))
-        return replace(climb, likely_cap=cap, likely_cost=float(f"{(cap / widest) ** COST_EXPONENT:.2g}"))
+        cost = float(f"{(cap / widest) ** COST_EXPONENT:.2g}")
+        return replace(climb, likely_cap=cap, likely_cost=cost, likely_threshold=last.threshold / 2**steps)
 
 
 def rung_of(member: int, judged: Judged, results: Sequence[Result]) -> Rung:

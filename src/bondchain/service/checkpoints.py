@@ -18,7 +18,7 @@ def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
         raise Refused(f"run {name} has no checkpoint{' yet' if job.ended_at is None else ' any more'}")
     run = max(runs, key=lambda each: each.max_bond)
     if isinstance(job, Job) and run.max_bond < job.decision.main:  # It is a finished rung's final state.
-        raise Refused(f"run {name} has no checkpoint of its bond cap {job.decision.main} yet")
+        raise Refused(f"run {name} has no checkpoint of its last rung yet")
     manifest, (program, request) = ledger.saved[run.id].manifests[0], job.program_and_request
     shards = tuple(shard.file for shard in manifest.shards)
     inputs = run.spec.inputs

@@ -116,7 +116,7 @@ def job_status(
     if main.needs and job.is_being_extended:
         reason += f". `bondchain cancel {name}` ends only its extension, and brings back its finished result"
     ladder = job.spec.ladder
-    may_go_higher = bool(ladder and ladder.tolerance) and main.max_bond < job.max_bond
+    may_go_higher = bool(ladder and ladder.tolerance)
     warnings = [each.warnings for each in unfinished]
     if detail and job.phase != "cancelled":  # The job still needs what its finished runs have saved.
         warnings += [_warnings_of_files(run, ledger.saved[run.id], roster) for run in runs]

@@ -36,9 +36,14 @@ function fidelityNote({ log_fidelity_pessimistic: log }) {
   return `pessimistic fidelity ${Number(Math.exp(log).toPrecision(3))}`;
 }
 
+const NO_CAP = 2 ** 20; // What a run with only a threshold has.
+const FIRST_FOOTING = 2 ** 31; // From this number on, a rung is one of a climb: see results/ladder.py.
+
+const limitsOf = (cap, threshold) => (threshold ? `threshold ${scientific(threshold)}` : `cap ${number(cap)}`);
+
 /** A largest bond of 0 says that the cluster knows neither figure. */
 function stateFigures(run, peak) {
-  const cap = `cap ${number(run.max_bond)}`;
+  const cap = run.max_bond < NO_CAP ? `cap ${number(run.max_bond)}` : "no cap";
   if (!run.largest_bond)
     return [
       ["Largest bond", "unknown", cap],
@@ -72,16 +77,17 @@ function progressFigure(run) {
 /** The rungs that have ended, each with its least certain value, and what is likely to come. */
 function ladderCard({ ladder, climb }) {
   if (!ladder?.tolerance || !climb) return null;
-  const rows = climb.rungs.map(({ max_bond: cap, layer, largest_bar: bar, worst, ...rung }) => {
-    if (rung.given_up) return [number(cap), "", muted(`given up at layer ${number(layer)}`), ""];
-    if (!worst) return [number(cap), "", muted("no smaller cap to compare with"), ""];
+  const rows = climb.rungs.map(({ layer, largest_bar: bar, worst, ...rung }) => {
+    const name = limitsOf(rung.max_bond, rung.threshold) + (rung.widest ? `, bond ${number(rung.widest)}` : "");
+    if (rung.given_up) return [name, "", muted(`given up at layer ${number(layer)}`), ""];
+    if (!worst) return [name, "", muted("no rung to compare with"), ""];
     const value = foreign(`${worst[0]} = ${worst[1].toPrecision(6)}`);
     const estimate = rung.largest_estimate === null ? "" : scientific(rung.largest_estimate);
-    return [number(cap), estimate, bar === null ? "not converged" : scientific(bar), value];
+    return [name, estimate, bar === null ? "not converged" : scientific(bar), value];
   });
-  if (climb.next_cap) rows.push([number(climb.next_cap), "", muted("under way"), ""]);
-  const estimated = climb.estimate_met_at ? `; the estimates meet it at cap ${number(climb.estimate_met_at)}` : "";
-  const columns = { "Bond cap": "", "Largest estimate": "", "Largest error bar": "", "Least certain": "wide" };
+  if (climb.next_cap) rows.push([limitsOf(climb.next_cap, climb.next_threshold), "", muted("under way"), ""]);
+  const estimated = climb.estimate_met_at ? "; the estimates meet it" : "";
+  const columns = { Rung: "", "Largest estimate": "", "Largest error bar": "", "Least certain": "wide" };
   const open = climb.next_cap ? "not met yet" : "the result will tell";
   const verdict = { true: "met", false: "not met", null: open }[climb.tolerance_met];
   const byWhat = ladder.trust === "estimate" ? " by the error estimates" : "";
@@ -89,7 +95,7 @@ function ladderCard({ ladder, climb }) {
   return card(
     `Tolerance ${scientific(ladder.tolerance)}`,
     muted(verdict + byWhat + likely + estimated),
-    table("Bond caps", columns, rows),
+    table("Rungs", columns, rows),
   );
 }
 
@@ -141,8 +147,9 @@ export class RunPage {
   async load() {
     const status = await get(`${this.#path}?stale=true`);
     const hasChanged = (...fields) => fields.some((field) => status[field] !== this.#status?.[field]);
-    const hasOtherEnd = hasChanged("state", "ended_at", "max_bond");
-    const mayHaveOtherFrames = hasChanged("max_bond", "stale") || (hasOtherEnd && status.state === "done");
+    const hasOtherRung = status.climb?.next_number !== this.#status?.climb?.next_number || hasChanged("max_bond");
+    const hasOtherEnd = hasOtherRung || hasChanged("state", "ended_at");
+    const mayHaveOtherFrames = hasOtherRung || hasChanged("stale") || (hasOtherEnd && status.state === "done");
     let frames = mayHaveOtherFrames ? [] : this.#frames;
     if (mayHaveOtherFrames || hasOtherEnd || hasChanged("largest_bond") || !hasEnded(status)) {
       const after = frames.at(-1)?.time ?? 0;
@@ -285,7 +292,7 @@ function grouped(events) {
 
 /** The number of a ladder's member is its cap. That of a list's is its place, or -1 for all the small ones. */
 function nameOfMember(member, { member_count: memberCount }) {
-  if (!memberCount) return `bond cap ${number(member)}`;
+  if (!memberCount) return member < FIRST_FOOTING ? `bond cap ${number(member)}` : "a rung";
   if (member < 0) return "small members";
   return member < memberCount ? `member ${number(member)}` : "a shot that was set apart";
 }
@@ -297,13 +304,13 @@ function describe(group, run) {
     const parts = [checkpoints && count(checkpoints, "checkpoint"), layouts && count(layouts, "new layout")];
     return parts.filter(Boolean).join(" and ");
   }
-  const [{ event, gate_index: gate, max_bond: cap, member }] = group;
+  const [{ event, gate_index: gate, max_bond: cap, threshold, member }] = group;
   const words = {
     checkpoint: `Checkpoint at gate ${number(gate)}`,
     restart: `Restarted from gate ${number(gate)}`,
     retired: `Retired the checkpoint at gate ${number(gate)}`,
     member_started: `Began ${nameOfMember(member ?? cap, run)}`,
-    rung_ended: `Bond cap ${number(cap)} ended`,
+    rung_ended: `The rung at ${limitsOf(cap, threshold)} ended`,
     layout: "New layout",
     lenders: "Lenders changed",
     repaired: "Copies made again",
