@@ -58,6 +58,7 @@ Release 0.3 added these:
 | From circuit to program: `compiler/` | |
 |---|---|
 | [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
+| [awkward-forms.md](compiler/awkward-forms.md) | Wide definitions, ramping loops, matrices in QPY and evolution gates, to the same digests |
 | [ten-times-the-data.md](compiler/ten-times-the-data.md) | A page for each site, a series in blocks, one copy of the matrices, and packed programs |
 | [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |
@@ -79,6 +80,7 @@ Release 0.3 added these:
 |---|---|
 | [readout.md](readout/readout.md) | Read the true state, in small steps that travel like sites |
 | [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every boundary. Local readings have replaced that |
+| [sums.md](readout/sums.md) | Estimate a sum by how its terms' errors add, and a sum of runs by what cancels between them |
 | [local-reading.md](readout/local-reading.md) | Read local values from their own sites, follow the sectors so that charges add up, and keep a series out of the gates' way |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
 | [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
@@ -165,7 +167,8 @@ Release 0.3 added these:
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 | [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |
 | [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
-| [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word, and a command finds its job by what its circuit does |
+| [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word |
+| [equal-or-refused.md](saving/equal-or-refused.md) | A key finds its job only if the program and the request are equal |
 
 | Surviving failures: `surviving/` | |
 |---|---|
@@ -221,6 +224,7 @@ Release 0.3 added these:
 | [figures-of-0.3.md](testing/figures-of-0.3.md) | The runs behind today's figures, and why short jobs are slower than with 0.2 |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 | [the-targets-size.md](testing/the-targets-size.md) | Hubbard at bond 32,768 on 48 machines: what it found, and where the time went |
+| [where-the-time-goes.md](testing/where-the-time-goes.md) | The same job on 96 machines, against its limit: tails, and what machines waited for |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 | [local-readings-and-thresholds.md](testing/local-readings-and-thresholds.md) | Generated cases and kills against both features, and what they found |
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |

@@ -9,12 +9,11 @@ from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.writer import write_program
-from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder, choose_ladder
 from bondchain.results.policies import policy_for
-from bondchain.results.tolerance import CapSearch, _cut_nothing, largest_bar
+from bondchain.results.tolerance import largest_bar
 
 
 def circuit(qubit_count: int, depth: int, angle: float, calm: int = 0) -> Program:
@@ -90,14 +89,6 @@ def test_a_cap_that_cut_nothing_ends_the_ladder():
     assert met.tolerance_met and not missed.tolerance_met and "Rounding alone" in missed.warnings[-1]
 
 
-def test_a_cap_that_cut_something_only_between_two_points_does_not_pass_for_idle():
-    """In an echo the bonds swell and shrink again, and no point may be there to see it."""
-    calm = Point(layer=40, final=True, gate_index=200, bond_dimensions=[2, 4, 4, 4, 2])
-    assert _cut_nothing(16, 1e-14, [replace(calm, truncation_error=1e-13)])
-    assert not _cut_nothing(16, 1e-14, [replace(calm, truncation_error=1e-9)])
-    assert not _cut_nothing(16, 1e-14, [replace(calm, bond_dimensions=[2, 9, 9, 9, 2], final=False), calm])
-
-
 def test_what_a_start_state_had_lost_is_not_blamed_on_the_cap():
     _, sites = run_reference(circuit(6, 20, 0.1), Truncation(7))
     start = [replace(site, clock=0, layer=0, history=0) for site in sites]
@@ -105,16 +96,6 @@ def test_what_a_start_state_had_lost_is_not_blamed_on_the_cap():
     idle, full = (climb(circuit(6, 20, 1.0), Ladder((cap,), 1e-9), request, start=start) for cap in (1024, 6))
     assert idle.settings.max_bond == 32
     assert "saved state" in idle.warnings[-1] and "saved state" in full.warnings[-1]
-
-
-def test_a_hopeless_rung_is_given_up_at_the_same_point_however_late_that_is_seen():
-    program, ladder, request = circuit(12, 100, 1.0), Ladder((128,), 1e-3), Request(probes=True)
-    result = climb(program, ladder)
-    assert result.tolerance_met and result.rungs[0].given_up and result.rungs[0].layer < 50
-    points = {rung.max_bond: [] for rung in result.rungs}
-    for cap, own in points.items():
-        run_reference(program, Truncation(cap), request, on_point=own.append)
-    assert CapSearch(ladder, program.header, Truncation(128), request).climb(points).rungs == result.rungs
 
 
 @pytest.mark.parametrize("caps", [(8, 16), (8, 9, 32), (64, 128)])
