@@ -13,7 +13,7 @@ from bondchain.reference.state import load_state
 from tests.command import BONDCHAIN, bondchain, result_of, shared_cluster
 from tests.results.test_error_bars import quench
 
-# The estimates meet this at once. The whole climb would take most of an hour, so no stop comes too late.
+# The estimates meet this at once. The whole climb would take many minutes, so no stop comes too late.
 CAP, TOLERANCE = 2048, 0.02
 SETTINGS = "--max-bond", str(CAP), "--tolerance", str(TOLERANCE), "--observe", "Z0", "--cutoff", "1e-6"
 COMPARED = "observables", "error_estimates", "error_bars", "rungs", "state_digest", "trust", "tolerance_met"
@@ -22,13 +22,13 @@ COMPARED = "observables", "error_estimates", "error_bars", "rungs", "state_diges
 @pytest.fixture(scope="module")
 def circuit(tmp_path_factory):
     """What the cutoff takes near qubit 0 is too much for the bars. A scrambler far away fills every cap."""
-    built, path = quench(0, 120), tmp_path_factory.mktemp("circuit") / "circuit.qasm"
+    built, path = quench(0, 104), tmp_path_factory.mktemp("circuit") / "circuit.qasm"
     built.compose(quench(20, 8), inplace=True)
     for _ in range(20):
-        built.rx(1.4, range(80, 120))
-        built.rz(0.7, range(80, 120))
+        built.rx(1.4, range(80, 104))
+        built.rz(0.7, range(80, 104))
         for first in 80, 81:
-            built.rzz(1.3, range(first, 119, 2), range(first + 1, 120, 2))
+            built.rzz(1.3, range(first, 103, 2), range(first + 1, 104, 2))
     qasm2.dump(built, path)
     return path
 
@@ -94,12 +94,12 @@ def test_on_a_cluster_it_is_accepted_while_somebody_waits(circuit, expected, tmp
             command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
         ) as waiter:
             assert any(f"bondchain accept {run}" in line for line in waiter.stderr)
-            assert "the error estimates meet the tolerance at cap" in bondchain("status", run).stdout
+            assert "the error estimates meet the tolerance at threshold" in bondchain("status", run).stdout
             bondchain("suspend", run, check=True)
             said = bondchain("accept", run, check=True).stderr
             waiter.stderr.read()
         assert compared(json.loads((tmp_path / "out").read_text())) == expected
-        assert f"ends at cap {expected['rungs'][-1]['max_bond']}," in said
+        assert f"ends at threshold {expected['rungs'][-1]['threshold']:.2g} " in said
         assert bondchain("accept", run, check=True).stderr == said  # A repeat does no harm.
 
         too_fine = *SETTINGS[:2], "--tolerance", 1e-11, *SETTINGS[4:]

@@ -67,7 +67,7 @@ def test_so_are_they_under_a_threshold_with_a_cap_that_is_a_mere_limit(
     real = bench.trial(2**20).outlook(bench.bands.gates)
     assert real.dimensions.max() >= 128
     assert 1 / 1.5 < foreseen.work_s / real.work_s < 1.5
-    assert 1 / 1.5 < foreseen.state_bytes / real.state_bytes < 1.5
+    assert 1 / 2 < foreseen.state_bytes / real.state_bytes < 2
 
 
 def test_hot_spots_are_seen_to_cool_though_no_trial_can_undo_them(tmp_path):

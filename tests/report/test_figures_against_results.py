@@ -15,6 +15,7 @@ import bondchain
 from bondchain.frontend.run import as_ladder
 from bondchain.report.figures import plates
 from bondchain.results.result import Frame
+from bondchain.results.tables import rung_label
 from tests.circuits import brickwork
 from tests.report.reading import (
     check_cells,
@@ -242,8 +243,11 @@ def check_caps(plate, result):
         values = np.array([[rung.observables[name] for rung in rungs] for name in names])
         wanted = values - {"value": 0, "less the last value": values[:, -1:]}[left.get_ylabel()]
         for axes in left, right:
-            field = {"bond cap": "max_bond", "discarded weight": "truncation_error"}[axes.get_xlabel()]
-            across = [getattr(rung, field) for rung in rungs]
+            across = {
+                "bond cap": [rung.max_bond for rung in rungs],
+                "largest bond": [max(rung.bond_dimensions) for rung in rungs],
+                "discarded weight": [rung.truncation_error for rung in rungs],
+            }[axes.get_xlabel()]
             if axes.containers:
                 ((line, _, (whiskers,)),) = axes.containers
                 curves = [line.get_xydata()]
@@ -266,7 +270,9 @@ def check_convergence(plate, result):
         layers = sorted(set(low.series.layers) & set(high.series.layers))
         at_low, at_high = (np.searchsorted(each.series.layers, layers, "right") - 1 for each in (low, high))
         moved = abs(low.series.values[at_low] - high.series.values[at_high]).max(axis=1)
-        check_line(lines.pop(f"cap {low.max_bond} → {high.max_bond}"), layers, moved)
+        by_threshold = f"threshold {low.settings.threshold or 0:.2g} → {high.settings.threshold or 0:.2g}"
+        label = by_threshold if result.tolerance else f"cap {low.max_bond} → {high.max_bond}"
+        check_line(lines.pop(label), layers, moved)
     kinds = {"widest error bar": series.error_bars, "largest error estimate": series.error_estimates}
     for label, errors in kinds.items():
         if errors:
@@ -346,7 +352,7 @@ def check_error(plate, result):
         (line,), frames = axes.lines, result.timeline
         check_line(line, [each.gates_done for each in frames], [each.truncation_error for each in frames])
         return
-    assert legend_of(axes) == [str(rung.max_bond) for rung in rungs_of(result)]
+    assert legend_of(axes) == list(map(rung_label, rungs_of(result)))
     for line, rung in zip(axes.lines, rungs_of(result), strict=True):
         check_line(line, rung.series.layers, rung.series.truncation_error)
 

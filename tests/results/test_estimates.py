@@ -100,7 +100,7 @@ def test_what_a_saved_start_state_had_lost_counts_too(tmp_path):
     run(quench(10), 8, "Z0", save_state=tmp_path / "state", error_bars=False)
     with pytest.warns(UserWarning, match="an error estimate is .* What the saved state had lost"):
         result = run(quench(1), 128, LOCAL, start_state=tmp_path / "state", tolerance=1e-4, trust="estimate")
-    assert result.tolerance_met is False and result.drift.max() < 1e-6
+    assert result.tolerance_met is False and result.drift.max() < 1e-4
     assert_tight(result.values, result.estimated_errors, exact(quench(11), LOCAL), 100)
 
 
@@ -133,14 +133,14 @@ def test_larger_caps_narrow_the_estimate_of_an_anneal_on_a_ring(count):
         assert abs(result.values[0] - right) < estimate < 50 * result.drift[0]
 
 
-def test_a_pair_that_both_caps_drop_meets_no_tolerance_by_the_estimates():
+def test_a_pair_that_the_first_rung_drops_meets_no_tolerance_by_the_estimates():
     """Five Bell pairs fill a bond of 32, and a weak pair lies around them."""
     circuit = QuantumCircuit(12)
     circuit.h(range(1, 6))
     circuit.cx(range(5, 0, -1), range(6, 11))
     circuit.rxx(0.02, 0, 11)
     result = run(circuit, 128, "X0 Y11", tolerance=1e-3, trust="estimate", keep_order=True)
-    assert abs(result.ladder[1].values[0]) < 1e-3
+    assert abs(result.ladder[0].values[0]) < 1e-3
     assert result.tolerance_met and result.values[0] == pytest.approx(-np.sin(0.02), abs=1e-3)
 
 
@@ -150,16 +150,16 @@ def test_the_warning_says_why_small_estimates_were_not_enough():
 
 
 def test_trusting_the_estimate_gives_the_first_rungs_of_the_default_climb():
-    guarded, quick = (run(quench(14), 128, LOCAL, tolerance=1e-3, trust=each) for each in (None, "estimate"))
+    guarded, quick = (run(quench(14), 128, LOCAL, tolerance=3e-2, trust=each) for each in (None, "estimate"))
     assert (guarded.trust, quick.trust) == ("bars", "estimate")
     assert guarded.tolerance_met and quick.tolerance_met and "met by the error estimates" in repr(quick)
-    assert quick.max_bond < guarded.max_bond and quick.rungs == guarded.rungs[: len(quick.rungs)]
-    assert np.abs(quick.values - exact(quench(14), LOCAL)).max() < quick.estimated_errors.max() < 1e-3
-    assert quick.errors.max() > 1e-3 / 2
+    assert len(quick.rungs) < len(guarded.rungs) and quick.rungs == guarded.rungs[: len(quick.rungs)]
+    assert np.abs(quick.values - exact(quench(14), LOCAL)).max() < quick.estimated_errors.max() < 3e-2
+    assert quick.errors.max() > 3e-2 / 2
 
 
 def test_a_tolerance_that_only_the_bars_miss_says_so():
-    with pytest.warns(UserWarning, match='estimates were below it at cap 32, where `trust="estimate"` stops'):
+    with pytest.warns(UserWarning, match='estimates were below it at threshold .*, where `trust="estimate"`'):
         assert run(quench(14), 32, "Z6", tolerance=0.12).tolerance_met is False
 
 

@@ -12,9 +12,10 @@ estimate has four parts. A cut's *amplitude* is the root of the share of the wei
     weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it
     heaviest  the amplitude of the heaviest state that was dropped
 
-It is the larger of the last and the sum of the others, and then gets what no rung can lower: the floor, and
-the worst that a saved start state's losses can do. It is no bound. journal/readout/climb.md says how many
-false claims each part prevents, and what still fools them all.
+The last three count within the value's light cone. The estimate is the larger of the last and the sum of the
+others, and then gets what no rung can lower: the floor, and the worst that a saved start state's losses can
+do. It is no bound. journal/readout/climb.md says how many false claims each part prevents, and what still
+fools them all.
 """
 
 import math
@@ -109,34 +110,38 @@ class Parts(NamedTuple):
     own: Array  # What a lower threshold or a larger cap makes smaller.
     cautious: Array  # The same, with the worst case of any chain of gates for what the rungs share.
     likely: Array  # The same, at the usual q. That says better how far there is to go.
-    floor: Array  # All the rest.
-    lasting: Array  # The part of that which no rung can lower.
+    floor: Array  # All the rest,
+    likely_floor: Array  # and the same with only the probable effect of a start state's losses.
+    lasting: Array  # The part of the floor which no rung can lower.
     worst: Array  # The most that the value can be off, whatever the other rungs say.
 
 
 class _Shared(NamedTuple):
-    """Up to one check, for a string of two letters."""
+    """Amplitudes by bond, up to one check."""
 
     layer: int
-    amplitude: float  # Stalled cuts and weak gates.
-    heaviest: float
+    stalled: Array  # Along any chain of gates that ends there.
+    largest: Array
+    heaviest: Array
+    turns: Sequence[float] | None  # None if any weak pair may be there.
 
 
 def parts_of_estimates(rungs: Sequence[Result]) -> Parts:
     """For the last of one rung, or of three that `can_estimate`. One alone has only its worst case."""
     late = Comparison(rungs[len(rungs) // 2], rungs[-1])
-    parts = Parts(*np.zeros((6, len(late.readings), late.terms.value_count)))
+    parts = Parts(*np.zeros((7, len(late.readings), late.terms.value_count)))
     for part in late.parts():
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
             terms = part.terms.at(reading.probes)
             cones = part.widest_cones(terms, reading)
-            inherited = 2 * terms.scale * cones.inherited
-            parts.floor[at, own] = floor_of(terms, cones) + inherited
-            parts.lasting[at, own] = floor_at_any_cap(terms, reading.probes) + inherited
+            of_start, at_worst = terms.scale * cones.inherited_path, 2 * terms.scale * cones.inherited
+            parts.floor[at, own] = floor_of(terms, cones) + at_worst
+            parts.likely_floor[at, own] = floor_of(terms, cones) + of_start
+            parts.lasting[at, own] = floor_at_any_cap(terms, reading.probes) + at_worst
             parts.worst[at, own] = part.worst_errors(at)
     parts.own[:] = parts.cautious[:] = parts.likely[:] = np.maximum(parts.worst - parts.floor, 0)
-    if len(rungs) == 3 and not any(each.wiped_out for each in rungs):
+    if len(rungs) == 3 and rungs[-1].probes[-1].cuts and not any(each.wiped_out for each in rungs):
         _lower_by_rule(parts, late, Comparison(*rungs[:2]), rungs)
     return parts
 
@@ -147,25 +152,33 @@ def _lower_by_rule(parts: Parts, late: Comparison, early: Comparison, rungs: Seq
     factor = SAFETY / (ratio ** _exponent(late, early, ratio, early_ratio) - 1)
     # What an earlier change becomes in the later one, if errors go as the root of the threshold.
     carried = (1 - ratio**-0.5) / (early_ratio**0.5 - 1)
-    cut_less = 2 * max(middle.path - fine.path, fine.path)
     checks = list(_shared_losses(rungs[2].probes, rungs[1].probes, fine, middle))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
             terms, (step, pauli_steps) = part.terms.at(reading.probes), part.steps(at)
-            shared = next(each for each in checks if each.layer >= reading.probes.layer)
             around = spread(abs(pauli_steps).max(axis=1), PROBE_REACH + 1)
             change = np.maximum(step, terms.largest(np.maximum(around[terms.first], around[terms.last])))
             # A sum's own change is often small by accident.
             change = np.maximum(change, carried * earlier.steps(at)[0] * terms.is_sum)
-            weight = terms.scale * terms.mean(np.sqrt(np.maximum(terms.letter_counts / 2, 1)))
-            heaviest = terms.largest(np.full(len(terms.first), shared.heaviest))
-            coherence = np.minimum(step / (COHERENT_SHARE * weight * cut_less + 1e-300), 1) ** 3
-            rest = np.maximum(factor * change, coherence * weight * 2 * fine.path)
+
+            cones, lengths = (
+                part.widest_cones(terms, reading),
+                np.sqrt(np.maximum(terms.letter_counts / 2, 1)),
+            )
+            seen = next(each for each in checks if each.layer >= reading.probes.layer)
+            stalled = np.minimum(cones.largest(seen.stalled), fine.path)
+            # A cut from which no gate leads here still takes its weight from all that it is correlated with.
+            far_weight = max(seen.stalled.max(), seen.heaviest.max()) ** 2
+            by_term = 2 * (stalled + far_weight) + _weak_turns(seen.turns, cones.largest(seen.largest))
+            shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
+            heaviest = terms.largest(cones.largest(seen.heaviest))
+
+            room = COHERENT_SHARE * worst * max(middle.path / (fine.path or 1) - 1, 1)
+            rest = np.maximum(factor * change, worst * (step / np.maximum(room, step + 1e-300)) ** 3)
             parts.likely[at, own] = np.maximum(SAFETY * change / (ratio**USUAL_EXPONENT - 1), heaviest)
-            for found, amplitude in (parts.own, 0.0), (parts.cautious, 2 * fine.path):
-                by_rule = np.maximum(rest + weight * max(amplitude, shared.amplitude), heaviest)
-                found[at, own] = np.minimum(found[at, own], by_rule)
+            for found, added in (parts.own, shared), (parts.cautious, np.maximum(shared, worst)):
+                found[at, own] = np.minimum(found[at, own], np.maximum(rest + added, heaviest))
 
 
 def _exponent(late: Comparison, early: Comparison, ratio: float, early_ratio: float) -> float:
@@ -183,9 +196,6 @@ def _shared_losses(
 ) -> Iterator[_Shared]:
     """At each check. Nothing says where the gates are that cut nothing, so a chain may go on anywhere."""
     checks = [(own, other) for own, other in zip(history, coarser, strict=True) if own.cuts and other.cuts]
-    if not checks or checks[-1][0].layer < history[-1].layer:  # The circuit has no gates.
-        yield _Shared(history[-1].layer, 2 * fine.path, fine.largest)
-        return
     shrinking = (fine.threshold / middle.threshold) ** STALLED_EXPONENT
     sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in pair], float) for pair in checks]
     layers, paths = [0, *(own.layer for own, _ in checks)], np.zeros(len(sums[0][0]))
@@ -197,16 +207,17 @@ def _shared_losses(
         for layer in range(first, min(stop, first + PERIOD)):
             paths = spread(paths, 1) + stalled[:, layer % PERIOD]
         cuts = unpack_cuts(probes.cuts)
-        largest = float(cuts["largest"].max())
+        largest = cuts["largest"].astype(float)
         by_threshold = math.sqrt(fine.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
-        heaviest = max(min(largest, by_threshold), float(cuts["heaviest_at_cap"].max()))
-        amplitude = 2 * min(float(paths.max()), fine.path) + _weak_turns(probes, largest)
-        yield _Shared(probes.layer, amplitude, heaviest)
+        heaviest = np.maximum(np.minimum(largest, by_threshold), cuts["heaviest_at_cap"])
+        has_start_state = site_total(probes, "inherited_amplitude").any()
+        yield _Shared(probes.layer, paths, largest, heaviest, None if has_start_state else probes.turns)
 
 
-def _weak_turns(probes: Probes, largest_cut: float) -> float:
+def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:
     """A start state may hold any weak pair, and so may a program that was not compiled for a tolerance."""
-    if (by_octave := probes.turns) is None or site_total(probes, "inherited_amplitude").any():
-        return 2 * largest_cut
-    hidden = (total for k, total in enumerate(by_octave) if 2.0**-k < HIDDEN_PER_CUT * largest_cut)
-    return min(math.fsum(hidden), 2 * largest_cut)
+    if by_octave is None:
+        return 2 * largest_cuts
+    least_angles, sums = np.exp2(np.arange(1.0 - len(by_octave), 1)), np.cumsum([0, *by_octave[::-1]])
+    hidden = sums[np.searchsorted(least_angles, HIDDEN_PER_CUT * largest_cuts)]
+    return np.asarray(np.minimum(hidden, 2 * largest_cuts))

@@ -26,7 +26,7 @@ from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.climb_estimates import Cutting, can_estimate, partners_of, parts_of_estimates
 from bondchain.results.error_bars import with_error_bars
-from bondchain.results.evidence import Terms, floor_at_any_cap
+from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import (
     LAST_STEP,
@@ -51,10 +51,10 @@ CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts 
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
 SHORTEST_LEAP, GAP, LEAP, LONG_LEAP = 2, 4, 6, 12
 ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.5, "bars": 0.45}  # Of the threshold.
-MOST_GROWTH, USUAL_GROWTH = 1 / 3, 0.2  # Bonds grow as such a power of the threshold.
+MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
-SPENT_SHARE = 0.5  # Once the limit makes this share of the cuts, a lower threshold gains little.
+SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little.
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its bonds.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
@@ -95,7 +95,7 @@ def judge(results: Sequence[Result]) -> Judged:
         else parts.own
     )
     if partners:
-        estimates = np.minimum(parts.own + parts.floor, parts.worst) if has_three else None
+        estimates = np.minimum(parts.own + parts.likely_floor, parts.worst) if has_three else None
         last = with_error_bars(results[partners[0]], last, estimates)
     deciding, most_own, lasting, worst = (
         float(each.max(initial=0))
@@ -165,7 +165,7 @@ class RungSearch:
                 climb = self._with_outlook(climb, ended)
                 return replace(climb, tolerance_met=False, lacked_memory=saved.lacks_memory)
             member = next(given, 0) or self._next_rung(ended, stage)
-        return self._with_outlook(climb, ended).trying(member)
+        return (self._with_outlook(climb, ended) if ended else climb).trying(member)
 
     def _of_earlier_release(self, points: PointsByRung) -> SavedRungs:
         """Those climbed in the cap alone. They go on so, and leave out the rungs that they had given up."""
@@ -199,8 +199,13 @@ class RungSearch:
             self._tolerance, miss.lasting / 4
         ):
             return True
-        is_spent = is_at_limit and cutting.share_of_cap > SPENT_SHARE
-        return is_spent and miss.own * cutting.share_of_cap**4 + miss.lasting > self._tolerance
+        return cutting.share_of_cap > SPENT_SHARE and self._is_beyond_limit(last, stage)
+
+    def _is_beyond_limit(self, last: _EndedRung, stage: Trust) -> bool:
+        """What the limit cuts seems to miss the tolerance by itself."""
+        miss, share = last.misses[stage], last.cutting.share_of_cap
+        is_at_limit = last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond
+        return is_at_limit and miss.own * share**2 + miss.lasting > self._tolerance
 
     def _steps_left(self, miss: Miss, goal: Trust) -> int:
         room = self._tolerance - miss.lasting
@@ -208,7 +213,9 @@ class RungSearch:
             room = max(self._tolerance, miss.lasting / 4)
         elif goal == "estimate":
             room -= min(DRIFT_SHARE * self._tolerance, 2 * MOST_DRIFT * self._scale, room / 2)
-        return math.ceil(math.log2(max(miss.own / (AIM * room), 1)) / ERROR_EXPONENTS[goal])
+        return math.ceil(
+            math.log2(min(max(miss.own / max(AIM * room, 1e-300), 1), 1e30)) / ERROR_EXPONENTS[goal]
+        )
 
     def _next_rung(self, ended: Sequence[_EndedRung], stage: Trust) -> int:
         last, limit = ended[-1], self._ladder.max_bond
@@ -226,6 +233,8 @@ class RungSearch:
         """In steps. One that cannot be the last ends far enough below that to be compared with it."""
         last, cuttings = ended[-1], [each.cutting for each in ended]
         needed = self._steps_left(last.misses[stage], stage)
+        if self._is_beyond_limit(last, stage):  # The next is to be the best that the limit allows.
+            return LONG_LEAP
         if stage == "bars":
             return min(LONG_LEAP, needed - LEAP) if needed > LONG_LEAP else max(needed, GAP)
         leap = min(LEAP, needed - GAP) if needed > LEAP else max(needed, SHORTEST_LEAP)
@@ -241,29 +250,26 @@ class RungSearch:
     @property
     def _drift_halvings(self) -> int:
         """A drift moves a value by up to twice itself, for each unit of its coefficients."""
-        excess = 2 * MOST_DRIFT * self._scale / (DRIFT_SHARE * self._tolerance)
+        excess = 2 * MOST_DRIFT * self._scale / DRIFT_SHARE / self._tolerance
         return math.ceil(min(math.log2(max(excess, 1)) - 1e-9, NO_DRIFT))
 
     def _with_outlook(self, climb: Climb, ended: Sequence[_EndedRung]) -> Climb:
-        """With a guess at the bond that would be enough and at its cost, from the rungs that no cap bound."""
-        free = [each for each in ended if not each.cutting.is_at_cap]
-        if not free or free[-1].rung.largest_estimate is None:
+        """With a guess at the rung that would be enough. The cuts' logarithm falls with the bond's root."""
+        last, trust = ended[-1], self._ladder.trust
+        own, narrower = last.cutting, (each.cutting for each in ended[-2::-1])
+        before = next((each for each in narrower if each.widest <= FAR_ENOUGH * own.widest), None)
+        if not (before and before.path > own.path > 0):
             return climb
-        last, exponent = free[-1].cutting, USUAL_GROWTH
-        if before := next((each.cutting for each in free[-2::-1] if each.cutting.is_far_below(last)), None):
-            exponent = math.log(last.widest / before.widest) / math.log(before.threshold / last.threshold)
-        trust = self._ladder.trust
-        steps = min(
-            self._steps_left(free[-1].misses[trust] if trust == "bars" else free[-1].likely, trust), LAST_STEP
-        )
+        steps = self._steps_left(last.misses[trust] if trust == "bars" else last.likely, trust)
+        slope = math.log2(before.path / own.path) / (own.widest**0.5 - before.widest**0.5)
+        bond = (own.widest**0.5 + steps * ERROR_EXPONENTS[trust] / slope) ** 2
         bond = min(
-            last.widest * 2 ** (steps * min(exponent, MOST_GROWTH)),
-            2.0 ** min(self._header.held_count // 2, 30),
+            max(bond, own.widest * SPARE_BOND**own.is_at_cap), 2 ** min(self._header.held_count // 2, 30)
         )
-        widest = ended[-1].cutting.widest
-        cap = rounded_cap(max(bond, SPARE_BOND * widest if ended[-1].cutting.is_at_cap else widest))
-        cost = float(f"{(cap / widest) ** COST_EXPONENT:.2g}")
-        return replace(climb, likely_cap=cap, likely_cost=cost, likely_threshold=last.threshold / 2**steps)
+        cost = float(f"{(bond / own.widest) ** COST_EXPONENT:.2g}")
+        return replace(
+            climb, likely_cap=rounded_cap(bond), likely_cost=cost, likely_threshold=own.threshold / 2**steps
+        )
 
 
 def rung_of(member: int, judged: Judged, results: Sequence[Result]) -> Rung:
