@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.client import Client
-from bondchain.errors import BadInput, Conflict
+from bondchain.errors import BadInput
 from bondchain.frontend.circuit_files import one_by_one
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
@@ -93,8 +93,8 @@ def run(
             If it returns True, the run ends, and the result is that of the last point it has seen.
         keep_state: Have the final state in `Result.state`. By default, only a run `after` another does.
         save_state: Write the final state to this new folder.
-        nodes: Node processes on this host. By default one, or none if the circuit is tiny.
-        threads: Worker threads in each of them. By default one if `nodes` is given, or else one a core.
+        nodes: Node processes on this host. By default one, or none if the run is short.
+        threads: Worker threads in each of them, or else here. By default one a core, or one with `nodes`.
         memory: The most that those nodes may hold together, in bytes or as in "32G".
         dir: Keep the run in this folder on this host. The same call then resumes it.
         new_arithmetic: Let the run in `dir` go on from a checkpoint that another release computed.
@@ -122,13 +122,7 @@ def run(
         return answer is True or answer is np.True_
 
     with Display(quiet=not progress) as display:
-        try:
-            result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
-        except Conflict:
-            if not dir or job.values is None or job.wants_state or job.earlier:
-                raise
-            # The folder may hold one point of a file as a sweep, which is how release 0.3 ran it.
-            result = Execution(job.of_list([job]), display).by(runner)[0]
+        result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
     for warning in result.warnings:
         warnings.warn(with_keywords(warning), stacklevel=3)  # One frame is the decorator's.
     return result

@@ -249,7 +249,7 @@ class Queries:
             ]
             threads = {name: node.identity.threads for name, node in roster.nodes.items()}
         runs = [run for own in jobs for run in own]
-        held = [(run.spec.owner, node) for run in runs if run.plan for node in run.plan.layout.by_node]
+        held = [(run.spec.owner, node) for run in runs if run.plan for node in run.plan.layout.range_of]
         sharer_counts = Counter(node for _, node in held)
         held_threads = defaultdict[str, float](float)
         for owner, node in held:
@@ -337,7 +337,8 @@ class Queries:
     def events(self, caller: Caller, job: str, after: int, stale: bool = False) -> Events:
         """The store is read only if there is something new, and little of it if little is."""
         entry = self._ledger_of(caller, job, stale).job(job)
-        if (first := max(after, entry.forgotten) + 1) > entry.event:
+        first = after + 1 if after < entry.kept_first else max(after + 1, entry.kept_events[1].start)
+        if first > entry.event:
             return Events([], more=False)
         read = partial(self._process.store.read, stale=stale)
         lines = read_history_page(read, job, first, digits=1 if entry.event - first < 10 else 2)
