@@ -194,6 +194,7 @@ calibration: dev  ## Score error bars and estimates against exact answers, and t
 		OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect newest out/calibration-$$rule --truncation $$rule && \
 		$(BIN)/python -m benchmarks.calibration score newest out/calibration-$$rule --out out/estimates-$$rule.json || exit; done
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.search
+	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.climbs --seeds 6
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.readings
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.sums
 

@@ -6,18 +6,18 @@
 
 The bars are scored on the `held-out` families, many of which are hard. Smaller circuits of those and of the
 `tuning` families chose the estimates' factors, so the estimates are scored on the `newest`. Factors that are
-changed after looking at those need new families. Scoring fails if a tolerance is met falsely.
+changed after looking at those need new families.
 
 The circuits are in the four files *families.py, and exact.py solves them.
 search.py is a command of its own, which tries to fool the bars with the small circuits of traps.py.
 So is readings.py. The ladders here read long strings and are traversed, and it scores local readings.
 And sums.py scores the estimates of sums, within a run and over several.
+climbs.py looks for a tolerance that is met falsely.
 """
 
 import argparse
 import json
 import os
-import sys
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -26,16 +26,14 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 from benchmarks.calibration import families, hard_families, later_families, newest_families, scoring
 from benchmarks.calibration.collect import collect, load
 from benchmarks.calibration.families import Family
 from benchmarks.calibration.fit import fit
 from benchmarks.calibration.plot import plot
 from bondchain.mps.gate import RULES
-from bondchain.results.tolerance import NEAR_ENOUGH
 
+MOST_FITTED_RATIO = 8 / 3  # Of two caps.
 EARLIER_TESTS = (
     families.FIRST_TEST | families.SECOND_TEST | hard_families.THIRD_TEST | later_families.FOURTH_TEST
 )
@@ -60,11 +58,6 @@ def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace
     cases = {name: scoring.Cases.join(parts) for name, parts in by_family(scoring.cases_of).items()}
     cases["all"] = scoring.Cases.join(list(cases.values()))
     figures = {name: scoring.breakdown(own) for name, own in cases.items()}
-    for key, trust in ("tolerance", "bars"), ("tolerance_by_estimates", "estimate"):
-        found = by_family(partial(scoring.tolerance_misses, trust=trust))
-        found["all"] = [part for parts in found.values() for part in parts]
-        for name, parts in found.items():
-            figures[name][key] = scoring.tolerance_summary(np.concatenate(parts))
     for name, parts in by_family(scoring.gate_counts).items():
         figures[name]["gates"] = sum(parts, Counter())
         if SETS[options.set][name].oracle == "published":
@@ -82,25 +75,18 @@ def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace
     print_estimates(figures)
     if options.plot:
         plot({name: own for name, own in cases.items() if name != "all"}, options.plot)
-    if any(figures["all"][key].get("worst_miss", 0) > 1 for key in ("tolerance", "tolerance_by_estimates")):
-        sys.exit("A tolerance was met falsely.")
 
 
 def print_estimates(figures: dict[str, Any]) -> None:
     print(
         "\n| Family | Values | Covered | Median estimate ÷ worst error | ... ÷ own error "
-        "| Worst miss, in estimates | Tolerances met | Rightly | Worst error, in tolerances |"
+        "| Worst miss, in estimates |"
     )
-    print("|---" * 9 + "|")
+    print("|---" * 6 + "|")
     for name, own in figures.items():
-        found, climbs = own["estimates"], own["tolerance_by_estimates"]
+        found = own["estimates"]
         cells = [name.replace("_", " "), f"{own['cases']:,}", f"{found['coverage']:.1%}"]
         cells += [f"{found[key]:,.1f}" for key in ("median_over_worst", "median_width", "worst_miss")]
-        cells += [
-            f"{climbs['claims']:,}",
-            f"{climbs.get('met', 1):.1%}",
-            f"{climbs.get('worst_miss', 0):.1f}",
-        ]
         print("|", " | ".join(cells), "|")
 
 
@@ -141,7 +127,7 @@ def main() -> None:
         elif options.command == "score":
             score(by_family, options)
         else:
-            cases = by_family(partial(scoring.cases_of, most_ratio=1 / NEAR_ENOUGH))
+            cases = by_family(partial(scoring.cases_of, most_ratio=MOST_FITTED_RATIO))
             print(fit({name: scoring.Cases.join(parts) for name, parts in cases.items()}))
 
 

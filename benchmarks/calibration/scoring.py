@@ -11,12 +11,10 @@ from benchmarks.calibration.collect import Ladder
 from bondchain.results.error_bars import errors_over_time, with_error_bars
 from bondchain.results.evidence import Comparison, Evidence
 from bondchain.results.result import Result
-from bondchain.results.tolerance import MARGIN
 
 NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
 GROSS_ERROR, GROSS_BARS = 0.03, 3  # No value is to be off by both.
 KINDS = ["local", "string", "table", "sum"]
-TOLERANCES = [1e-1, 3e-2, 1e-2, 3e-3, 1e-3, 3e-4, 1e-4, 1e-5]
 
 
 @dataclass(frozen=True)
@@ -149,44 +147,6 @@ def each_bar(ladder: Ladder) -> dict[int, dict[str, Any]]:
         (bar,) = with_error_bars(smaller, larger).error_bars.values()
         found[larger.settings.max_bond] = {"error": _rounded(errors_of(ladder, larger).item()), "bar": bar}
     return found
-
-
-def deciding_errors(comparison: Comparison, trust: str) -> np.ndarray:
-    """[point, value]: what must be below a tolerance."""
-    bars, estimates = errors_over_time(comparison)
-    if trust == "estimate":
-        worst = [comparison.worst_errors(at) for at in range(len(estimates))]
-        return np.maximum(estimates, worst)
-    return MARGIN * bars
-
-
-def tolerance_misses(ladder: Ladder, trust: str = "bars") -> list[float]:
-    """Climb the doubling caps until a job meets a tolerance at one point. By how many is it then off?"""
-    jobs = jobs_of(ladder)
-    rungs = [
-        (deciding_errors(Comparison(*pair), trust), np.abs(errors_of(ladder, pair[1])))
-        for pair in pairs_of(ladder)
-    ]
-    misses = []
-    for job in np.unique(jobs):
-        bars, errors = (
-            np.array([rung[side][:, jobs == job].max(axis=1) for rung in rungs]) for side in (0, 1)
-        )
-        for tolerance in TOLERANCES:
-            is_met = bars < tolerance  # [rung, point]. A bar that is withheld meets nothing.
-            for point in np.flatnonzero(is_met.any(axis=0) & (errors[0] > NEGLIGIBLE)):
-                misses.append(errors[is_met[:, point].argmax(), point] / tolerance)
-    return misses
-
-
-def tolerance_summary(misses: np.ndarray) -> dict[str, Any]:
-    if not len(misses):
-        return {"claims": 0}
-    return {
-        "claims": len(misses),
-        "met": _rounded(np.mean(misses <= 1)),
-        "worst_miss": _rounded(misses.max()),
-    }
 
 
 _NO_DIGITS = str.maketrans("", "", "0123456789")

@@ -72,13 +72,16 @@ def test_all_three_commands_choose_the_same_caps_for_a_tolerance(environment, tm
     settings = "--max-bond", 200, "--tolerance", 1e-4, "--every-layers", 10, "--correlations", "ZZ 4-6"
     expected = result_of("reference", circuit, tmp_path, *settings)
     assert expected["tolerance_met"] and max(expected["error_bars"].values()) < 1e-4
-    assert len(expected["rungs"]) > 2 and expected["settings"]["max_bond"] < 200
+    assert len(expected["rungs"]) > 2 and expected["rungs"][-1]["widest"] < 200
 
     assert answers(result_of("run", circuit, tmp_path, *settings, "--nodes", 2)) == answers(expected)
     (run,) = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.split()
     bondchain("result", run, "--wait", "--out", tmp_path / "out.json", env=environment, check=True)
     assert answers(json.loads((tmp_path / "out.json").read_text())) == answers(expected)
-    assert "cap 32: largest bar" in bondchain("status", run, env=environment, check=True).stdout
+    assert (
+        f"(bond {expected['rungs'][-1]['widest']}): largest bar"
+        in bondchain("status", run, env=environment, check=True).stdout
+    )
 
 
 def test_only_a_tolerance_does_without_a_bond_cap(circuit, tmp_path):

@@ -20,9 +20,9 @@ from bondchain.mps.gate import Truncation
 from bondchain.primitives.jobs import Launcher
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job
-from bondchain.results.error_bars import with_error_bars
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
+from bondchain.results.tolerance import judge
 from bondchain.schemas.submission import Tuning
 from tests.command import bondchain, workload
 from tests.faults.cluster import wait_for
@@ -130,11 +130,12 @@ def test_a_program_that_changes_under_a_run_in_this_process_gives_no_result(tmp_
 
 
 def test_a_tolerance_is_not_met_if_the_bars_have_since_become_wider(tmp_path, monkeypatch):
-    def wider(smaller: Result, larger: Result) -> Result:
-        result = with_error_bars(smaller, larger)
-        return replace(result, error_bars=dict.fromkeys(result.error_bars, 0.5))
+    def wider(results):
+        judged = judge(results)
+        result = replace(judged.result, error_bars=dict.fromkeys(judged.result.error_bars, 0.5))
+        return judged._replace(result=result, misses={"bars": judged.misses["bars"]._replace(error=1.0)})
 
-    monkeypatch.setattr("bondchain.results.policies.with_error_bars", wider)  # The search has its own.
+    monkeypatch.setattr("bondchain.results.policies.judge", wider)  # The search has its own.
     circuit, request = workload("ising", tmp_path, 6, 4), Request(observables=("Z0",))
     job = JobDescription(circuit, Truncation(32), request, ladder=Ladder((32,), 0.01))
     result = Execution(job, Display(quiet=True)).in_this_process()

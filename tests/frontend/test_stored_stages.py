@@ -48,8 +48,7 @@ def test_a_stored_job_keeps_the_default_limit_that_it_got(ada):
 
     stored = submit(dataclasses.replace(make_job(path, 1024, (), after=first), past=UNSET))
     assert submit(make_job(path, None, (), after=first)) == stored
-    with pytest.raises(BadInput, match="key"):
-        submit(make_job(path, 32, (), after=first))
+    assert ada.client.status(stored).ladder.max_bond == 1024
 
 
 def test_a_stored_stage_opens_although_a_new_one_is_refused(tmp_path):

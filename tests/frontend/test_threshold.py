@@ -185,7 +185,7 @@ def test_a_later_stage_may_exchange_a_threshold_for_a_tolerance_and_back():
     first, second, third = steps("Z2", 3, np.random.default_rng(0))
     result = bondchain.run(first, threshold=1e-8, keep_state=True, progress=False)
     result = bondchain.run(second, after=result, tolerance=1e-2, progress=False)
-    assert result.tolerance_met and result.settings.threshold is None
+    assert result.tolerance_met and result.settings.threshold == result.rungs[-1].threshold != 1e-8
     result = bondchain.run(third, after=result, threshold=1e-7, progress=False)
     assert result.tolerance is None and result.settings.threshold == 1e-7
 
@@ -219,7 +219,7 @@ def test_folders_keys_and_reports_tell_thresholds_apart(tmp_path):
     ladder = result_of("run", path, tmp_path, "--threshold=1e-5", *in_folder)
     assert ladder["state_digest"] == expected["state_digest"]
     assert "--threshold 1e-05" in " ".join(command(bondchain.load(tmp_path / "run.json")))
-    assert "0.00016 at cap 64, 1e-05 at cap 128" in say("run", path, "--threshold=1e-5", *in_folder).stdout
+    assert "0.00016, 1e-05" in say("run", path, "--threshold=1e-5", *in_folder).stdout
     for other in ["--threshold=2e-5"], [], ["--threshold=1e-5", "--max-bond=64,128,256"]:
         assert "own --dir" in say("run", path, *in_folder, *other).stderr
     extended = result_of("run", path, tmp_path, "--threshold=1e-5", *in_folder, "--max-bond=32,64,128")

@@ -220,8 +220,8 @@ def test_a_run_with_a_tolerance_shows_its_caps_and_bars(cluster, browser, tmp_pa
     run = user.client.submit(workload("ising", tmp_path, 14, 30), asked)
     result = user.client.wait(run)
     browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
-    browser.sees("[aria-label='Bond caps'] tr", "no smaller cap to compare with")
-    browser.sees("[aria-label='Bond caps'] tr", f"{result.rungs[-1].worst[0]} = ")
+    browser.sees("[aria-label='Rungs'] tr", "no rung to compare with")
+    browser.sees("[aria-label='Rungs'] tr", f"{result.rungs[-1].worst[0]} = ")
 
 
 def test_a_missed_tolerance_is_said_to_be_missed(cluster, browser, tmp_path):

@@ -21,14 +21,14 @@ def workload():
     """The observer holds the job against the reference's result for whichever ladder it has."""
     both = LadderWorkload(BY_BARS, 12, brickwork(12, 7), Request(("Z5",)), first_ladder=BY_ESTIMATE)
     both.first_ladder = None
-    assert both.results[BY_ESTIMATE].max_bond < both.results[BY_BARS].max_bond
+    assert len(both.results[BY_ESTIMATE].rungs) < len(both.results[BY_BARS].rungs)
     return both
 
 
 @pytest.mark.parametrize("moment", ["at once", "past the estimate", "as the leader dies"])
 def test_the_climb_ends_where_the_estimates_met_the_tolerance(workload, moment, monkeypatch):
-    cap = workload.results[BY_ESTIMATE].max_bond
-    monkeypatch.setattr(workload, "points", workload.at(cap).points)  # The researcher checks for these.
+    wanted = workload.results[BY_ESTIMATE]
+    monkeypatch.setattr(workload, "points", workload.points_of(wanted))  # The researcher checks for these.
     with scene(machine_count=3, coordinator_count=3) as cluster:
         cluster.submit_workload(workload, Tuning(), True)
         ledger = cluster.observer.ledger
@@ -41,7 +41,7 @@ def test_the_climb_ends_where_the_estimates_met_the_tolerance(workload, moment, 
             cluster.crash(cluster.leader(), 1.0)
         cluster.finish()
         assert (ledger.job("r1").phase, ledger.job("r1").spec.ladder) == ("done", BY_ESTIMATE)
-        assert ledger.main_run("r1").max_bond == cap
+        assert ledger.job("r1").decision.main == wanted.rungs[-1].member
 
 
 def test_a_result_that_the_bars_have_decided_is_not_given_up_for_a_smaller_cap(workload):

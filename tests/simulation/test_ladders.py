@@ -18,7 +18,7 @@ from tests.simulation.harness.workloads import LadderWorkload, brickwork
 @pytest.mark.parametrize("first_seed", range(LADDERS_FROM, LADDERS_FROM + 45, 15))
 def test_faults_change_only_the_speed_of_a_ladder(first_seed):
     tally = sum(map(simulate, range(first_seed, first_seed + 15)), Counter())
-    assert tally["commits with rungs side by side"] and tally["commits with a rung given up"]
+    assert tally["commits with rungs side by side"] and tally["commits with three rungs of a climb"]
     assert tally["history: extended"]
 
 

@@ -15,6 +15,7 @@ from tests.simulation.harness.simulation import (
     LADDERS_FROM,
     SINGLE_PRECISION_FROM,
     SYMMETRIC_FROM,
+    THRESHOLDS_FROM,
     simulate,
 )
 from tests.simulation.harness.workloads import draw_ladder_workload
@@ -72,6 +73,11 @@ def test_the_ladders_that_once_failed_pass_as_they_were_submitted_then(seed, mon
 
 @pytest.mark.parametrize("seed", range(SYMMETRIC_FROM, SYMMETRIC_FROM + 60))
 def test_faults_change_only_the_speed_of_gates_by_blocks(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", range(THRESHOLDS_FROM, THRESHOLDS_FROM + 20))
+def test_faults_change_only_the_speed_of_a_run_with_a_threshold(seed):
     simulate(seed)
 
 

@@ -164,9 +164,8 @@ class Tolerance(_LadderPolicy):
         self._search = RungSearch(self._ladder, self._saved, header, self._truncation, request)
 
     def next(self, points: PointsByMember) -> Decision:
-        return _decision_for(
-            self._search.climb(points) if points else Climb().trying(self._ladder.first_rung)
-        )
+        first, *_ = self._saved.rungs or [self._ladder.first_rung]
+        return _decision_for(self._search.climb(points) if points else Climb().trying(first))
 
     def take_over(self, decision: Decision, ladder: Ladder | None, points: PointsByMember) -> Decision:
         """The rungs stand, but not the verdict. That of the estimates does if only the trust has changed."""

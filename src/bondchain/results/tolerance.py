@@ -138,7 +138,8 @@ class RungSearch:
         assert ladder.tolerance is not None
         self._ladder, self._tolerance, self._saved = ladder, ladder.tolerance, saved
         self._header, self._truncation, self._request = header, truncation, request
-        self._scale = max(float(part.scale.max(initial=0)) for part in Terms(request, header).parts())
+        sums = Terms(replace(request, correlations=()), header).parts()
+        self._scale = max(float(part.scale.max(initial=bool(request.correlations))) for part in sums)
         self._ended: dict[tuple[int, ...], _EndedRung] = {}  # By the rungs up to it.
 
     def climb(self, points: PointsByRung) -> Climb:

@@ -177,7 +177,7 @@ def test_an_extended_climb_that_waits_still_gives_its_largest_rung_with_its_bars
             owner.submit(ladder)
             owner.cluster.world.run_for(15)
             so_far = owner.result()
-            assert (so_far.max_bond, so_far.error_bars) == (before.max_bond, before.error_bars)
+            assert (so_far.settings, so_far.error_bars) == (before.settings, before.error_bars)
             assert owner.job.phase == "active" and owner.job.decision.climb.rungs
             assert so_far.tolerance_met is None
 
@@ -187,7 +187,7 @@ def test_the_checkpoint_of_a_ladder_is_never_the_final_state_of_a_smaller_cap():
         finish(owner, TWO_CAPS)
         owner.stop_workers()
         owner.submit(THREE_CAPS)
-        with pytest.raises(Refused, match="no checkpoint of its bond cap 8 yet"):
+        with pytest.raises(Refused, match="no checkpoint of its last rung yet"):
             newest_checkpoint(owner.ledger, "r1")
         owner.restart()
         suspend_once_saved(owner, 8)
@@ -197,18 +197,18 @@ def test_the_checkpoint_of_a_ladder_is_never_the_final_state_of_a_smaller_cap():
 def test_estimates_are_not_accepted_from_the_moment_that_the_deciding_rung_is_read():
     with owner_of(climb()) as owner:
         owner.submit(BY_BARS)
-        cap = climb().results[BY_BARS].max_bond
-        owner.cluster.until(lambda: (saved := owner.saved_at(cap)) and saved.is_read)
+        rung = climb().results[BY_BARS].rungs[-1].member
+        owner.cluster.until(lambda: (saved := owner.saved_at(rung)) and saved.is_read)
         with pytest.raises(NotLeader, match="yet to be worked out"):
             carry_out(ACCEPT, owner.ledger, 0.0, lambda _: True)
         assert "by its bars" in str(owner.say(ACCEPT))
 
 
 def test_estimates_are_not_accepted_while_the_state_of_the_deciding_rung_is_being_saved(monkeypatch):
-    cap = climb().results[BY_BARS].max_bond
+    rung = climb().results[BY_BARS].rungs[-1].member
     with owner_of(climb()) as owner:
         owner.submit(BY_BARS)
-        owner.cluster.until(lambda: owner.saved_at(cap))
+        owner.cluster.until(lambda: owner.saved_at(rung))
         monkeypatch.setattr("bondchain.protocol.run.chain.RunController._finish", lambda *_: None)
         owner.cluster.until(lambda: owner.job.decision.is_final)
         assert owner.job.phase == "active" and "by its bars" in str(owner.say(ACCEPT))

@@ -654,7 +654,7 @@ def test_a_backup_that_is_put_back_under_running_nodes_gets_the_right_answer(job
             restored = ledger_of(cluster)
             for name, saved in restored.saved.items():
                 for manifest in saved.manifests:
-                    own = workload.at(restored.runs[name].max_bond)
+                    own = workload.at(restored.runs[name].spec.inputs.truncation)
                     cluster.observer._check_manifest(manifest, saved, own)
 
         cluster.store._on_commit = check_commit

@@ -47,6 +47,7 @@ from tests.simulation.harness.workloads import (
     draw_shots_workload,
     draw_single_precision_workload,
     draw_symmetric_workload,
+    draw_threshold_workload,
     draw_workload,
     draw_workload_for_readings,
     draw_workload_for_small_limits,
@@ -64,6 +65,7 @@ SYMMETRIC_FROM = 10**6  # their sites are in blocks;
 READINGS_FROM = 10**8  # they read many kinds of value, in many steps;
 DYNAMIC_FROM = 10**10  # they are trajectories, with measurements, feed-forward and noise;
 SINGLE_PRECISION_FROM = 10**12  # their bonds are wide enough for single precision;
+THRESHOLDS_FROM = 10**14  # they have a threshold;
 LADDERS_FROM = 10**15  # they have a tolerance or several caps;
 LISTS_FROM = 10**17  # they are lists of circuits;
 SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
@@ -337,6 +339,8 @@ def _workloads_and_limits(world):
         return draw_shots_workload if has_shots else draw_list_workload, limits
     if seed >= LADDERS_FROM:
         return draw_ladder_workload, limits | SMALL_READINGS
+    if seed >= THRESHOLDS_FROM:
+        return draw_threshold_workload, limits | SMALL_READINGS
     if seed >= SINGLE_PRECISION_FROM:
         return draw_single_precision_workload, limits | SMALL_READINGS
     if seed >= DYNAMIC_FROM:

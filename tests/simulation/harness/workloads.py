@@ -15,13 +15,14 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, write_sites, zero_site
+from bondchain.mps.tensor import MOST_BOND
 from bondchain.mps.writer import write_program
 from bondchain.protocol.ledger import Batch
 from bondchain.readout.request import Request
 from bondchain.readout.short_strings import site_digest
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.reference.shot_blocks import Branches
-from bondchain.results.ladder import Ladder
+from bondchain.results.ladder import Ladder, truncation_of_rung
 from bondchain.results.members import ListedCircuit, ListOutline, write_list
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
@@ -74,9 +75,10 @@ class Workload:
     ):
         """`places` has a (layer, bond) for each gate. `start` is a state, to be submitted cut into shards.
 
-        `data` is the program, if it is not to be made here.
+        `data` is the program, if it is not to be made here. `max_bond` may be a whole truncation.
         """
-        self.request, self.truncation = request, Truncation(max_bond)
+        self.request = request
+        self.truncation = max_bond if isinstance(max_bond, Truncation) else Truncation(max_bond)
         self.program_bytes = data or _program(qubit_count, places, seed, symmetry)
         self.request_bytes = msgspec.msgpack.encode(request)
         program = Program(io.BytesIO(self.program_bytes))
@@ -113,7 +115,7 @@ class Workload:
             self.digests, self._gate_indices = whole.digests, whole._gate_indices
         self.points = [untimed(point) for point in self.points]
 
-    def at(self, cap):
+    def at(self, truncation):
         return self
 
     def has_bits_of(self, site):
@@ -126,7 +128,7 @@ class Workload:
 
 
 class LadderWorkload:
-    """The yardstick for each of its rungs is a run at that cap alone, which shares nothing with any other.
+    """The yardstick for each of its rungs is a run by itself, which shares nothing with any other.
 
     With a `first_ladder`, that is submitted first, and the job is later extended to `ladder`.
     """
@@ -135,8 +137,8 @@ class LadderWorkload:
 
     def __init__(self, ladder, qubit_count, places, request, seed=0, first_ladder=None):
         probed = replace(request, probes=True)
-        self.at = cache(lambda cap: Workload(qubit_count, places, probed, cap, seed))
-        first = self.at(ladder.first_cap)
+        self.at = cache(lambda truncation: Workload(qubit_count, places, probed, truncation, seed))
+        first = self.at(Truncation(2))
         self.ladder, self.truncation, self.start_shards = (
             ladder,
             Truncation(ladder.max_bond),
@@ -146,12 +148,23 @@ class LadderWorkload:
         self.site_count, self.gate_count = first.site_count, first.gate_count
         program = Program(io.BytesIO(self.program_bytes))
         self.first_ladder = first_ladder
-        self.results = {
-            each: run_job(program, policy_for(each, Truncation(each.max_bond)), request)[0]
-            for each in filter(None, [first_ladder, ladder])
-        }
+        self._run = lambda each, saved: run_job(
+            program, policy_for(each, Truncation(each.max_bond), saved), request
+        )[0]
+        self.results = {each: self._run(each, None) for each in filter(None, [first_ladder, ladder])}
         self.request, self.result = request, self.results[ladder]
-        self.points = self.at(self.result.settings.max_bond).points
+        self.points = self.points_of(self.result)
+
+    def points_of(self, result):
+        return self.at(truncation_of_rung(self.truncation, result.rungs[-1].member)).points
+
+    def result_for(self, spec):
+        """A climb that was asked for less goes on from the rungs that it had."""
+        if not spec.saved_rungs:
+            return self.results[spec.ladder]
+        if (key := (spec.ladder, spec.saved_rungs)) not in self.results:
+            self.results[key] = self._run(*key)
+        return self.results[key]
 
 
 class ListWorkload:
@@ -328,8 +341,25 @@ def draw_single_precision_workload(number):
 
 
 @cache
+def draw_threshold_workload(number):
+    """Its bonds are not known beforehand. Most have no cap, and the wide ones drift in single precision."""
+    random = Random(f"threshold {number}")
+    qubit_count, symmetry = random.randint(6, 14), random.choice([None, *KINDS])
+    request = Request(
+        shots=random.choice([0, 0, 3]),
+        every_layers=random.choice([None, 5]),
+        start_bits="".join(random.choices("01", k=qubit_count)),
+        exact_readout=random.random() < 1 / 3,
+        probes=random.random() < 0.5,
+    )
+    places = random.choice(SHAPES[:-1])(qubit_count, random.randint(8, 20), random)
+    truncation = Truncation(random.choice([MOST_BOND, MOST_BOND, 12]), threshold=10 ** random.uniform(-4, 0))
+    return Workload(qubit_count, places, request, truncation, number, symmetry=symmetry)
+
+
+@cache
 def draw_ladder_workload(number):
-    """In some, only one bond has gates at first, so that a rung is given up late, or not at all."""
+    """In some, only one bond has gates at first, so that the rungs differ only late."""
     random = Random(f"ladder {number}")
     qubit_count, calm = random.choice([4, 6, 8, 10, 12]), random.choice([0, 10, 20])
     places = brickwork(qubit_count, calm + random.randint(6, 26))

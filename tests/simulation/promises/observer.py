@@ -205,10 +205,10 @@ class Observer:
     def _workload_of(self, run):
         workload, inputs = self.workloads[run.spec.key], run.spec.inputs
         if inputs.member is None:
-            return workload.at(run.max_bond)
+            return workload.at(inputs.truncation)
         if inputs.shot is not None and workload.whole:  # Else it is a whole circuit that was set apart.
             return workload.members[inputs.shot]
-        return workload if inputs.is_in_batches else workload.members[inputs.member].at(run.max_bond)
+        return workload if inputs.is_in_batches else workload.members[inputs.member].at(inputs.truncation)
 
     def _check_run(self, before, run):
         is_unchanged = before is None or before.spec.inputs == run.spec.inputs
@@ -227,33 +227,34 @@ class Observer:
     def _check_rungs(self, before, job):
         """Each member's run is checked as any other. This is about which members there are."""
         runs = {member: self.ledger.runs[name] for member, name in job.runs.items()}
-        results = self.workloads[job.spec.key].results
-        expected, climb = results[job.spec.ladder], job.decision.climb
+        workload = self.workloads[job.spec.key]
+        results, expected, climb = workload.results, workload.result_for(job.spec), job.decision.climb
         # Until an extension's policy has been asked, the job may also show just the rungs that it had.
         earlier = filter(None, [before, before.finished_form] if job.has_new_policy else [])
         courses = [expected.rungs, *(each.decision.climb.rungs for each in earlier)]
         is_on_course = any(set(climb.rungs) <= set(course) for course in courses)
         require(is_on_course, "right answer", f"{climb.rungs} are not among the reference's {expected.rungs}")
-        needless = runs.keys() - {rung.max_bond for result in results.values() for rung in result.rungs}
-        require(not needless, "right answer", f"the reference does not run the caps {needless}")
+        needless = runs.keys() - {rung.member for result in results.values() for rung in result.rungs}
+        require(not needless, "right answer", f"the reference does not run the rungs {needless}")
         kinds = {run.arithmetic for run in runs.values()}
         require(len(kinds) == 1, "one arithmetic", kinds)
         if job.phase in ("done", "failed", "cancelled"):
             left = [run.id for run in runs.values() if run.phase == "active"]
             require(not left, "cancelled for good", f"{left} go on, though their job is {job.phase}")
-        for run in runs.values():
-            is_stopped = run.phase == "cancelled" and job.phase == "active"
-            self._world.tally["commits with a rung given up"] += is_stopped
+        self._world.tally["commits with three rungs of a climb"] += (
+            len(climb.rungs) >= 3 and job.policy.reads_values
+        )
         self._world.tally["commits with rungs side by side"] += sum(bool(r.plan) for r in runs.values()) > 1
         if job.phase == "done":
-            ending = climb.rungs, climb.tolerance_met, self.ledger.main_run(job.id).max_bond
-            wanted = expected.rungs, expected.tolerance_met, expected.settings.max_bond
+            ending = climb.rungs, climb.tolerance_met, self.ledger.main_run(job.id).spec.inputs.truncation
+            finest = job.policy.truncation_of(expected.rungs[-1].member)
+            wanted = expected.rungs, expected.tolerance_met, finest
             require(ending == wanted, "right answer", f"the ladder ended with {ending}")
-            for cap in climb.whole_caps:
+            for cap in climb.whole_rungs:
                 require(runs[cap].phase == "done", "right answer", f"cap {cap} is {runs[cap].phase}")
-        if job.phase == "done" and before.phase != "done":  # Later, faults may take a given-up rung's points.
+        if job.phase == "done" and before.phase != "done":  # Later, faults may take a rung's points.
             for rung in climb.rungs:
-                points = self.ledger.saved[runs[rung.max_bond].id].points
+                points = self.ledger.saved[runs[rung.member].id].points
                 has_points = points and points[-1].layer >= rung.layer
                 require(has_points, "right answer", f"a point at cap {rung.max_bond} is missing")
 
