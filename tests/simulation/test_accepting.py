@@ -19,7 +19,7 @@ ACCEPT = Retune("r1", accept_estimate=True)
 @pytest.fixture(scope="module")
 def workload():
     """The observer holds the job against the reference's result for whichever ladder it has."""
-    both = LadderWorkload(BY_BARS, 12, brickwork(12, 7), Request(("Z5",)), first_ladder=BY_ESTIMATE)
+    both = LadderWorkload(BY_BARS, 12, brickwork(12, 9), Request(("Z5",)), first_ladder=BY_ESTIMATE)
     both.first_ladder = None
     assert len(both.results[BY_ESTIMATE].rungs) < len(both.results[BY_BARS].rungs)
     return both

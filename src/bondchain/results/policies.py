@@ -211,13 +211,15 @@ class Tolerance(_LadderPolicy):
         return self._join(climb, [each.result for each in judged])
 
 
-def rungs_to_keep(decision: Decision, limit: int) -> SavedRungs:
-    """For a climb that is now asked for less: those that it has ended or begun, within its new limit."""
-    climb = decision.climb or Climb()
-    whole = [rung for rung in climb.rungs if not rung.given_up]
-    ended = [rung.member for rung in takewhile(lambda rung: (rung.widest or rung.max_bond) <= limit, whole)]
-    goes_on = len(ended) == len(whole) and (climb.next_cap or limit + 1) <= limit
-    return SavedRungs((*ended, *[climb.rung_under_way or 0] * goes_on), len(ended))
+def rungs_to_keep(decision: Decision, limit: int, finished: Decision | None = None) -> SavedRungs:
+    """For a climb that is asked for less: those of its finished result, and any finer within its limit."""
+    climb, kept = decision.climb or Climb(), (finished.climb or Climb()).whole_rungs if finished else []
+    finer = [rung for rung in climb.rungs if not rung.given_up and rung.member > max(kept, default=0)]
+    fitting = list(takewhile(lambda rung: (rung.widest or rung.max_bond) <= limit, finer))
+    kept += [rung.member for rung in fitting]
+    begun = climb.rung_under_way or 0
+    goes_on = fitting == finer and begun > max(kept, default=0) and (climb.next_cap or 0) <= limit
+    return SavedRungs((*kept, *[begun] * goes_on), len(kept))
 
 
 def _decision_for(climb: Climb) -> Decision:

@@ -190,7 +190,7 @@ class RungSearch:
         """No finer rung would meet the tolerance, or give a much better answer."""
         cutting, miss, footing = last.cutting, last.misses[stage], Footing.of(last.rung.member)
         is_at_limit = cutting.cap >= self._ladder.max_bond
-        if _only_cutoff_cuts(cutting, self._truncation.cutoff):
+        if _only_cutoff_cuts(cutting, self._truncation.cutoff) or cutting.widest > self._ladder.max_bond:
             return True
         if footing is None or footing.step == LAST_STEP:
             return is_at_limit

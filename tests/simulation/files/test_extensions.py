@@ -148,7 +148,7 @@ def as_an_earlier_release_left_it(told, is_remembered=lambda event: True) -> Led
     )
 
 
-@pytest.mark.parametrize("extension", FIRST_AND_EXTENDED)
+@pytest.mark.parametrize("extension", ["a larger cap", "a middle cap"])  # Their climbs had only caps.
 def test_the_history_tells_what_an_earlier_version_had_finished(extension):
     with story(extension) as told:
         form, true_form = as_an_earlier_release_left_it(told).jobs["r1"].finished_form, told.job.finished_form

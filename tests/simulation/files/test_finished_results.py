@@ -40,7 +40,11 @@ def for_ladders(ladders, *circuit):
 @cache
 def climb():
     accepted = [Ladder(each.caps, each.tolerance, "estimate") for each in CLIMBS[2:]]
-    return for_ladders([*CLIMBS, *accepted], 12, brickwork(12, 7), Request(("Z5",)))
+    return for_ladders([*CLIMBS, *accepted], 12, brickwork(12, 9), Request(("Z5",)))
+
+
+def rungs_of(workload, ladder):
+    return [rung.member for rung in workload.results[ladder].rungs]
 
 
 @cache
@@ -78,17 +82,18 @@ def test_accepting_ends_a_waiting_extension_at_once_and_cancelling_then_takes_no
 
 @needs_its_moment
 def test_a_kept_state_is_computed_again_when_it_shares_its_lost_bytes_with_a_lower_rung():
-    with owner_of(climb()) as owner:
-        lower = [shard.file for shard in finish(owner, BY_ESTIMATE)]
-        owner.submit(BY_BARS)
+    ladders, last = [Ladder((16, 32)), Ladder((16, 32, 48))], 48
+    with owner_of(for_ladders(ladders, 12, brickwork(12, 7), Request(("Z5",)))) as owner:
+        lower = [shard.file for shard in finish(owner, ladders[0])]
+        owner.submit(ladders[1])
         owner.cluster.until(
-            lambda: (run := owner.job.runs.get(48)) and owner.ledger.runs[run].phase == "done"
+            lambda: (run := owner.job.runs.get(last)) and owner.ledger.runs[run].phase == "done"
         )
-        top = files_of(owner.saved_at(48).manifests[:1])
+        top = files_of(owner.saved_at(last).manifests[:1])
         require_moment(set(map(content_of, lower)) & set(map(content_of, top)))
         owner.lose(lower)
         digest = owner.result().state_digest
-        owner.cluster.until(lambda: owner.saved_at(48).given_up.manifests)
+        owner.cluster.until(lambda: owner.saved_at(last).given_up.manifests)
         owner.wait_until("done")
         state = kept_shards(owner.ledger, "r1")
         assert sorted(site for shard in state for site in shard.sites) == list(range(12))
@@ -142,13 +147,15 @@ def suspend_once_saved(owner, member):
 
 
 def test_the_rung_under_way_keeps_its_checkpoints_while_an_earlier_one_makes_a_reading_again():
-    with owner_of(LadderWorkload(Ladder((16,), 1e-9), 8, brickwork(8, 60), Request())) as owner:
-        owner.submit(Ladder((16,), 1e-9))
-        checkpoints = suspend_once_saved(owner, 16)
-        owner.lose(owner.saved_at(8).point_files[-1:])
+    workload = LadderWorkload(ladder := Ladder((16,), 1e-9), 8, brickwork(8, 60), Request())
+    first, second, *_ = rungs_of(workload, ladder)
+    with owner_of(workload) as owner:
+        owner.submit(ladder)
+        checkpoints = suspend_once_saved(owner, second)
+        owner.lose(owner.saved_at(first).point_files[-1:])
         owner.say(RESUME)
-        owner.cluster.until(lambda: 16 not in owner.job.decision.members)
-        plan = owner.cluster.until(lambda: owner.ledger.runs["r1_16"].plan)
+        owner.cluster.until(lambda: second not in owner.job.decision.members)
+        plan = owner.cluster.until(lambda: owner.ledger.runs[f"r1_{second}"].plan)
         assert plan.start_layer >= checkpoints[0].layer > 0
         owner.wait_until("done")
 
@@ -178,7 +185,7 @@ def test_an_extended_climb_that_waits_still_gives_its_largest_rung_with_its_bars
             owner.cluster.world.run_for(15)
             so_far = owner.result()
             assert (so_far.settings, so_far.error_bars) == (before.settings, before.error_bars)
-            assert owner.job.phase == "active" and owner.job.decision.climb.rungs
+            assert owner.job.phase == "active" and so_far.rungs[-1] == before.rungs[-1]
             assert so_far.tolerance_met is None
 
 
@@ -197,7 +204,7 @@ def test_the_checkpoint_of_a_ladder_is_never_the_final_state_of_a_smaller_cap():
 def test_estimates_are_not_accepted_from_the_moment_that_the_deciding_rung_is_read():
     with owner_of(climb()) as owner:
         owner.submit(BY_BARS)
-        rung = climb().results[BY_BARS].rungs[-1].member
+        rung = rungs_of(climb(), BY_BARS)[-1]
         owner.cluster.until(lambda: (saved := owner.saved_at(rung)) and saved.is_read)
         with pytest.raises(NotLeader, match="yet to be worked out"):
             carry_out(ACCEPT, owner.ledger, 0.0, lambda _: True)
@@ -205,7 +212,7 @@ def test_estimates_are_not_accepted_from_the_moment_that_the_deciding_rung_is_re
 
 
 def test_estimates_are_not_accepted_while_the_state_of_the_deciding_rung_is_being_saved(monkeypatch):
-    rung = climb().results[BY_BARS].rungs[-1].member
+    rung = rungs_of(climb(), BY_BARS)[-1]
     with owner_of(climb()) as owner:
         owner.submit(BY_BARS)
         owner.cluster.until(lambda: owner.saved_at(rung))
@@ -301,11 +308,12 @@ def test_a_smaller_rung_whose_reading_is_taken_back_does_not_compute_its_state()
     with owner_of(climb()) as owner:
         state = finish(owner, BY_BARS)
         owner.stop_workers()
-        owner.lose(owner.saved_at(32).point_files)
+        shared = rungs_of(climb(), BY_BARS)[0]
+        owner.lose(owner.saved_at(shared).point_files)
         owner.submit(TIGHT)  # So its policy is asked, and takes that rung for the one under way.
-        owner.cluster.until(lambda: owner.job.decision.main == 32)
+        owner.cluster.until(lambda: owner.job.decision.main == shared)
         owner.put_back()
-        owner.cluster.until(lambda: owner.ledger.runs["r1_32"].phase == "done")
+        owner.cluster.until(lambda: owner.ledger.runs[owner.job.runs[shared]].phase == "done")
         owner.say(CANCEL)
         assert kept_shards(owner.ledger, "r1") == state
 

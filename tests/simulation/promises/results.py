@@ -54,9 +54,12 @@ class ResultWatcher:
     def _check_result(self, job):
         ledger, finished = self._ledger, self._finished
         if finished and job.phase == "done" and job.spec.ladder != finished.spec.ladder:
-            require(job.spec.ladder.covers(finished.spec.ladder), RESULT_STAYS, "a lesser one replaces it")
+            is_no_coarser = job.spec.ladder.tolerance and job.decision.main >= finished.decision.main
+            asks_no_less = job.spec.ladder.covers(finished.spec.ladder) and not job.spec.saved_rungs
+            require(asks_no_less or is_no_coarser, RESULT_STAYS, "a lesser one replaces it")
+            keeps_bars = job.spec.trusts_bars or not finished.spec.trusts_bars
             require(
-                job.spec.trusts_bars or not finished.spec.trusts_bars, RESULT_STAYS, "the bars had decided"
+                keeps_bars or (job.spec.saved_rungs and is_no_coarser), RESULT_STAYS, "the bars had decided"
             )
         elif finished:
             self._check_is_kept(job)
