@@ -88,7 +88,7 @@ def test_any_layout_chooses_the_rungs_of_one_process(seed, nodes, threads):
         for where in ({}, {"nodes": nodes, "threads": threads})
     )
     assert (here.rungs, here.state_digest) == (there.rungs, there.state_digest)
-    assert here.error_estimates == there.error_estimates and here.counts.single_precision_gates
+    assert (here.error_estimates, here.error_bars) == (there.error_estimates, there.error_bars)
 
 
 def test_the_drift_is_limited_by_the_tolerance_and_the_coefficients_and_the_bars_have_none():
@@ -96,14 +96,19 @@ def test_the_drift_is_limited_by_the_tolerance_and_the_coefficients_and_the_bars
     for observable, tolerance, most in ("Z6", 1e-2, 1e-4), ("Z6", 1e-4, 1e-5), ("100 Z6", 1e-2, 1e-5):
         result = bondchain.run(circuit, None, observable, tolerance=tolerance, trust="estimate", **options)
         assert most / 2 < result.settings.drift <= most
-    by_bars = bondchain.run(circuit, None, "Z6", tolerance=1e-2, **options)
-    assert by_bars.settings.drift == 0 == by_bars.counts.single_precision_gates
-    assert "--threshold" not in command(by_bars)
+    assert "--threshold" not in command(result)
+    circuits = steps("U(1)", 5, np.random.default_rng(0))
+    by_bars = bondchain.run(joined(circuits), None, "Z6", tolerance=1e-2, **options)
+    assert by_bars.rungs[-2].largest_estimate < 1e-2 and by_bars.settings.drift == 0
 
 
 def test_the_estimator_climbs_too():
     circuits = steps("U(1)", 6, np.random.default_rng(0))
-    (pub,) = Estimator(trust="estimate").run([(joined(circuits), OPERATORS)], precision=0.01).result()
+    (pub,) = (
+        Estimator(max_bond=128, trust="estimate")
+        .run([(joined(circuits), OPERATORS)], precision=0.01)
+        .result()
+    )
     errors = abs(pub.data.evs - exact_series(circuits, OPERATORS)[-1])
     assert np.all(pub.metadata["tolerance_met"]) and errors.max() < pub.data.stds.max() < 0.01
 
@@ -135,10 +140,11 @@ def test_the_reference_ends_with_its_best_answer_and_state_if_a_rung_outgrows_th
         if len(right.schmidt) > most_bond:
             raise Outgrown(Outgrown.OPENING)
 
-    circuits, options = steps("none", 8, np.random.default_rng(3)), {"tolerance": 1e-5, "progress": False}
+    circuits, options = steps("none", 5, np.random.default_rng(3)), {"tolerance": 1e-5, "progress": False}
     monkeypatch.setattr("bondchain.frontend.execution.CLUSTER_RUN_S", 1e9)
     whole = bondchain.run(joined(circuits), None, OPERATORS, **options)
     most_bond = whole.rungs[1].widest
+    assert whole.rungs[2].widest > most_bond
     monkeypatch.setattr(loop._MemoryWatch, "before_gate", before_gate)
     result = bondchain.run(joined(circuits), None, OPERATORS, keep_state=True, **options)
     assert result.rungs == whole.rungs[:2] and "outgrew the memory" in result.warnings[-1]

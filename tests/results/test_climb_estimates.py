@@ -24,7 +24,7 @@ def worst_claim(family, seed, trust="estimate"):
 
 @pytest.mark.parametrize(
     ("family", "seed", "constant", "without"),
-    [PARTS],
+    [("repeated_turns", 1, "STALLED_EXPONENT", -9), ("frozen_link", 0, "COHERENT_SHARE", 1e9)],
 )
 def test_each_part_is_needed(family, seed, constant, without, monkeypatch):
     assert worst_claim(family, seed) <= 1
@@ -32,7 +32,7 @@ def test_each_part_is_needed(family, seed, constant, without, monkeypatch):
     assert worst_claim(family, seed) > 1
 
 
-@pytest.mark.parametrize(("family", "seed"), [TUNED])
+@pytest.mark.parametrize(("family", "seed"), [("tuned_mask", 1)])
 def test_the_bars_hold_what_fools_the_estimates(family, seed):
     assert worst_claim(family, seed, "bars") <= 1 < worst_claim(family, seed)
 
