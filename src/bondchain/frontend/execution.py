@@ -42,7 +42,7 @@ from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, write_sites
 from bondchain.readout.bra import as_bra
-from bondchain.readout.request import single_shots
+from bondchain.readout.request import series_layers, single_shots
 from bondchain.readout.steps import BraSite
 from bondchain.reference.checkpoint import OWN_FOLDER, load_checkpoint
 from bondchain.reference.fingerprint import own_arithmetic
@@ -68,6 +68,7 @@ from bondchain.system.rate import MovingRate
 HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
+CLUSTER_POINT_S = 7e-4  # For each point of a series, at least: journal/readout/series-in-the-loop.md.
 SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 TELL_OF_OUTAGE_S = 20.0
@@ -101,15 +102,16 @@ class SeriesFeed:
     Means over shots are told only at the end.
     """
 
-    def __init__(self, on_points: OnPoints | None) -> None:
-        self._on_points, self._due_s, self._free_s = on_points, 0.0, POINTS_FREE_S
+    def __init__(self, on_points: OnPoints | None, after_s: float = 0.0) -> None:
+        self._on_points, self._due_s, self._free_s = on_points, time.monotonic() + after_s, POINTS_FREE_S
         self._told_length = 0  # Of the series.
         self._fetched_count = 0  # Of the points that a status counts, not all of which are in the series.
 
     def follow(self, client: Client, status: Status) -> None:
         is_under_way = status.ended_at is None and not (status.stale or status.member_count)
-        is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
-        has_news = is_under_way and is_at_largest_cap and status.point_count > self._fetched_count
+        ladder = status.ladder  # Nothing tells beforehand which rung of a tolerance is its last.
+        is_last_rung = ladder is None or (not ladder.tolerance and status.max_bond == ladder.max_bond)
+        has_news = is_under_way and is_last_rung and status.point_count > self._fetched_count
         so_far = partial(client.result, status.id, partial=True)
         if has_news and self.is_due and self.fetch(so_far, status.ladder):
             self._fetched_count = status.point_count
@@ -255,10 +257,11 @@ class Execution:
         tuning: Tuning | None = None,
         on_points: OnPoints | None = None,
         cancelled: threading.Event | None = None,
+        points_after_s: float = 0.0,
     ) -> None:
-        """Any thread may set `cancelled`."""
+        """Any thread may set `cancelled`. No points are fetched for the first `points_after_s`."""
         self._job, self._display, self._tuning = job, display, tuning or Tuning()
-        self._feed = SeriesFeed(on_points if job.request.wants_series else None)
+        self._feed = SeriesFeed(on_points if job.request.wants_series else None, points_after_s)
         self._began_s = self._shown_s = time.monotonic()
         # When the cluster last answered, or the user was told that it does not.
         self._heard_s = self._began_s
@@ -446,10 +449,12 @@ class Execution:
 
         with _checked(self._compiled.path) as file:
             if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
+                program = Program(file)
+                patience_s += CLUSTER_POINT_S * len(series_layers(job.request, program.header))
                 with OwnThreads(threads or usable_cores(), lambda done: on_gate(done, ())) as own:
                     for_gates, for_readings = (_Patience(patience_s, clock=own.clock_s) for _ in range(2))
                     loops: dict[str, Any] = {"run_layers": own.run_layers, "read": own.read}
-                    return self._run_chain(job, Program(file), on_gate, for_readings, **loops)
+                    return self._run_chain(job, program, on_gate, for_readings, **loops)
             if listed is None:
                 return self._run_chain(job, Program(file), on_gate, self._patience(patience_s), until)
             if until is not None:

@@ -87,6 +87,9 @@ class ReadoutPlan:
         self.draws_samples = request.shots > 0
         self.read_sites = set(self.short.qubits).union(*(walk.sites for walk in self.walks))
 
+    def reads_cuts_at(self, layer: int) -> bool:
+        return bool(self._probed_totals) and (self._is_final or layer % self._check_gap == 0)
+
     def point(self, layer: int, partial_results: list[PartialResult]) -> Point:
         found: dict[Topic, list[bytes]] = defaultdict(list)
         for each in sorted(partial_results, key=lambda each: each.first):
@@ -129,7 +132,7 @@ class ReadoutPlan:
             bits=self.short.bits(found[Topic.BITS], layer),
             probed=pack(gathered.probed),
             site_totals=b"".join(pack(of_sites[name][:held_count]) for name in self._probed_totals),
-            cuts=self.short.cuts(found[Topic.CUTS]) if is_final or layer % self._check_gap == 0 else b"",
+            cuts=self.short.cuts(found[Topic.CUTS]) if self.reads_cuts_at(layer) else b"",
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
             critical_path_s=float(of_sites["path_s"].max()) if is_final else 0.0,

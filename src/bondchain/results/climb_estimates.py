@@ -217,7 +217,7 @@ def _shared_losses(
 def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:
     """A start state may hold any weak pair, and so may a program that was not compiled for a tolerance."""
     if by_octave is None:
-        return 2 * largest_cuts
+        return np.asarray(2 * largest_cuts)
     least_angles, sums = np.exp2(np.arange(1.0 - len(by_octave), 1)), np.cumsum([0, *by_octave[::-1]])
     hidden = sums[np.searchsorted(least_angles, HIDDEN_PER_CUT * largest_cuts)]
     return np.asarray(np.minimum(hidden, 2 * largest_cuts))

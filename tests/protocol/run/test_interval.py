@@ -45,3 +45,9 @@ def test_a_run_on_many_machines_expects_more_losses_before_it_has_seen_any():
     interval = Interval(Clock())
     interval.see_sizes(2**27, machine_count=96)
     assert interval.seconds(MAX_UNSAVED_S) == pytest.approx(interval_s(2**27, loss_every_s=450))
+
+
+def test_a_node_with_very_many_small_sites_is_saved_less_often_but_within_the_bound():
+    (interval := Interval(Clock())).see_sizes(2**20, site_count=1500)
+    assert 5 * SHORTEST_INTERVAL_S < interval.seconds(MAX_UNSAVED_S) <= MAX_UNSAVED_S / 3
+    assert interval.seconds(30) == 10

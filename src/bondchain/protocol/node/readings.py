@@ -18,24 +18,29 @@ from collections.abc import Iterable
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.views import Rows, SiteView, Wanted
+from bondchain.mps.views import Found, SiteView
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER, Layout
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
-from bondchain.protocol.node.points import LONG_SERIES_POINTS
 from bondchain.protocol.tasks import RunReadingSteps
 from bondchain.readout.memory import is_large
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
-from bondchain.readout.steps import BraSite, Extent, Piece, Purpose, Step, StepDone
+from bondchain.readout.steps import BraSite, Extent, PartialResults, Piece, Purpose, Step, StepDone
 
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads. A local reading always goes first.
 READINGS_SHARE = 0.25
 LEAST_LOCAL_TASK_S = 0.004  # The tiny steps of a local series share a task until they are worth this much.
+POINT_SHARE = (
+    1 / 100
+)  # Of a point's cost counts towards that. It is all Python's, so threads would only queue.
+LOCAL_CALL_BACKS = (
+    2  # So many threads leave their gates at once for a local reading. Others soon come anyway.
+)
 LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
 TWO_STATES_MEMORY_SHARE = 0.5  # If a reading and a second state would take more, the gates wait for it.
 TWO_STATES_BYTES = 3 * 2**30  # So they do beyond this, where the wait is short beside the reading itself.
@@ -46,8 +51,7 @@ class Readings:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
         self.layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
-        self.are_local, self._is_long = reader.is_local, len(self.layers) > LONG_SERIES_POINTS
-        self.wanted_in_rows = reader.wanted_in_rows if self._is_long else Wanted.NOTHING
+        self.are_local = reader.is_local
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._offered_views: dict[int, list[SiteView]] = defaultdict(list)  # By the number of the reading.
@@ -73,6 +77,10 @@ class Readings:
         """How many more threads readings could use now, within their share."""
         share = math.ceil((1 if self.are_local else READINGS_SHARE) * self._attempt.node.threads)
         return min(self.queue.ready_count, max(0, share - self._running_tasks))
+
+    @property
+    def threads_to_call_back(self) -> int:
+        return min(self.threads_owed, LOCAL_CALL_BACKS) if self.are_local else self.threads_owed
 
     @property
     def last_layer_with_room(self) -> int:
@@ -110,7 +118,7 @@ class Readings:
         """
         site = tracked.site
         is_small = not (tracked.spread or is_large(site.tensor))
-        needs_only_view = self._is_long and is_small and site.index not in self._reader.resting_sites
+        needs_only_view = is_small and site.index not in self._reader.resting_sites
         if not is_small and site.index in self._read_sites:
             self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
         elif self._large_bytes:
@@ -144,8 +152,8 @@ class Readings:
 
     def end_offers(self) -> None:
         if self._offered_views:
-            self.add_views(self._offered_views)
-            self._offered_views.clear()
+            offered, self._offered_views = self._offered_views, defaultdict(list)
+            self.add(self._reader.begin_with_views(self.layers[at], views) for at, views in offered.items())
 
     def _count_memory(self, layer: int, site: Site) -> None:
         reader, before = self._reader, self._widest.get(layer, Extent())
@@ -162,13 +170,9 @@ class Readings:
         self.queue.add(pieces)
         self._send_off()
 
-    def add_views(self, by_reading: dict[int, list[SiteView]]) -> None:
-        """Those that the native loop has kept. They are read at once, so they are not counted as memory."""
-        self.add(self._reader.begin_with_views(self.layers[at], views) for at, views in by_reading.items())
-
-    def add_rows(self, by_layer: dict[int, Rows]) -> None:
-        """Those that the native loop has read."""
-        self.add(self._reader.found_in_rows(layer, rows) for layer, rows in by_layer.items())
+    def add_found(self, by_layer: dict[int, Found]) -> None:
+        """From the native loop. Its views are read at once, so they are not counted as memory."""
+        self.add(piece for layer, found in by_layer.items() for piece in self._reader.pieces_of(layer, found))
 
     def add_bra(self, sites: Iterable[tuple[int, BraSite]]) -> None:
         self.queue.add_bra(sites)
@@ -180,12 +184,14 @@ class Readings:
         is_memory_short = sum(self._large_bytes.values()) > SHORT_OF_MEMORY_SHARE * node.memory_bytes
         is_suspect = queue.next_layer in self._suspect_layers
         task = RunReadingSteps(self._reader, [], node.threads, run=run)
+        worth_s = 0.0
         while True:
             task.steps.append(step := queue.take(is_suspect, is_memory_short))
             reading = self._reader.reading(step.piece.purpose, step.piece.layer)
             task.memory_bytes += reading.workspace_bytes(step)
-            task.cost_s += reading.cost_s(step)
-            wants_more = self.are_local and task.cost_s < LEAST_LOCAL_TASK_S and not is_suspect
+            task.cost_s += (cost_s := reading.cost_s(step))
+            worth_s += cost_s * (POINT_SHARE if isinstance(step.piece.body, PartialResults) else 1)
+            wants_more = self.are_local and worth_s < LEAST_LOCAL_TASK_S and not is_suspect
             if not (wants_more and queue.ready_count and queue.next_layer not in self._suspect_layers):
                 break
         self._send_off()
