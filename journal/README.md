@@ -100,7 +100,8 @@ Release 0.3 added these:
 | [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
 | [shared-losses.md](readout/shared-losses.md) | Why a bar counts every loss in full, and why no tolerance trusts an estimate alone |
 | [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
-| [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
+| [climb.md](readout/climb.md) | How a tolerance climbs in the threshold, and the rule for its estimates |
+| [tolerance.md](readout/tolerance.md) | How a tolerance chose its caps up to release 0.3, and why a ladder was once one run |
 | [held-states.md](readout/held-states.md) | How a state of another program gets its charges and its canonical form |
 | [following-a-run.md](readout/following-a-run.md) | A state is named by how its run ended, and one function says what may follow it |
 | [one-result.md](readout/one-result.md) | One type of result, and each option declared once |

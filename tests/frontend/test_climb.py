@@ -11,9 +11,7 @@ import pytest
 from qiskit import qasm2
 
 import bondchain
-from bondchain.errors import Outgrown
 from bondchain.primitives import Estimator
-from bondchain.reference import loop
 from bondchain.report.page import command
 from tests.command import bondchain as say
 from tests.command import result_of
@@ -131,28 +129,6 @@ def test_a_folder_that_is_asked_for_less_runs_no_further_rung(tmp_path):
         missed["state_digest"] == looser["state_digest"] == lower["state_digest"] and begun_count() == count
     )
     assert run("--tolerance=1e-4", "--max-bond=128")["tolerance_met"]
-
-
-def test_the_reference_ends_with_its_best_answer_and_state_if_a_rung_outgrows_the_memory(
-    tmp_path, monkeypatch
-):
-    def before_gate(self, left, right):
-        if len(right.schmidt) > most_bond:
-            raise Outgrown(Outgrown.OPENING)
-
-    circuits, options = steps("none", 5, np.random.default_rng(3)), {"tolerance": 1e-5, "progress": False}
-    monkeypatch.setattr("bondchain.frontend.execution.CLUSTER_RUN_S", 1e9)
-    whole = bondchain.run(joined(circuits), None, OPERATORS, **options)
-    most_bond = whole.rungs[1].widest
-    assert whole.rungs[2].widest > most_bond
-    monkeypatch.setattr(loop._MemoryWatch, "before_gate", before_gate)
-    result = bondchain.run(joined(circuits), None, OPERATORS, keep_state=True, **options)
-    assert (
-        result.rungs == whole.rungs[: len(result.rungs)] != whole.rungs
-        and "outgrew the memory" in result.warnings[-1]
-    )
-    assert_keeps_its_word(result, exact_series(circuits, OPERATORS))
-    assert [len(site.schmidt) for site in result.state.sites[1:]] == list(result.bond_dimensions)
 
 
 def test_a_plan_foresees_the_rungs():

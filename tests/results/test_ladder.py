@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Outgrown
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.writer import write_program
@@ -96,6 +96,19 @@ def test_what_a_start_state_had_lost_is_not_blamed_on_the_cap():
     idle, full = (climb(circuit(6, 20, 1.0), Ladder((cap,), 1e-9), request, start=start) for cap in (1024, 6))
     assert len(idle.rungs) == 1
     assert "saved state" in idle.warnings[-1] and "saved state" in full.warnings[-1]
+
+
+def test_the_reference_ends_with_its_best_answer_and_state_if_a_rung_outgrows_the_memory():
+    def on_gate(_, sites):
+        if max(len(site.schmidt) for site in sites) > whole.rungs[1].widest:
+            raise Outgrown(Outgrown.OPENING)
+
+    program, ladder = circuit(16, 24, 0.14), Ladder((256,), 1e-4)
+    whole = climb(program, ladder)
+    result, sites = run_job(program, policy_for(ladder, Truncation(256)), Request(), on_gate=on_gate)
+    assert result.rungs == whole.rungs[:2] and result.tolerance_met is False
+    assert "outgrew the memory. A cap of about" in result.warnings[-1]
+    assert [len(site.schmidt) for site in sites[1:]] == list(result.bond_dimensions)
 
 
 @pytest.mark.parametrize("caps", [(8, 16), (8, 9, 32), (64, 128)])

@@ -1,5 +1,7 @@
 """Only a newer result or a deletion takes a result away, and only a job's end drops a rung's work."""
 
+from operator import attrgetter
+
 import msgspec
 
 from bondchain.protocol.files import folder_of
@@ -53,7 +55,8 @@ class ResultWatcher:
 
     def _check_result(self, job):
         ledger, finished = self._ledger, self._finished
-        if finished and job.phase == "done" and job.spec.ladder != finished.spec.ladder:
+        asked = attrgetter("spec.ladder", "spec.saved_rungs")  # A climb that lacked memory may go on.
+        if finished and job.phase == "done" and asked(job) != asked(finished):
             is_no_coarser = job.spec.ladder.tolerance and job.decision.main >= finished.decision.main
             asks_no_less = job.spec.ladder.covers(finished.spec.ladder) and not job.spec.saved_rungs
             require(asks_no_less or is_no_coarser, RESULT_STAYS, "a lesser one replaces it")
