@@ -104,7 +104,7 @@ def can_estimate(rungs: Sequence[Cutting]) -> bool:
     )
 
 
-class Parts(NamedTuple):
+class EstimateParts(NamedTuple):
     """Of the estimates. Each is [point, value]."""
 
     own: Array  # What a lower threshold or a larger cap makes smaller.
@@ -126,10 +126,10 @@ class _Shared(NamedTuple):
     turns: Sequence[float] | None  # None if any weak pair may be there.
 
 
-def parts_of_estimates(rungs: Sequence[Result]) -> Parts:
+def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
     """For the last of one rung, or of three that `can_estimate`. One alone has only its worst case."""
     late = Comparison(rungs[len(rungs) // 2], rungs[-1])
-    parts = Parts(*np.zeros((7, len(late.readings), late.terms.value_count)))
+    parts = EstimateParts(*np.zeros((7, len(late.readings), late.terms.value_count)))
     for part in late.parts():
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -146,7 +146,9 @@ def parts_of_estimates(rungs: Sequence[Result]) -> Parts:
     return parts
 
 
-def _lower_by_rule(parts: Parts, late: Comparison, early: Comparison, rungs: Sequence[Result]) -> None:
+def _lower_by_rule(
+    parts: EstimateParts, late: Comparison, early: Comparison, rungs: Sequence[Result]
+) -> None:
     coarse, middle, fine = map(Cutting.of, rungs)
     ratio, early_ratio = middle.ratio_to(fine), coarse.ratio_to(middle)
     factor = SAFETY / (ratio ** _exponent(late, early, ratio, early_ratio) - 1)
