@@ -109,8 +109,9 @@ class SeriesFeed:
 
     def follow(self, client: Client, status: Status) -> None:
         is_under_way = status.ended_at is None and not (status.stale or status.member_count)
-        is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
-        has_news = is_under_way and is_at_largest_cap and status.point_count > self._fetched_count
+        ladder = status.ladder  # Nothing tells beforehand which rung of a tolerance is its last.
+        is_last_rung = ladder is None or (not ladder.tolerance and status.max_bond == ladder.max_bond)
+        has_news = is_under_way and is_last_rung and status.point_count > self._fetched_count
         so_far = partial(client.result, status.id, partial=True)
         if has_news and self.is_due and self.fetch(so_far, status.ladder):
             self._fetched_count = status.point_count

@@ -31,11 +31,12 @@ import numpy as np
 from msgspec import msgpack
 
 from bondchain.mps.contraction import raise_if_failed
+from bondchain.mps.gate import cuts_in
 from bondchain.mps.native import kernel
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.mps.views import INDEX, SCHMIDT, Found, Wanted, site_of
+from bondchain.mps.views import INDEX, RECORD, SCHMIDT, Found, Wanted, site_of
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.short_strings import (
     SUMMARY_COLUMNS,
@@ -91,6 +92,7 @@ class LocalReader(ShortStrings):
         )
         raise_if_failed(failure)
         found = results_of(Found(*rows))
+        found += self._cuts_of((view[INDEX], cuts_in(view[RECORD])) for view in alone)
         for view in alone if self._takes_digests else ():
             found.append(PartialResult(Topic.DIGESTS, view[INDEX], 0, site_digest(site_of(view))))
         for view in alone if self._spectrum_bonds else ():

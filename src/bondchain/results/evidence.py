@@ -126,11 +126,18 @@ class Comparison:
         """What the larger cap tells by itself: the most that each value can be off at this point."""
         larger = self.readings[at]
         terms = self.terms.at(larger.probes)
-        cones = self._widest_cones(terms, larger)
+        cones = self.widest_cones(terms, larger)
         guard = np.inf if larger.probes.wiped_out else self._guard(terms, cones)
         return np.asarray(np.minimum(guard + floor_of(terms, cones), terms.furthest_from(larger.values)))
 
-    def _widest_cones(self, terms: "Terms", run: _RunAtPoint) -> WidestCones:
+    def steps(self, at: int) -> tuple[Array, Array]:
+        """How far each value moved, and each of [left qubit of a pair, Pauli]. Both runs have the point."""
+        larger, there = self.readings[at], copy(self)
+        smaller, there.terms = self._smaller[larger.probes.gate_index], self.terms.at(larger.probes)
+        (paulis, _), (smaller_paulis, _) = map(there._read_probes, (larger.probes, smaller.probes))
+        return np.abs(larger.values - smaller.values), paulis - smaller_paulis
+
+    def widest_cones(self, terms: "Terms", run: _RunAtPoint) -> WidestCones:
         return WidestCones(terms.first, terms.last, terms.letter_counts, self._history[: run.number + 1])
 
     def _guard(self, terms: "Terms", cones: WidestCones) -> Array:
@@ -155,7 +162,7 @@ class Comparison:
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
-        cones = self._widest_cones(terms, larger)
+        cones = self.widest_cones(terms, larger)
         likely_cones = LightCones(*ends, terms.letter_counts, larger.probes, larger.probes.travelled)
         shared = SharedLosses(likely_cones, smaller.probes, self._cutoff, is_unmoved)
         return Evidence(
@@ -305,6 +312,16 @@ class Terms:
 
     def _per_scale(self, total: Array) -> Array:
         return np.asarray(total / np.where(self.scale > 0, self.scale / self._units, 1))
+
+    def largest(self, by_term: Array) -> Array:
+        """Of each value's terms, times the size of its coefficient."""
+        found = np.zeros(len(self.constants))
+        np.maximum.at(found, self._owners, np.abs(self._coefficients) * by_term)
+        return np.asarray(found * self._units)
+
+    @property
+    def is_sum(self) -> Array:
+        return np.bincount(self._owners, minlength=len(self.constants)) > 1
 
     def mean_near(self, loss: Nearby | Carried) -> Array:
         return self.mean(loss.of(self.first, self.last))
