@@ -69,21 +69,24 @@ def test_a_thread_that_is_taken_for_started_and_never_runs_ends_its_process() ->
     assert done.returncode == 1 and "died as it started" in done.stderr
 
 
-def test_a_process_whose_thread_dies_as_it_starts_ends_and_does_not_hang() -> None:
+def test_a_process_outlives_a_thread_that_dies_as_it_starts() -> None:
     done = run_program("""
         supervisor.THREAD_STARTS_WITHIN_S = 2
-        start = threading.Thread.start
         supervisor.watch_thread_starts()
-        assert threading.Thread.start is start
         doomed = threading.Thread()
         doomed._bootstrap = lambda: None
-        doomed.start()
+        try:
+            doomed.start()
+        except RuntimeError:
+            print("refused")
+        assert doomed not in threading.enumerate()  # Or the process would be ended later.
     """)
-    assert done.returncode == 1 and "died as it started" in done.stderr
+    assert (done.returncode, done.stdout) == (0, "refused\n")
 
 
 def test_a_thread_that_is_only_slow_to_start_is_waited_for() -> None:
     done = run_program("""
+        supervisor.LOOK_AT_THREAD_EVERY_S = 0.001
         supervisor.watch_thread_starts()
         slow = threading.Thread(target=print, args=["ran"])
         bootstrap = slow._bootstrap
@@ -94,11 +97,10 @@ def test_a_thread_that_is_only_slow_to_start_is_waited_for() -> None:
     assert (done.returncode, done.stdout) == (0, "ran\n")
 
 
-def test_a_process_that_starts_a_thread_with_no_memory_goes_on_or_ends_but_does_not_hang() -> None:
+def test_a_process_starts_threads_again_after_it_was_refused_all_memory() -> None:
     """The stack of an earlier thread is used again, so the new one begins, and dies at its first call."""
     done = run_program("""
         import resource
-        supervisor.THREAD_STARTS_WITHIN_S = 2
         supervisor.watch_thread_starts()
         supervisor.start_thread("earlier", int).join()
         time.sleep(0.2)
@@ -111,22 +113,25 @@ def test_a_process_that_starts_a_thread_with_no_memory_goes_on_or_ends_but_does_
         resource.setrlimit(resource.RLIMIT_AS, limits)
         supervisor.start_thread("later", print, "ran").join()
     """)
-    assert (done.returncode, done.stdout) in ((0, "ran\n"), (1, ""))
+    assert (done.returncode, done.stdout) == (0, "ran\n")
 
 
 def test_the_log_is_json_lines_although_a_thread_dies_as_it_starts() -> None:
     done = run_program("""
+        import contextlib
+
         def no_memory():
             raise MemoryError
 
-        supervisor.THREAD_STARTS_WITHIN_S = 2
         supervisor._prepare(supervisor.StopNotice((), 0.0))
         supervisor.watch_thread_starts()
         doomed = threading.Thread()
         doomed._bootstrap = no_memory
-        doomed.start()
+        with contextlib.suppress(RuntimeError):
+            doomed.start()
+        supervisor.log.warning("goes on")
     """)
-    assert "died as it started" in [json.loads(line)["message"] for line in done.stderr.splitlines()][-1]
+    assert "goes on" in [json.loads(line)["message"] for line in done.stderr.splitlines()]
 
 
 def test_a_process_that_was_started_without_stderr_goes_on_though_it_cannot_log() -> None:
@@ -144,7 +149,7 @@ def test_a_process_that_was_started_without_stderr_goes_on_though_it_cannot_log(
 
 def test_the_log_stays_json_if_threads_are_really_refused_memory_or_a_library_prints() -> None:
     done = run_program("""
-        import _thread, resource, warnings
+        import resource, warnings
 
         supervisor._prepare(supervisor.StopNotice((), 0.0))
         supervisor.watch_thread_starts()
@@ -152,8 +157,7 @@ def test_the_log_stays_json_if_threads_are_really_refused_memory_or_a_library_pr
         limits = resource.getrlimit(resource.RLIMIT_AS)
         resource.setrlimit(resource.RLIMIT_AS, (1, limits[1]))
         try:
-            _thread.start_new_thread(lambda: None, ())  # Unlike `Thread.start`, this does not wait for it.
-            time.sleep(0.2)
+            threading.Thread(target=int).start()
         except (RuntimeError, MemoryError):
             pass
         resource.setrlimit(resource.RLIMIT_AS, limits)

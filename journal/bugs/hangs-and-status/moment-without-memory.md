@@ -16,4 +16,6 @@ ends the process whether or not it can be logged. A failed fork is tried again e
 
 **Cost.** One more thread in each process, which wakes once a second.
 
-**Since 0.4** `Thread.start` is no longer replaced. That rested on three private names of `threading`, for every library in the process. A thread that dies as it starts now ends its process after 10 s, and the supervisor starts that again.
+**Tried in 0.4: not replacing `Thread.start`,** which rests on three private names of `threading`. A thread that died as it started then ended its process after 10 s.
+That is no rare case. In `python -m tests.audit --seed 2 --faults 6 --only "runs short of memory"` the leader ended in both of its shortages, which breaks P45. The C library keeps the stacks of earlier threads, so a new one starts though no byte is free.
+An audit hook that refuses a thread unless 2 MiB can be mapped changed nothing: Python 3.11.7 raises no event as a thread starts. So the replacement is back. Commit 1376bb00 has the design without it.

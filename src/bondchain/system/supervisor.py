@@ -14,14 +14,16 @@ import signal
 import sys
 import threading
 import time
+import weakref
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from multiprocessing.connection import wait
 from multiprocessing.context import ForkProcess
 from pathlib import Path
-from typing import ParamSpec, TextIO
+from typing import Any, ParamSpec, TextIO
 
 from bondchain.errors import BadInput
 from bondchain.system import files
@@ -31,11 +33,13 @@ RESTART_EVERY_S = 1.0  # At most, for a process that keeps dying.
 SHORTEST_LIFE_S = 5.0  # A child that crashes sooner than this has failed to start.
 MOST_FAILED_STARTS = 10
 THREAD_STARTS_WITHIN_S = 10  # One that has not is dead: it takes a millisecond.
+LOOK_AT_THREAD_EVERY_S = 0.1
 _BAD_INPUT = 2  # The exit code of a child that was given something wrong, such as a port that is taken.
 _STDIN = 0
 
 P = ParamSpec("P")
 log = logging.getLogger(__name__)
+_plain_start = threading.Thread.start
 
 
 @dataclass
@@ -223,11 +227,13 @@ def start_thread(name: str, function: Callable[..., object], *arguments: object)
 
 
 def watch_thread_starts() -> None:
-    """From now on, a thread that dies as it starts ends the process, which its supervisor starts again.
+    """From now on, a thread that dies as it starts is no more than one that could not be started.
 
     One that has no memory for its first steps dies unheard of, and `Thread.start` would wait for ever.
-    Libraries start threads too, so it is not enough to guard our own calls.
+    Libraries start threads too, so it is not enough to guard our own calls. If one dies after `start` has
+    returned, but before it comes to run, nobody can be told, and the process ends.
     """
+    threading.Thread.start = _start_or_refuse  # type: ignore[method-assign, assignment]
 
     def watch() -> None:
         waited_s = Counter[threading.Thread]()  # Counted in rounds, as the whole process may be paused.
@@ -239,6 +245,30 @@ def watch_thread_starts() -> None:
         raise RuntimeError("a thread died as it started, probably for want of memory")
 
     start_thread("thread watch", watch)
+
+
+def _start_or_refuse(thread: Any) -> None:
+    """`Thread.start` hands `_bootstrap` to the new thread, and waits for the event `_started`.
+
+    The interpreter lets go of that function when the thread ends, however early. A weak reference shows it.
+    """
+    wait_until_started, bootstrap = thread._started.wait, weakref.ref(own := partial(thread._bootstrap))
+    thread._bootstrap = own
+    del own
+
+    def wait_or_refuse() -> None:
+        del thread._bootstrap
+        while not wait_until_started(LOOK_AT_THREAD_EVERY_S):
+            if bootstrap() is None and not thread._started.is_set():
+                threading._limbo.pop(thread, None)  # type: ignore[attr-defined]
+                raise RuntimeError("can't start new thread")
+
+    thread._started.wait = wait_or_refuse
+    try:
+        _plain_start(thread)
+    finally:
+        del thread._started.wait
+        vars(thread).pop("_bootstrap", None)
 
 
 def _has_begun(thread: threading.Thread) -> bool:
