@@ -9,6 +9,7 @@ from typer import Argument, Option
 
 from bondchain.cli import options
 from bondchain.frontend import examples
+from bondchain.frontend.display import QUIET_START_S
 from bondchain.frontend.execution import Execution
 from bondchain.system.files import write_output
 
@@ -27,7 +28,9 @@ def run(
     """Start a cluster on this host, run a circuit on it, and stop it. A tiny circuit needs none."""
     host = replace(host, folder=folder, new_arithmetic=new_arithmetic, keep_program=keep_program)
     with options.Terminal(out) as terminal:
-        execution = Execution(replace(job, save_state=save_state), terminal, tuning, terminal.print_points)
+        job = replace(job, save_state=save_state)
+        # Fetching the points of a run that is about to end would only delay its result.
+        execution = Execution(job, terminal, tuning, terminal.print_points, points_after_s=QUIET_START_S)
         try:
             result = execution.on_this_host(host)
         except KeyboardInterrupt:
