@@ -41,12 +41,20 @@ def test_the_promises_name_only_checks_of_the_campaign_that_exist():
 
 
 def known_issues():
-    return (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+    return (ROOT / "docs" / "known-issues.md").read_text().partition("\n## Lesser limits\n")[0]
+
+
+def test_the_readme_is_short_and_counts_the_open_bugs_of_each_kind():
+    readme, kinds = (ROOT / "README.md").read_text(), known_issues().split("\n## ")[1:-1]
+    counts = [len(re.findall(r"^\| ", kind, re.MULTILINE)) - 1 for kind in kinds]
+    summary = readme.partition("\n## Known issues\n")[2]
+    assert list(map(int, re.findall(r"\d+", summary))) == [sum(counts), *counts]
+    assert len(readme.split()) <= 1000
 
 
 def test_each_script_of_an_open_bug_has_its_line_in_the_known_issues():
     scripts = [str(path.relative_to(ROOT)) for path in ROOT.glob("tests/open_bugs/*/*.py")]
-    assert sorted(re.findall(r"\]\((tests/open_bugs/\S+?)\)", known_issues())) == sorted(scripts)
+    assert sorted(re.findall(r"\]\(\.\./(tests/open_bugs/\S+?)\)", known_issues())) == sorted(scripts)
 
 
 def test_the_known_issues_and_the_promises_agree_on_what_is_broken():
