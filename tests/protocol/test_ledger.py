@@ -130,7 +130,7 @@ class Series:
         self.written_bytes += sum(len(value or b"") for value in changes.values())
 
     def draft(self, point_count: int, holders=("m0", "m1"), **more_copies) -> Draft:
-        points = tuple(SavedPoint(layer, f"point{layer}", False) for layer in range(point_count))
+        points = tuple(SavedPoint(layer, f"{layer}-1.point", False) for layer in range(point_count))
         draft = draft_job(self.ledger, "r1", 0.0)
         draft.save({point.file: holders for point in points} | more_copies, points=points)
         return draft
@@ -149,7 +149,7 @@ def test_a_series_is_read_back_whole_as_it_grows_is_repaired_and_is_cut_back():
     # Earlier releases kept all points under one key.
     series.commit({saved_key("r1"): msgpack.encode(series.draft(200).saved)})
     assert len(series.ledger.saved["r1"].points) == 200
-    for count, copies in (201, {}), (201, {"point40": ("m2", "m1")}), (64, {}), (3, {}), (100, {}):
+    for count, copies in (201, {}), (201, {"40-1.point": ("m2", "m1")}), (64, {}), (3, {}), (100, {}):
         draft = series.draft(count, **copies)
         series.commit(draft.changes(series.ledger.excerpt(["r1"])))
         read = read_ledger(

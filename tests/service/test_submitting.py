@@ -29,8 +29,9 @@ from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import write_sites, zero_site
 from bondchain.mps.writer import write_program
+from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import StoreRoom
-from bondchain.protocol.ledger import Saved
+from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.readout.request import Request
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
@@ -39,6 +40,7 @@ from bondchain.system import children
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.processes import command_of
+from tests.protocol.test_ledger import new_run
 from tests.service.clusters import BELL, bell, files_in, one_host, submission
 
 UPLOAD_BYTES = 100_000
@@ -282,16 +284,13 @@ def test_long_histories_count_against_their_owner_until_they_are_shortened(
 ):
     """A hundred runs like these would take a third of etcd's room, with next to no files."""
     monkeypatch.setattr("bondchain.service.submitting.warm_up", Mock())
-    job = Mock(id="r1", event=10_000, forgotten=forgotten, history_bytes=22 * 10**6)
+    job = replace(new_run().run, event=10_000, forgotten=forgotten, history_bytes=22 * 10**6)
+    ledger = Ledger()
+    for number in range(1 if is_crowded else 100):
+        ledger.apply(Draft(replace(job, id=f"r{number + 1}"), Saved(), 0.0).changes(ledger))
     process = MagicMock(config=Mock(limits=UserLimits(), coordinators=["c0"]))
     process.roster.store_room = StoreRoom(is_crowded=is_crowded)
-    process.leading().__enter__().ledger = Mock(
-        find=lambda *_: None,
-        jobs_of=lambda _: ["r1"] * (1 if is_crowded else 100),
-        job=lambda _: job,
-        runs_in=lambda _: [job],
-        saved={"r1": Saved()},
-    )
+    process.leading().__enter__().ledger = ledger
     process.leading().__exit__.return_value = False
     with nullcontext() if forgotten else pytest.raises(Refused, match="histories"):
         Submissions(process, Mock())._check_quota("ada", "key")

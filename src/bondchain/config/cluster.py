@@ -95,7 +95,7 @@ class UserLimits(_Section, frozen=True, kw_only=True):
     """What one researcher may ask of the cluster. Operators are bound only by those of compiling."""
 
     upload_bytes: Amount = 4 * 2**30  # One submission: its circuit, and the state that it starts from.
-    kept_runs: Amount = 1000  # At this many, or at so many bytes of files, a researcher must delete some.
+    kept_runs: Amount = 100_000  # At this many, or so many bytes of files, a researcher must delete some.
     kept_bytes: Amount = 256 * 2**30
     compile_s: Duration = 900.0
     compile_bytes: Amount = 12 * 2**30

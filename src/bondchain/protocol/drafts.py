@@ -234,9 +234,9 @@ class Draft(_EntryDraft[Run]):
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
-        if self.run is not ledger.runs.get(self.run.id):
+        if not ledger.runs.holds(self.run.id, self.run):
             changes[run_key(self.run.id)] = bytes(packed(self.run))
-        if self.saved is not ledger.saved.get(self.run.id):
+        if not ledger.saved.holds(self.run.id, self.saved):
             changes |= ledger.saved_as(self.run.id, self.saved)
         return changes
 
@@ -456,7 +456,7 @@ class JobDraft(_EntryDraft[Job]):
         changes = dict(self.extra)
         for draft in self.members.values():
             changes |= draft.changes(ledger)
-        if self.entry is not ledger.jobs.get(self.entry.id):
+        if not ledger.jobs.holds(self.entry.id, self.entry):
             changes[job_key(self.entry.id)] = bytes(packed(self.entry))
         return changes
 

@@ -42,6 +42,7 @@ LASTING_MARKS = (
 )  # How the folders of those that tell disks apart begin.
 DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
 TRASH = "trash"  # Its files are in no listing. An inventory tells only which jobs it has.
+FEW_FILES = 8  # Of one run on one machine.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 
@@ -238,37 +239,58 @@ class Transfer(Struct, frozen=True):
 class Listing:
     """The names of one machine's files, indexed so that no question about them takes longer as they pile up.
 
-    A file keeper has one for its disk, and the leader has a copy of each file keeper's.
+    A file keeper has one for its disk, and the leader has a copy of each file keeper's. Most runs have few
+    files, and most contents one name, so those take the least room: a tuple, and the name itself.
     """
 
-    def __init__(self, names: Iterable[str] = ()) -> None:
-        self._by_run: dict[str, set[str]] = {}
-        self._by_content: dict[str, list[str]] = {}
-        self.count = 0
+    def __init__(self, names: Iterable[str] = (), strings: dict[str, str] | None = None) -> None:
+        """Listings that are given the same `strings` hold each name only once between them."""
+        self._by_run: dict[str, tuple[str, ...] | set[str]] = {}
+        self._by_content: dict[str, str | list[str]] = {}
+        self._strings, self.count = strings, 0
         for name in names:
             self.add(name)
 
     def __contains__(self, name: str) -> bool:
         return name in self._by_run.get(run_of(name), ())
 
+    def shared(self, string: str) -> str:
+        return string if self._strings is None else self._strings.setdefault(string, string)
+
     def add(self, name: str) -> None:
-        names = self._by_run.setdefault(run_of(name), set())
-        if name not in names:
+        if name in (names := self._by_run.get(run := run_of(name), ())):
+            return
+        name, content = self.shared(name), self.shared(sharing_key(name))
+        self.count += 1
+        if isinstance(names, set):
             names.add(name)
-            self.count += 1
-            self._by_content.setdefault(sharing_key(name), []).append(name)
+        else:
+            self._by_run[self.shared(run)] = (*names, name) if len(names) < FEW_FILES else {*names, name}
+        if isinstance(alike := self._by_content.get(content), list):
+            alike.append(name)
+        else:
+            self._by_content[content] = name if alike is None else [alike, name]
 
     def discard(self, name: str) -> None:
         if name not in self:
             return
-        run, content = run_of(name), sharing_key(name)
+        run, content, unused = run_of(name), sharing_key(name), [name]
         self.count -= 1
-        self._by_run[run].remove(name)
-        self._by_content[content].remove(name)
-        if not self._by_run[run]:
+        if len(names := self._by_run[run]) == 1:
             del self._by_run[run]
-        if not self._by_content[content]:
+            unused.append(run)
+        elif isinstance(names, set):
+            names.remove(name)
+        else:
+            self._by_run[run] = tuple(each for each in names if each != name)
+        if isinstance(alike := self._by_content[content], list) and len(alike) > 1:
+            alike.remove(name)
+        else:
             del self._by_content[content]
+            unused.append(content)
+        if self._strings:  # Other listings may still hold some of these, unshared.
+            for string in unused:
+                self._strings.pop(string, None)
 
     def runs(self) -> Collection[str]:
         return self._by_run.keys()
@@ -286,4 +308,5 @@ class Listing:
     def name_for(self, name: str) -> str:
         """A file here with the same content as `name`: itself if possible, or else one of the same run."""
         likely = name, input_name(run_of(name), content_of(name))
-        return next((each for each in likely if each in self), self._by_content[sharing_key(name)][0])
+        alike = self._by_content[sharing_key(name)]
+        return next((each for each in likely if each in self), alike if isinstance(alike, str) else alike[0])

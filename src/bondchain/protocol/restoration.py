@@ -42,7 +42,7 @@ def is_from_a_backup(restored: Restoration | None, job: str) -> bool:
 class SignsOfNewerStore:
     def __init__(self, ledger: Ledger) -> None:
         """Give the ledger as the term has found it. From then on, two stores count the same numbers."""
-        self._runs, self._restoration = dict(ledger.runs), last_restoration(ledger)
+        self._runs, self._restoration = ledger.runs.copy(), last_restoration(ledger)
         self._ledger = ledger
 
     def is_from_a_backup(self, job: str) -> bool:

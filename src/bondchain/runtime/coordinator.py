@@ -518,7 +518,7 @@ class CoordinatorProcess:
             self._cache.catch_up()
             self._cache.commit_migration(term)
             ledger, timelines = self._cache.ledger, dict[str, bytes]()
-            begun = [run.id for run in ledger.runs.values() if run.phase == "active" and run.attempt]
+            begun = [run.id for run in ledger.runs.unpacked.values() if run.phase == "active" and run.attempt]
             with ThreadPoolExecutor(PARALLEL_READS, "timeline") as readers:
                 for found in readers.map(self.store.read, map(timeline_key, begun)):
                     timelines |= found

@@ -206,14 +206,11 @@ class Queries:
             ledger = term.ledger
             names = [] if not limit else list(ledger.runs) if caller.operator else ledger.jobs_of(caller.user)
         # There may be very many, so they are ranked without the lock. Some may be deleted meanwhile.
-        jobs = (
-            ledger.jobs.get(name) or ledger.runs.get(name) for name in names[::-1] if name == job_of(name)
-        )
-        all_ended = (job for job in jobs if job and job.phase not in UNFINISHED)
-        last_ended = nlargest(limit, all_ended, key=lambda job: job.ended_at or 0)
+        all_ended = (name for name in names[::-1] if name == job_of(name) and name not in term.unfinished)
+        last_ended = nlargest(limit, all_ended, key=ledger.ended_at)
         with self._process.leading() as term:
             ledger = term.ledger
-            ended = [job.id for job in last_ended if job.id in ledger.runs and job.id not in term.unfinished]
+            ended = [job for job in last_ended if job in ledger.runs and job not in term.unfinished]
             excerpt = ledger.excerpt(ended)
             unfinished = [job for job in term.unfinished if _may_see(caller, ledger.runs[job])]
             summaries = [_summarise(ledger, job, roster, term.controllers) for job in unfinished]
@@ -224,7 +221,7 @@ class Queries:
         """Its caller takes one of these for a confirmation, which a job without its files must not get."""
         roster = self._process.roster
         with self._process.leading() as term:
-            jobs = map(term.ledger.job, term.ledger.jobs_of(caller.user))
+            jobs = map(term.ledger.job, term.ledger.jobs_that_may_have(caller.user, command_digest=digest))
             found = (job.id for job in jobs if job.spec.command_digest == digest and job.phase != "staging")
             kept = (job for job in found if not erased_since_backup(roster, term.ledger, job))
             return [_summarise(term.ledger, job, roster, term.controllers) for job in kept]

@@ -26,6 +26,7 @@ from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Spec
+from bondchain.protocol.names import job_number
 from bondchain.readout.request import MAX_TEXT
 from bondchain.reference.state import StateSurvey
 from bondchain.runtime.coordinator import CoordinatorProcess
@@ -100,7 +101,9 @@ class Repeats:
         """The job of this upload, unless submitting it again could revive, retune or otherwise change it."""
         ledger, spec = self._process.term().ledger, self._specs.get(sent)
         with suppress(KeyError):  # The job may be deleted at any moment.
-            for job in map(ledger.job, ledger.jobs_of(sent[0])):
+            with_key = ledger.find(sent[0], spec.key) if spec else None
+            names = {*ledger.jobs_that_may_have(sent[0], upload_digest=sent[1]), *filter(None, [with_key])}
+            for job in map(ledger.job, sorted(names, key=job_number)):
                 is_sealed = job.spec.upload_seal.startswith(sent[1])
                 if is_sealed or (spec and spec.key == job.spec.key):
                     expected = _seal(sent, spec) if spec else job.spec.upload_seal

@@ -69,11 +69,21 @@ LONG_JOBS = {
 }
 
 
+def added_sizes(monkeypatch):
+    """Each job that is put in it takes so many bytes more of the store."""
+    sizes, count = {}, store_quota.stored_bytes
+
+    def count_more(ledger, owner):
+        return count(ledger, owner) + sum(sizes.get(job, 0) for job in ledger.jobs_of(owner))
+
+    monkeypatch.setattr(store_quota, "stored_bytes", count_more)
+    return sizes
+
+
 @pytest.mark.parametrize("kind", LONG_JOBS)
 def test_the_runs_of_one_who_fills_the_store_pause_until_they_delete_some(monkeypatch, kind):
     """Ada's first job stands for all that she keeps."""
-    sizes, answers, count = {}, [], store_quota._history_bytes
-    monkeypatch.setattr(store_quota, "_history_bytes", lambda job: sizes.get(job.id) or count(job))
+    sizes, answers = added_sizes(monkeypatch), []
     monkeypatch.setattr(store_quota, "COUNT_EVERY_S", 0.1)
     short = Workload(4, brickwork(4, 4), Request())
 
@@ -107,8 +117,7 @@ def test_the_runs_of_one_who_fills_the_store_pause_until_they_delete_some(monkey
 
 def test_a_crowded_store_pauses_those_who_hold_much_of_it_and_keeps_the_rest_for_the_others(monkeypatch):
     """Each of the first jobs is within its owner's quota. Olga's token is an operator's."""
-    sizes, count = {}, store_quota._history_bytes
-    monkeypatch.setattr(store_quota, "_history_bytes", lambda job: sizes.get(job.id) or count(job))
+    sizes = added_sizes(monkeypatch)
     short = Workload(4, brickwork(4, 4), Request())
     with scene() as cluster:
         for user, size_bytes in {"ada": 2**30, "bo": 2**20, "olga": store_quota.PAUSE_FROM_BYTES}.items():

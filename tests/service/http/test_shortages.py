@@ -47,10 +47,11 @@ large = ("x" * 2**20,) * 64
 process = Mock(**{"workshop.queue_for.return_value": None})
 assembly = Mock(read_whole=[], programs=[], **{"result.return_value": large})
 draft = Draft(run := Mock(id="r1"), Saved(copies={"file": large}), 0.0)
+(ledger := Ledger()).runs["r1"] = run
 encode = {
     "a result": lambda: assembling.Results(process, Mock()).answer(assembly),
     "another answer": lambda: routing._respond(large),
-    "an entry": lambda: draft.changes(Ledger(runs={"r1": run})),
+    "an entry": lambda: draft.changes(ledger),
     "an order": lambda: FrameWriter().pieces(large),
 }[sys.argv[1]]
 resource.setrlimit(resource.RLIMIT_AS, (psutil.Process().memory_info().vms + 2**24, -1))

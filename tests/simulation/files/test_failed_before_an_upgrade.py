@@ -25,7 +25,7 @@ def test_the_refusal_says_what_can_still_be_read(is_ladder):
     job = replace(ledger.job("r1"), phase="failed", reason="its circuit is gone; submit it again to resume")
     (ledger.jobs if is_ladder else ledger.runs)["r1"] = job
     assert job_status(ledger, "r1", roster, {}).reason == job.reason
-    ledger.runs = {name: replace(run, compiler_edition=0) for name, run in ledger.runs.items()}
+    ledger.runs.update({name: replace(run, compiler_edition=0) for name, run in ledger.runs.items()})
 
     again = Submit(replace(job.spec, inputs=replace(job.spec.inputs, program="of today's compiler")), "")
     with pytest.raises(Refused, match="--partial"):

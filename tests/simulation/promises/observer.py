@@ -152,7 +152,7 @@ class Observer:
         world, ledger = self._world, self.ledger
         require(term == self._cluster.store.term, "deposed leader", f"a write of term {term} was accepted")
         runs, saved = dict(ledger.runs), dict(ledger.saved)
-        jobs = runs | ledger.jobs
+        jobs = {**runs, **ledger.jobs}
         ledger.apply(changes)
         self.trash.see_commit(ledger, saved)
         if self.other_stores:

@@ -17,6 +17,7 @@ from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import is_from_a_backup, last_restoration
 from bondchain.schemas.shards import content_of
 
+SEARCHED_RUNS_PER_S = 5000
 _OR_GIVE_UP = (
     "or, if it is lost for good, say so with `bondchain machine gone NAME` for each of these machines"
 )
@@ -131,6 +132,11 @@ def if_replaced(roster: Roster, names: Iterable[str], holders: Collection[str]) 
         "its later work on the disks. If it does not, put the newer store back, or compute that work again "
         f"with `bondchain resume {job} --recompute`"
     )
+
+
+def search_rest_s(ledger: Ledger) -> float:
+    """Between two searches through all saved files, so that they take about a tenth of the leader's time."""
+    return max(1.0, len(ledger.saved) / SEARCHED_RUNS_PER_S)
 
 
 def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str, but_for_noted: bool = False) -> bool:

@@ -7,6 +7,7 @@ neither that it has a file, nor that it lacks one: silence is never taken for lo
 import math
 from collections import defaultdict, deque
 from collections.abc import Container, Iterable, Iterator
+from functools import lru_cache
 from itertools import combinations, islice, permutations
 from typing import NamedTuple
 
@@ -116,7 +117,8 @@ class Machines(dict[str, KnownMachine]):
         self._in_doubt: set[str] | None = None  # See `needs_fresh_mark`. None if it is out of date.
         # By `sharing_key`: the machines whose lists have those bytes. It changes wherever a list does, and
         # only says whose lists to look at, so that no copy ever counts on its word.
-        self._listers: dict[str, list[str]] = {}
+        self._listers: dict[str, tuple[str, ...]] = {}
+        self._strings: dict[str, str] = {}  # Which the lists share, but for those of guests.
         # The answers of `places` for files that many machines have, and the `files_version` that they are of.
         self._many_places: tuple[int, dict[str, list[FileCopy]]] = 0, {}
 
@@ -126,6 +128,7 @@ class Machines(dict[str, KnownMachine]):
         for machine in self.values():
             machine.listed_s = self._clock.now_s
             self.dismiss_keeper(machine)
+        self._strings.clear()
 
     def describe(self, identity: Identity) -> None:
         """Take in what a node says of its machine."""
@@ -295,12 +298,15 @@ class Machines(dict[str, KnownMachine]):
                 machine.to_take_back.add(job)
             else:
                 machine.to_take_back.discard(job)
+        if not (machine.files.count or machine.guest):
+            machine.files = Listing(strings=self._strings)
         for name in inventory.added:
             if name not in machine.files and job_number(run_of(name)):
                 machine.arrival_count += 1
                 machine.last_arrivals.append(name)
             if not machine.files.has_content(name):
-                self._listers.setdefault(sharing_key(name), []).append(machine.keeper.machine)
+                key = machine.files.shared(sharing_key(name))
+                self._listers[key] = _shared((*self._listers.get(key, ()), machine.keeper.machine))
             machine.files.add(name)
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
@@ -346,6 +352,14 @@ class Machines(dict[str, KnownMachine]):
         self.files_version += 1
 
     def _forget_lister(self, key: str, machine: str) -> None:
-        self._listers[key].remove(machine)
-        if not self._listers[key]:
+        if others := tuple(each for each in self._listers[key] if each != machine):
+            self._listers[key] = _shared(others)
+        else:
             del self._listers[key]
+            self._strings.pop(key, None)
+
+
+@lru_cache(4096)
+def _shared(machines: tuple[str, ...]) -> tuple[str, ...]:
+    """Most files are on one of a few sets of machines."""
+    return machines

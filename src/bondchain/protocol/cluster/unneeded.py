@@ -53,6 +53,8 @@ def find_unneeded(
         return Unneeded(tuple(sorted(name for name in files if _is_replaced_mark(name, files))))
     if not (files and job_number(run_id)):
         return Unneeded()
+    if (saved := ledger.saved.get(run_id)) and not saved.manifests and saved.copies.keys() >= set(files):
+        return Unneeded()  # As for most runs that have ended. A new leader asks of them all.
     by_folder, in_question = defaultdict(list), _without_saved_points(ledger, run_id, files)
     for name in in_question:
         by_folder[folder_of(name)].append(name)

@@ -13,7 +13,7 @@ The ledger notes a mark of each machine's formatted folder. After a start, token
 """
 
 from bondchain.protocol.cluster.disks import unformatted_machines, why_foreign, why_standing_in
-from bondchain.protocol.cluster.losses import lacks_a_missing_file
+from bondchain.protocol.cluster.losses import lacks_a_missing_file, search_rest_s
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound
@@ -21,7 +21,6 @@ from bondchain.protocol.leader.commands import Command, Declare, Submit
 from bondchain.protocol.ledger import Changes
 from bondchain.schemas.refusals import Refused
 
-SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term. Only a blank store waits for them.
 BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
 
@@ -161,6 +160,6 @@ class DiskWatch:
     def _lacks_a_missing_file(self, machine: str, but_for_noted: bool = False) -> bool:
         """As it was a moment ago."""
         now_s, search = self._clock.now_s, (machine, but_for_noted)
-        if search not in self._searches or now_s - self._searches[search][0] >= SEARCH_EVERY_S:
+        if search not in self._searches or now_s - self._searches[search][0] >= search_rest_s(self._ledger):
             self._searches[search] = now_s, lacks_a_missing_file(self._roster, self._ledger, *search)
         return self._searches[search][1]

@@ -23,13 +23,14 @@ also to a new leader, and also while they are off. A member that is written off 
 that only does not serve may be so too: it holds up the writing of the file, but has none removed.
 """
 
+import math
 from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.disks import why_unformatted
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
-from bondchain.protocol.cluster.losses import lacks_a_missing_file
+from bondchain.protocol.cluster.losses import lacks_a_missing_file, search_rest_s
 from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, run_of
@@ -38,7 +39,6 @@ from bondchain.protocol.messages import Identity
 from bondchain.schemas.status import HOLDS_THE_STORE, MachineState, MachineStatus
 
 PATIENCE_GRACE_PERIODS = 2  # An obstacle is told of after so long. Repairs begin only after the first.
-SEARCH_EVERY_S = 1.0  # For saved files that lack a copy. A search goes through all of them.
 
 IS_FOREIGN = "its data folder belongs to another store"
 IS_OUT_OF_SIGHT = "its disk is out of sight"
@@ -68,7 +68,7 @@ class Drain:
         self.evacuation: Evacuation | None = None  # While the disk is in sight, and does not say DRAINED.
         self.is_ready = False  # Nothing but the writing of that file is left.
         self._obstacle, self._obstacle_since_s = "", 0.0
-        self._searched_s, self._does_a_file_lack_a_copy = -SEARCH_EVERY_S, False
+        self._searched_s, self._does_a_file_lack_a_copy = -math.inf, False
 
     @property
     def files_left(self) -> int:
@@ -171,7 +171,7 @@ class Drain:
     def _a_saved_file_lacks_a_copy(self) -> bool:
         """As it was a moment ago."""
         machines, now_s = self._roster.machines, self._roster.clock.now_s
-        if now_s - self._searched_s >= SEARCH_EVERY_S:
+        if now_s - self._searched_s >= search_rest_s(self._ledger):
             listings = {name: machines[name].files for name in machines.storage_machines()}
 
             def copies_of(file: str, holders: tuple[str, ...]) -> int:

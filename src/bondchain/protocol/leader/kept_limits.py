@@ -6,7 +6,7 @@ researcher's other submissions may have come in meanwhile.
 
 from msgspec import Struct
 
-from bondchain.protocol.files import size_of
+from bondchain.protocol.files import run_of, size_of
 from bondchain.protocol.ledger import Ledger
 from bondchain.schemas.refusals import Refused
 
@@ -15,22 +15,24 @@ class KeptLimits(Struct, frozen=True):
     job_count: int
     size_bytes: int
 
-    def check_allows_another(self, owner: str, *ledgers: Ledger) -> None:
-        """The jobs of all these ledgers count, each once.
+    def check_allows_another(self, owner: str, ledger: Ledger, draft: Ledger | None = None) -> None:
+        """The new jobs of the `draft`, which is an excerpt, count too.
 
         Nothing is ever deleted to make room: only its owner knows which result can go.
         """
-        sizes = {job: _size_bytes(ledger, job) for ledger in ledgers for job in ledger.jobs_of(owner)}
-        if (kept_bytes := sum(sizes.values())) >= self.size_bytes or len(sizes) >= self.job_count:
+        new = [draft.job(job) for job in draft.jobs_of(owner) if job not in ledger.runs] if draft else []
+        own = (job for job in map(ledger.job, ledger.unfinished_jobs()) if job.spec.owner == owner)
+        coming = {name for job in [*own, *new] if job.phase == "staging" for name in job.input_names}
+        kept_bytes = sum(size_of(name) for name in coming if not _is_saved(ledger, name))
+        kept_bytes += ledger.usage[owner].saved_bytes if owner in ledger.usage else 0
+        job_count = len(ledger.ids.get(owner, ())) + len(new)
+        if kept_bytes >= self.size_bytes or job_count >= self.job_count:
             raise Refused(
-                f"you keep {len(sizes):,} runs of {kept_bytes / 2**30:.3g} GiB in all, and the limits are "
+                f"you keep {job_count:,} runs of {kept_bytes / 2**30:.3g} GiB in all, and the limits are "
                 f"{self.job_count:,} runs and {self.size_bytes / 2**30:.3g} GiB.\n"
                 "  To fix: fetch the results that you need, then `bondchain delete` some runs."
             )
 
 
-def _size_bytes(ledger: Ledger, name: str) -> int:
-    """With the inputs that are still being copied."""
-    job, saved_bytes = ledger.job(name), sum(ledger.saved[run.id].size_bytes for run in ledger.runs_in(name))
-    coming = set(job.input_names) - ledger.saved[name].copies.keys() if job.phase == "staging" else set()
-    return saved_bytes + sum(map(size_of, coming))
+def _is_saved(ledger: Ledger, name: str) -> bool:
+    return run_of(name) in ledger.saved and name in ledger.saved[run_of(name)].copies

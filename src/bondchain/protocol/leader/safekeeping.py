@@ -75,7 +75,7 @@ class Safekeeping:
 
     def _files_by_run(self) -> Iterator[list[str]]:
         """A file may come several times."""
-        for saved in list(self._ledger.saved.values()):
+        for saved in list(self._ledger.saved.unpacked.values()):
             yield sorted(saved.given_up.files) if saved.given_up.has_work or saved.given_up.inputs else []
         for name, paths in [*self._tidier.strays().items(), *self._tidier.leftovers().items()]:
             kept = set(paths)

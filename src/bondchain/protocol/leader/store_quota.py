@@ -11,21 +11,20 @@ import msgspec
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import FILE_BYTES
 from bondchain.protocol.effects import StoreRoom
-from bondchain.protocol.ledger import Ledger, LedgerEntry
+from bondchain.protocol.ledger import Ledger
 from bondchain.schemas.answers import Token
 
 STORED_BYTES_PER_USER = 2**31  # etcd refuses everybody's submissions from 6.5 GiB on.
 PAUSE_FROM_BYTES = 3 * 2**30
 CROWDED_BYTES_PER_USER = 12 * 2**20  # Forty researchers fit in the half GiB that is then left.
-COUNT_EVERY_S = 10.0  # Counting goes through all runs that the owner keeps.
+COUNT_EVERY_S = 10.0
 OPERATOR_NAME = "operator"  # No researcher may have it, and no quota holds for it.
 
 
 def stored_bytes(ledger: Ledger, owner: str) -> int:
     """An estimate."""
-    jobs = ledger.jobs_of(owner)
-    file_count = sum(len(ledger.saved[run.id].copies) for job in jobs for run in ledger.runs_in(job))
-    return sum(_history_bytes(ledger.job(job)) for job in jobs) + FILE_BYTES * file_count
+    usage = ledger.usage.get(owner)
+    return usage.history_bytes + FILE_BYTES * usage.file_count if usage else 0
 
 
 def why_over_quota(size_bytes: int, limit_bytes: int, room: StoreRoom) -> str:
@@ -69,8 +68,3 @@ def _has_an_operators_token(ledger: Ledger, user: str) -> bool:
     notes = (raw for name, raw in ledger.notes.items() if name.startswith("token/"))
     tokens = (msgspec.json.decode(raw, type=Token) for raw in notes)
     return any(token.operator and token.user == user for token in tokens)
-
-
-def _history_bytes(job: LedgerEntry) -> int:
-    """By the mean size of all the events that it has had."""
-    return job.history_bytes * (job.event - job.forgotten) // max(job.event, 1)

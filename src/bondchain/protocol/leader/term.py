@@ -110,10 +110,9 @@ class Term:
         self.drains = Drains(roster, self.ledger, self.name)
         self.departures = Departures(roster, self.ledger)
         self._safekeeping = Safekeeping(roster, self.ledger, self.tidier)
-        for job in self.ledger.job_ids():
-            if self.ledger.job(job).phase in UNFINISHED:
-                with self._containment.guard(job):
-                    self._note_changes(run.id for run in self.ledger.runs_in(job))
+        for job in self.ledger.unfinished_jobs():
+            with self._containment.guard(job):
+                self._note_changes(run.id for run in self.ledger.runs_in(job))
 
     def end(self) -> None:
         """Whoever waits for an answer must ask again. A commit under way may or may not have happened."""

@@ -62,7 +62,7 @@ class Tidier:
         self._swept_s, self._is_sweeping = self._clock.now_s, False
         self._inherited = {
             name: ledger.saved[name].manifests[0]
-            for name, run in ledger.runs.items()
+            for name, run in ledger.runs.unpacked.items()
             if run.phase == "active" and ledger.saved[name].manifests
         }
         self.signs = SignsOfNewerStore(ledger)

@@ -19,6 +19,7 @@ Every coordinator holds the keys under ledger/ in memory, as a `Ledger`. drafts.
 
     entries.py    the types of the values
     blocks.py     how a long series is divided among keys
+    packing.py    how the entries of runs that have ended are held in little memory
     committed.py  the keys, and the `Ledger`
 """
 

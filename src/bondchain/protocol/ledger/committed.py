@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from functools import partial
 from itertools import chain
 
 import msgspec
@@ -9,8 +10,9 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from bondchain.protocol.ledger.blocks import HEAD, SavedParts, joined, split
-from bondchain.protocol.ledger.entries import Cluster, Job, RecentTerms, Run, Saved
-from bondchain.protocol.names import job_of, short_id
+from bondchain.protocol.ledger.entries import UNFINISHED, Cluster, Job, LedgerEntry, RecentTerms, Run, Saved
+from bondchain.protocol.ledger.packing import Entries, digest_of
+from bondchain.protocol.names import job_number, job_of, short_id
 from bondchain.schemas.refusals import Refused
 from bondchain.system.shortage import packed
 
@@ -66,6 +68,14 @@ def history_key(job: str, serial: int) -> str:
     return f"{history_prefix(job)}{serial:012}"
 
 
+class Usage(Struct):
+    """What all the jobs of one owner keep."""
+
+    saved_bytes: int = 0  # One copy of each file.
+    file_count: int = 0
+    history_bytes: int = 0  # An estimate.
+
+
 class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
@@ -76,9 +86,9 @@ class Ledger(Struct):
     PROGRESS_KEY, RECENT_TERMS_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
 
     cluster: Cluster = Cluster()
-    runs: dict[str, Run] = {}
-    saved: dict[str, Saved] = {}
-    jobs: dict[str, Job] = {}  # Plain ones are not among them: ask `job`.
+    runs: Entries[Run] = field(default_factory=partial(Entries, Run))
+    saved: Entries[Saved] = field(default_factory=partial(Entries, Saved))  # Any given-up work is unpacked.
+    jobs: Entries[Job] = field(default_factory=partial(Entries, Job))  # Plain ones are not here: ask `job`.
     notes: dict[str, bytes] = {}  # Tokens, revocations, and the record of a restore.
     ids: dict[str, dict[str, str]] = {}  # Of the jobs, by owner and then by key.
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
@@ -89,6 +99,7 @@ class Ledger(Struct):
     recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
     old_terms: dict[str, int] = {}  # and the same for all terms before those.
     saved_parts: dict[str, SavedParts] = {}  # `saved` as it is stored, for the runs that have blocks.
+    usage: dict[str, Usage] = {}  # By owner.
 
     @property
     def is_used(self) -> bool:
@@ -124,6 +135,26 @@ class Ledger(Struct):
     def jobs_of(self, owner: str) -> list[str]:
         return list(self.ids.get(owner, {}).values())
 
+    def unfinished_jobs(self) -> list[str]:
+        """Oldest first."""
+        names = dict.fromkeys(map(job_of, [*self.runs.unpacked, *self.jobs.unpacked]))
+        unfinished = (name for name in names if name in self.runs and self.job(name).phase in UNFINISHED)
+        return sorted(unfinished, key=job_number)
+
+    def ended_at(self, job: str) -> float:
+        """0 if it has not, or is gone. This and the next decode no entry."""
+        return (self.jobs.header(job) or self.runs.header(job) or (0.0,))[0]
+
+    def jobs_that_may_have(
+        self, owner: str, upload_digest: bytes = b"", command_digest: str = ""
+    ) -> list[str]:
+        """Among them are all of the owner's that have the digest which is given."""
+        place, wanted = (
+            (1, digest_of(upload_digest)) if upload_digest else (2, digest_of(command_digest.encode()))
+        )
+        headers = ((job, self.jobs.header(job) or self.runs.header(job)) for job in self.jobs_of(owner))
+        return [job for job, header in headers if header and header[place] == wanted]
+
     def find(self, owner: str, key: str) -> str | None:
         return self.ids.get(owner, {}).get(key)
 
@@ -138,13 +169,14 @@ class Ledger(Struct):
         return entry if isinstance(entry, Run) else self.runs[entry.runs.get(entry.decision.main, job)]
 
     def excerpt(self, jobs: Iterable[str]) -> "Ledger":
-        """A copy with only these jobs, to try changes on or to read at leisure. It counts no copies."""
+        """A copy with only these jobs, to try changes on or to read at leisure. It counts nothing."""
         excerpt = Ledger(self.cluster)
         for name in jobs:
             if name in self.jobs:
                 excerpt.jobs[name] = self.jobs[name]
             for run in self.runs_in(name):
-                excerpt._put_run(run)
+                excerpt.runs[run.id] = run
+                excerpt._index(run)
                 excerpt.saved[run.id] = self.saved[run.id]
                 if run.id in self.saved_parts:
                     excerpt.saved_parts[run.id] = self.saved_parts[run.id]
@@ -168,23 +200,26 @@ class Ledger(Struct):
 
     def apply(self, changes: Mapping[str, bytes | None]) -> None:
         """Take in keys of the store: all of them at first, then those of each commit."""
-        changed_parts: dict[str, dict[int, Saved | None]] = {}
+        changed_parts: dict[str, dict[int, bytes | None]] = {}
         for key in sorted(changes, key=len):  # So that `runs` is in order of number: r9 before r10.
             match key.split("/", 2), changes[key]:
                 case _ if key == self.VERSION_KEY:
                     pass
                 case ["ledger", "run", _], bytes(raw):
-                    self._put_run(_decode_run(raw))
+                    entry = _decode_run(raw)
+                    self._count_history(self.runs.get(entry.id), entry)
+                    self.runs.put(entry.id, entry, raw, may_pack=entry.phase not in UNFINISHED)
+                    self._index(entry)
                 case ["ledger", "saved", name], value:
                     run, _, number = name.partition("/")
-                    part = None if value is None else _decode_saved(value)
-                    changed_parts.setdefault(run, {})[int(number or HEAD)] = part
+                    changed_parts.setdefault(run, {})[int(number or HEAD)] = value
                 case ["ledger", "run", run], None:
                     self._remove(run)
                 case ["ledger", "job", job], bytes(raw):
-                    self.jobs[job] = _decode_job(raw)
+                    self._count_history(self.jobs.get(job), new := _decode_job(raw))
+                    self.jobs.put(job, new, raw, may_pack=new.phase not in UNFINISHED)
                 case ["ledger", "job", job], None:
-                    self.jobs.pop(job, None)
+                    self._count_history(self.jobs.pop(job, None), None)
                 case ["ledger", "cluster"], bytes(raw):
                     self.cluster = msgspec.msgpack.decode(raw, type=Cluster)
                 case ["ledger", "store"], value:
@@ -207,35 +242,53 @@ class Ledger(Struct):
             if run in self.saved or parts.get(HEAD) is not None:  # Or else the run has just been removed.
                 self._put_parts(run, parts)
 
-    def _put_run(self, run: Run) -> None:
-        self.runs[run.id] = run
+    def _count_history(self, before: LedgerEntry | None, after: LedgerEntry | None) -> None:
+        """By the mean size of all the events that the job has had."""
+        for entry, sign in (before, -1), (after, 1):
+            if entry and entry.event:
+                size_bytes = entry.history_bytes * (entry.event - entry.forgotten) // entry.event
+                self.usage.setdefault(entry.spec.owner, Usage()).history_bytes += sign * size_bytes
+
+    def _count_files(self, owner: str | None, part: Saved, sign: int) -> None:
+        count = self.copy_counts.update if sign > 0 else self.copy_counts.subtract
+        count(chain.from_iterable(part.copies.values()))
+        if owner is not None and part.copies:
+            usage = self.usage.setdefault(owner, Usage())
+            usage.saved_bytes += sign * part.size_bytes
+            usage.file_count += sign * len(part.copies)
+
+    def _index(self, run: Run) -> None:
         self.full_ids[short_id(run.id)] = job_of(run.id)
         self.ids.setdefault(run.spec.owner, {})[run.spec.key] = job_of(run.id)
 
     def _parts_of(self, run: str) -> SavedParts:
         return self.saved_parts.get(run) or ({HEAD: self.saved[run]} if run in self.saved else {})
 
-    def _put_parts(self, run: str, changed: Mapping[int, Saved | None]) -> None:
+    def _put_parts(self, run: str, changed: Mapping[int, bytes | None]) -> None:
         """None removes a block. The head goes only with its run."""
         parts = dict(self._parts_of(run))  # An excerpt may share the old ones.
-        for number, part in changed.items():
-            if part is None and number == HEAD:
+        owner = entry.spec.owner if (entry := self.runs.get(run)) else None
+        for number, raw in changed.items():
+            if raw is None and number == HEAD:
                 continue
             if before := parts.pop(number, None):
-                self.copy_counts.subtract(chain.from_iterable(before.copies.values()))
-            if part is not None:
-                self.copy_counts.update(chain.from_iterable(part.copies.values()))
-                parts[number] = part
-        self.saved[run] = joined(parts)
+                self._count_files(owner, before, -1)
+            if raw is not None:
+                parts[number] = _decode_saved(raw)
+                self._count_files(owner, parts[number], 1)
+        saved, head = joined(parts), changed.get(HEAD) or b""
+        is_at_rest = run not in self.runs.unpacked and not (saved.given_up.has_work or saved.given_up.inputs)
+        self.saved.put(run, saved, head, may_pack=is_at_rest and bool(head) and len(parts) == 1)
         if len(parts) > 1:
             self.saved_parts[run] = parts
         else:
             self.saved_parts.pop(run, None)
 
     def _remove(self, name: str) -> None:
-        self._put_parts(name, {**dict.fromkeys(self._parts_of(name)), HEAD: Saved()})
+        self._put_parts(name, {**dict.fromkeys(self._parts_of(name)), HEAD: msgspec.msgpack.encode(Saved())})
         del self.saved[name]
         run = self.runs.pop(name, None)  # It may have been made in the same commit.
+        self._count_history(run, None)
         if self.full_ids.get(short_id(name)) == name:
             del self.full_ids[short_id(name)]
         if run and self.find(run.spec.owner, run.spec.key) == name:
