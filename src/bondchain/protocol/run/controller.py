@@ -11,7 +11,7 @@ the controller holds in memory may be lost at any time: a new one begins from th
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -20,7 +20,7 @@ from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import is_input, work_name, working_copy_of
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
-from bondchain.protocol.messages import Assignment, Lending, Partner
+from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
@@ -59,7 +59,7 @@ class Controller(ABC):
         self._stalled_since_s = 0.0
         self._restart_reason = "resumed"  # For the history, when the next attempt starts.
 
-        self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
+        self._granted = tuple(run.plan.layout.range_of) if run.plan else ()
         self._always_had = self._granted  # The nodes that the attempt could use in each of its layouts.
         self._has_now = set(self._granted)  # With those that it keeps without a grant, such as slow ones.
 
@@ -109,16 +109,6 @@ class Controller(ABC):
     def nodes_reason(self) -> str:
         return ""
 
-    @property
-    def lenders(self) -> Mapping[str, tuple[Partner, ...]]:
-        """By borrower."""
-        return {}
-
-    @property
-    def lendings(self) -> Mapping[str, Lending]:
-        """By lender."""
-        return {}
-
     def unsaved_s(self, run: Run, saved: Saved) -> float:
         return 0.0
 
@@ -149,7 +139,7 @@ class Controller(ABC):
     # Starting an attempt.
 
     def _claim(self, run: Run, useful_threads: int, work_left_s: float) -> Claim:
-        in_use = run.plan.layout.by_node if run.plan else self._granted
+        in_use = run.plan.layout.range_of if run.plan else self._granted
         return Claim(
             run=run.id,
             owner=run.spec.owner,
