@@ -20,7 +20,7 @@ the refusal to drain an unformatted disk (P87), the trash's 30 days and its orde
 A cancelled run lost every copy of one reading, so it gave up all later ones too. Four of those then rotted on one disk. Each had two intact copies
 or more, but the damaged ones stayed, also after `store prune`. `_is_replaced_copy` in `protocol/cluster/unneeded.py` keeps any damaged copy of what
 is given up, and a cancelled run never gets as far again. Nothing is lost, and it cost 4 kB. The product is at fault, with the same rule as 0.3.
-It is not fixed, and the check is unchanged.
+Such a copy may yet read rightly, so it still stays until it is replaced. But the leader now has a sound copy brought to that disk (`protocol/leader/safekeeping.py`). The check is unchanged.
 
 ## A wait compared the gates of two rungs
 

@@ -19,7 +19,6 @@ from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LONG_GATES_FROM, simulate
 from tests.simulation.harness.workloads import Workload, brickwork
-from tests.simulation.harness.world import Breach
 from tests.simulation.large_losses import large_job
 
 GATE_S = 120.0
@@ -205,12 +204,7 @@ def test_faults_change_only_the_speed_where_some_sites_are_too_large_to_retain(f
     assert tally["history: checkpoint"]
 
 
-TOO_LITTLE_TIME = pytest.mark.xfail(
-    reason="the time for a move goes by the sizes that the leader last heard of", raises=Breach, strict=True
-)
-
-
-@pytest.mark.parametrize("has_heard_of_growth", [True, pytest.param(False, marks=TOO_LITTLE_TIME)])
+@pytest.mark.parametrize("has_heard_of_growth", [True, False])
 def test_drains_in_turn_cost_no_rollback(has_heard_of_growth, monkeypatch):
     """Sites that have just grown are sent off and called back. Their grant then waits behind a duplicate."""
 
@@ -223,13 +217,14 @@ def test_drains_in_turn_cost_no_rollback(has_heard_of_growth, monkeypatch):
             is_wide = weight_bytes(each.site for each in sites_in(message.packet.payload))
             for _ in range(2 if is_wide else 1):
                 send(source, address, message)
-        elif has_heard_of_growth or source != "m1" or not is_wide_on_n1():
+        elif has_heard_of_growth or have_left or source != "m1" or not is_wide_on_n1():
             send(source, address, message)
 
     def drain(machine, other):
         order(cluster, Declare(machine, "draining"))
         order(cluster, Declare(other, "serving"))
 
+    have_left = False  # Once the sites are back, a node that still lost its reports would be silent for good.
     shape = {"machine_count": 3, "memory_bytes": 2**37, "grace_s": 10.0, "tick_s": 0.3}
     with scene(beside=large_bonds(5.0), **shape) as cluster:
         cluster.world.run_for(3)
@@ -244,7 +239,7 @@ def test_drains_in_turn_cost_no_rollback(has_heard_of_growth, monkeypatch):
         cluster.until(is_wide_on_n1)
         cluster.world.run_for(1.0 if has_heard_of_growth else 0.0)
         drain("m1", "m2")
-        cluster.until(lambda: not is_wide_on_n1())
+        have_left = cluster.until(lambda: not is_wide_on_n1())
         cluster.world.run_for(3)
         drain("m2", "m1")
         finish(cluster)

@@ -471,3 +471,14 @@ def test_a_run_leaves_a_link_on_which_bytes_cross_but_no_site_ever_does(moves_fo
         slow_down_packets(cluster, 1e6, ["m1"])
         cluster.until(lambda: cluster.run.attempt > 1, within_s=2.5 * GRACE_S)
         assert "n1" not in cluster.run.plan.participants
+
+
+@pytest.mark.parametrize(("starvation", "least_s", "most_s"), [(1, 10, 30), (5, 50, 120)])
+def test_a_gate_that_spins_is_found_by_the_cpu_time_that_it_uses(starvation, least_s, most_s):
+    with scene(machine_count=1, grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=300)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        cluster.machines["m0"].starvation, cluster.processes["n0"].next_task = starvation, "spins"
+        cluster.world.run_for(least_s)
+        assert cluster.run.attempt == 1
+        cluster.until(lambda: cluster.run.attempt == 2, within_s=most_s - least_s)

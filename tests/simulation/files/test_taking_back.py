@@ -270,3 +270,19 @@ def test_a_job_that_is_submitted_again_still_gives_up_what_its_only_disk_has_los
         cluster.until(lambda: cluster.saved.given_up.points)
         cluster.world.spawn(researcher.story())
         finish(cluster, lambda: researcher.is_content)
+
+
+def test_a_damaged_copy_of_a_reading_that_a_cancelled_run_has_given_up_is_replaced():
+    with scene(machine_count=3) as cluster:
+        submit(cluster, Workload(8, brickwork(8, 300), SERIES))
+        cluster.until(lambda: len(cluster.saved.point_files) >= 3)
+        command(cluster, Cancel("r1"))
+        cluster.world.run_for(5)
+        first, *_, last = cluster.saved.point_files
+        have_given_up(cluster, first, "misread")
+        (machine, _), *others = cluster.files(last)
+        assert last in cluster.saved.given_up.files and len(others) == 2
+        machine.volume.rot(last)
+        cluster.until(lambda: cluster.files(f"{last}.damaged"))
+        cluster.until(lambda: not cluster.files(f"{last}.damaged"), within_s=30)
+        assert machine.volume.holds(last)

@@ -16,7 +16,7 @@ from bondchain.protocol.cluster.receivers import Receivers, Try
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import REPAIR_TURN_S
-from bondchain.protocol.files import Transfer, folder_of, is_sound, run_of
+from bondchain.protocol.files import DAMAGED, Transfer, folder_of, is_sound, run_of
 from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.ledger import Ledger
 
@@ -89,9 +89,16 @@ class Safekeeping:
         places = [copy for copy in machines.places(file) if not machines.is_guest(copy.machine)]
         listers = [copy.machine for copy in places if copy.name == file]
         holders = machines.apart(filter(machines.counts, listers))
-        if not listers or len(holders) >= machines.copy_count or (saved and file in saved.copies):
+        has_enough = len(holders) >= machines.copy_count and not self._with_damaged_copy(file)
+        if not listers or has_enough or (saved and file in saved.copies):
             return None
         return None if any(machines[each].is_erasing(file) for each in listers) else holders
+
+    def _with_damaged_copy(self, file: str) -> list[str]:
+        """Such a copy stays until a sound one has taken its place, since it may yet read rightly."""
+        machines, damaged = self._roster.machines, file + DAMAGED
+        holders = (copy.machine for copy in machines.places(damaged) if copy.name == damaged)
+        return [each for each in holders if machines.counts(each) and not machines.has(each, file)]
 
     def _targets(self) -> list[str]:
         """A disk that is short of room would only be told to erase a leftover again."""
@@ -105,6 +112,8 @@ class Safekeeping:
         machines = self._roster.machines
         if (holders := self._too_few_holders(file)) is None:
             return
+        if len(holders) >= machines.copy_count:
+            targets = [each for each in self._with_damaged_copy(file) if each in targets]
         if tried.target not in targets or machines.has(tried.target, file):
             able = [each for each in targets if machines.is_apart(each, holders)]
             tried = tried._replace(target=self._receivers.choose(file, able, holders, tried))

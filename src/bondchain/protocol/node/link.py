@@ -219,6 +219,10 @@ class Links:
         return all(link.settled for link in self.by_peer.values())
 
     @property
+    def undelivered_bytes(self) -> int:
+        return sum(link.unacknowledged_bytes + link.unsent_bytes for link in self.by_peer.values())
+
+    @property
     def are_carrying(self) -> bool:
         """Are large payloads crossing, and in good time? That is work, although no node may compute."""
         moving, now_s = self._attempt.node.moving_backlogs, self._clock.now_s

@@ -361,7 +361,8 @@ class Node:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
         self._context.pace.tick(now_s - before_s, computing)
         do_tasks_await_sites = bool(tick.awaiting_memory and self.promised_bytes)
-        self._tasks.tick(used_cpu_s > 0 or do_tasks_await_sites, tick.awaiting_memory)
+        cpu_each_s = used_cpu_s / max(1, len(computing))
+        self._tasks.tick(used_cpu_s > 0 or do_tasks_await_sites, tick.awaiting_memory, cpu_each_s)
         for share in self.run_shares.values():
             self._guarded(share, share.tick)
             if share.failure:

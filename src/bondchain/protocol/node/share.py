@@ -183,6 +183,7 @@ class RunShare:
         report = RunReport(self.attempt.run, plan.attempt, plan.version, *tables, failure=self.failure)
         report.traffic, report.unanswered_s = self.links.traffic(), self.links.unanswered_s()
         self.group_links.add_to(report.traffic, report.unanswered_s)
+        report.undelivered_bytes = self.links.undelivered_bytes
         report.settled_epoch = plan.epoch if self.links.has_move_arrived else 0
         if sites is None:
             report.busy = not (self.control.has_passed or self.failure)

@@ -28,7 +28,8 @@ from bondchain.schemas.long_task import LongTask
 REPORT_AFTER_S = 1.0  # Reports tell of each task that is older.
 OVERDUE_PER_COST = 100  # Beyond the run's patience, a task may stand still for so many times its cost,
 LONGEST_STEP_S = 0.1  # or this many times, if it is a gate or nothing on the node computes.
-COMPUTING_FACTOR = 10  # While the node's tasks are seen to use a core, it gets so many times as long.
+COMPUTING_FACTOR = 10  # While the node's tasks are seen to use a core, it gets so many times as long,
+SPINNING_SHARE = 0.1  # or until it has itself used a core for that long and for this share of its cost.
 
 
 class _Entry(Struct):
@@ -36,6 +37,7 @@ class _Entry(Struct):
     began_s: float
     stepped_s: float  # When it was last seen to get on,
     term_count: int = 0  # and its watch's count then.
+    spun_s: float = 0.0  # Its share of the CPU time that tasks have used since.
 
 
 class TasksUnderWay:
@@ -62,18 +64,22 @@ class TasksUnderWay:
     def of(self, share: RunShare) -> Iterator[Task]:
         return (task for task, entry in self._entries.items() if entry.share is share)
 
-    def tick(self, is_node_working: bool, awaiting_memory: Collection[Task]) -> None:
+    def tick(self, is_node_working: bool, awaiting_memory: Collection[Task], cpu_each_s: float) -> None:
         """A task that waits for memory is as healthy as the node's other tasks, which hold that memory."""
         now_s = self._clock.now_s
         if is_node_working:
             self._worked_s = now_s
         for task, entry in self._entries.items():
             if (term_count := task.watch.term_count) != entry.term_count:
-                entry.term_count, entry.stepped_s = term_count, now_s
+                entry.term_count, entry.stepped_s, entry.spun_s = term_count, now_s, 0.0
                 if not isinstance(task, WriteShard):  # No other task waits for a write.
                     self._worked_s = now_s
             elif task in awaiting_memory:
                 entry.stepped_s = max(entry.stepped_s, self._worked_s)
+            else:
+                entry.spun_s = min(
+                    entry.spun_s + cpu_each_s, now_s - max(entry.stepped_s, entry.share.stepped_s)
+                )
 
     def is_stuck(self, task: ComputeTask) -> bool:
         """A reading may spend its whole cost in one call of LAPACK, which counts nothing."""
@@ -83,7 +89,9 @@ class TasksUnderWay:
         if waited_s(max(stepped_s, self._worked_s)) > patience_s + OVERDUE_PER_COST * step_s:
             return True
         uncounted_s = step_s if isinstance(task, RunGate | RunStep) else task.cost_s
-        return waited_s(stepped_s) > COMPUTING_FACTOR * (patience_s + OVERDUE_PER_COST * uncounted_s)
+        allowed_s = patience_s + OVERDUE_PER_COST * uncounted_s
+        is_spinning = entry.spun_s > allowed_s + SPINNING_SHARE * task.cost_s
+        return is_spinning or waited_s(stepped_s) > COMPUTING_FACTOR * allowed_s
 
     def is_getting_on(self, share: RunShare) -> bool:
         """Has any of its long tasks lately counted more work?"""

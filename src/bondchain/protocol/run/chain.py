@@ -61,6 +61,7 @@ from bondchain.protocol.run.stalls import (
 )
 from bondchain.protocol.run.state import RunEvent, RunState
 from bondchain.protocol.run.timeline import Timeline
+from bondchain.protocol.run.work_by_layer import WorkByLayer
 from bondchain.readout.request import Request
 from bondchain.schemas.shards import Shard
 
@@ -110,6 +111,7 @@ class RunController(Controller):
         if self.state is not RunState.LOADING:
             progress.measure_pace()
             self._time_left.observe()
+            self._work_by_layer.observe(restart_point(saved).layer)
 
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
         self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
@@ -201,9 +203,14 @@ class RunController(Controller):
 
     def unsaved_s(self, run: Run, saved: Saved) -> float:
         """How much computing a restart would have to do again."""
-        return max(0.0, self.progress.computed_s - restart_point(saved).computed_s) if run.plan else 0.0
+        newest = restart_point(saved)
+        since_s = self.progress.computed_s - newest.computed_s
+        return max(since_s, self._work_by_layer.time_beyond_s(newest.layer)) if run.plan else 0.0
 
     def why_unsaved(self, run: Run, saved: Saved) -> str:
+        since_s = self.progress.computed_s - restart_point(saved).computed_s
+        if since_s <= run.spec.tuning.max_unsaved_s < self.unsaved_s(run, saved):
+            return "a hot spot has run ahead of the slowest sites, and is saved only once those catch up"
         return self._checkpoints.why_unsaved(run, saved, self.progress)
 
     def room_warnings(self, run: Run, saved: Saved) -> list[str]:
@@ -343,6 +350,7 @@ class RunController(Controller):
             self._program.site_count, layer, shards, now_s, computed_s, self._footprint.bra_bytes
         )
         self.progress.footprint = self._footprint
+        self._work_by_layer = WorkByLayer(self.progress)
         self._is_in_first_reading = False  # One at the layer that the attempt began from.
         cap = saturated_bond(self._truncation)
         self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress, cap, pace)

@@ -78,6 +78,7 @@ class HealthCheck:
         self._alive_s = self._checked_s = 0.0  # When they last changed, and when they were last looked at.
         self._busy_s = 0.0  # How much of the time since the last sign of life some node was busy.
         self._awaited_s: defaultdict[str, float] = defaultdict(float)  # And how much on each kind of wait.
+        self._sent_bytes = 0  # The most that one node has had on its links in that time.
 
     @property
     def patience_s(self) -> float:
@@ -113,7 +114,7 @@ class HealthCheck:
         step_s, self._checked_s = now_s - self._checked_s, now_s
         stall = self._check_leavers(plan, stall, progress, step_s)
         if stall or may_be_idle or has_got_on:
-            self._alive_s, self._busy_s = now_s, 0.0
+            self._alive_s, self._busy_s, self._sent_bytes = now_s, 0.0, 0
             self._awaited_s.clear()
             return stall
         if any(report.busy for report in reports.values()) and not self._waits_for_bad_disk(reports):
@@ -322,7 +323,9 @@ class HealthCheck:
             return load_wait
         node_count, loading = len(plan.participants), tuple(still_loading(plan, reports))
         broken: list[_Unanswered] = []  # If the attempt has to be given up.
-        moving_s = progress.held_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
+        # For one node's sites. Those on a link may have grown since they were last reported.
+        self._sent_bytes = max([self._sent_bytes, *(each.undelivered_bytes for each in reports.values())])
+        moving_s = max(progress.held_bytes / node_count, self._sent_bytes) / SLOWEST_LOAD_BYTES_PER_S
         if suspects := loading:
             idle_s -= self._await("a load", step_s)
             tell_after_s = max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2)
