@@ -18,7 +18,7 @@ ifneq ($(filter test durations,$(MAKECMDGOALS)),)
 MAKEFLAGS += --jobs
 endif
 
-.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test suite durations simulate faults fuzz bench pin
+.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test suite durations simulate faults soak fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -140,6 +140,9 @@ FIRST ?= 0
 SEEDS ?= 10000
 simulate: dev  ## Run SEEDS seeds of the fault simulator from FIRST on, on every core.
 	$(BIN)/python -m tests.simulation $(FIRST) $(SEEDS)
+
+soak: dev etcd firewall  ## About two hours of ordinary faults, to see what grows. Try SOAK="--seed 7 --faults 16".
+	$(BIN)/python -m tests.faults.campaign --profile soak --clusters 1 --faults 220 $(SOAK)
 
 faults: dev etcd firewall  ## 500 faults on real processes. Try FAULTS=--help.
 	$(BIN)/python -m tests.faults.campaign $(FAULTS)

@@ -18,7 +18,7 @@ from collections import Counter
 from contextlib import nullcontext
 from pathlib import Path
 
-from tests.faults import losses, record
+from tests.faults import losses, record, soak
 from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
 from tests.faults.harm import namespaces, old_age
@@ -56,7 +56,8 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
         traps.put("sizes")
     if profile.has_large_sites:
         traps.put("large sites")
-    cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
+    grace_s = soak.GRACE_S if profile.is_soak else GRACE_S
+    cluster = Cluster(folder, network.hosts, grace_s, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
     roots = {machine: cluster.files(machine) for machine in MACHINES}
     for machine in MACHINES:
         namespaces.make_disk(cluster.disk(machine))
@@ -77,9 +78,12 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
     users = [load, tool("harm.hostile", *access)] if profile.has_attacker else [load]
     try:
         kind = FalseLosses if profile.has_false_losses else MemberFaults if profile.has_groups else Nemesis
-        nemesis = kind(cluster, network, traps, seed)
+        nemesis = (soak.SoakFaults if profile.is_soak else kind)(cluster, network, traps, seed)
         with nemesis.write_offs.on_duty():
-            with old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext():
+            with (
+                old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext(),
+                soak.watching(cluster, seed) if profile.is_soak else nullcontext(),
+            ):
                 nemesis.campaign(fault_count, only)
                 if profile.calm_s:
                     nemesis.keep_calm(profile.calm_s)
@@ -170,6 +174,8 @@ def main() -> None:
             f"there were no {name}" for name in PROFILES[arguments.profile].must_see if not counts[name]
         ]
     print(losses.tables({folder.name: folder / "record" for folder in children}), end="\n\n")
+    for folder in children if PROFILES[arguments.profile].is_soak else ():
+        print(soak.tables(record.read(folder / "record")), end="\n\n")
     print(*found, ", ".join(f"{count:,} {name}" for name, count in counts.items()), sep="\n")
     print(f"{len(found)} breaches, in {time.monotonic() - began_s:.0f} s")
     sys.exit(bool(found))

@@ -23,6 +23,7 @@ class Profile(NamedTuple):
     has_false_losses: bool = False  # The faults are those of harm/false_losses.py, and no others.
     has_groups: bool = False  # Small gates are spread, and the only faults are those of harm/members.py.
     has_large_sites: bool = False  # Small sites are saved as large ones are, two checkpoints at a time.
+    is_soak: bool = False  # The grace period is the default, and the faults are those of soak.py.
     has_drawn_sizes: bool = True  # Traps draw the swings and the tiles, in place of the cluster's own choice.
     calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
     cores: int = 2  # For one cluster with its load and its checker.
@@ -88,6 +89,15 @@ PROFILES = {
         },
         absent=("ada", "cy"),
         calm_s=0.0,
+    ),
+    # One run lasts for many faults, beside the short ones of three researchers.
+    "soak": Profile(
+        {"lon": Habits((Job("lab", 64, 12_000, 40, every_layers=200),), 0.0, 0.0)},
+        absent=("ada", "bo", "cy", "eve", "gus", "ivy"),
+        routes_not_taken=("by blocks", "in turned bases", "traversed"),
+        is_soak=True,
+        has_drawn_sizes=False,
+        cores=4,
     ),
     "sweeps": Profile(
         {

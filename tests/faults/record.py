@@ -11,6 +11,8 @@ Line = dict[str, Any]
 
 # The kinds of fault that the checker, too, knows by name.
 CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
+FLAPPING = "a link that flaps"
+KEEPS_CRASHING = "a machine that keeps crashing"
 LONG_CUT = "long cut between the leader and the nodes"
 REVOKED = "revoke a machine"
 STARVED = "a starved machine"

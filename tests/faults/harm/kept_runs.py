@@ -33,6 +33,7 @@ from tests.faults.cluster import Cluster, wait_for
 
 OWNER_COUNT = 40
 KEYS_PER_COMMIT = 5000
+MOST_LINKS = 60_000  # To one file. ext4 allows 65,000.
 
 
 @contextmanager
@@ -134,8 +135,10 @@ class _Copier:
         name = input_name(run, self._run.spec.inputs.program)
         for machine in holders:
             path = self._cluster.files(machine) / name
-            if self._programs.setdefault(machine, path) == path:
+            first = self._programs.setdefault(machine, path)
+            if first == path or first.stat().st_nlink >= MOST_LINKS:
+                self._programs[machine] = path
                 path.write_bytes(self._bytes[self._run.program_and_request[0]])
             else:
-                os.link(self._programs[machine], path)
+                os.link(first, path)
         return name

@@ -12,7 +12,16 @@ from itertools import pairwise
 from tests.faults.caller import NO_ANSWER, UNSETTLED
 from tests.faults.jobs import reference
 from tests.faults.promises.trial import ENDED, Trial
-from tests.faults.record import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WORKERS_CUT, Line
+from tests.faults.record import (
+    FLAPPING,
+    KEEPS_CRASHING,
+    LONG_CUT,
+    REVOKED,
+    SLOW_DISK,
+    STARVED,
+    WORKERS_CUT,
+    Line,
+)
 
 NOT_OF_THE_ANSWER = ("settings", "timing", "counts")  # Every other field of a result must be the reference's.
 KERNEL_COUNTS = ("block_gates", "single_precision_gates")  # And so must these counts.
@@ -30,7 +39,9 @@ ROUTES: dict[str, Callable[[Line], bool]] = {
 
 # The kinds of fault after which a worker's node has started again, and those during which it may be silent.
 CRASHING = {"kill a node", "kill a machine", "reboot a machine", "empty disk", "old disk", "corrupt disk"}
+CRASHING |= {KEEPS_CRASHING}
 SILENCING = CRASHING | {
+    FLAPPING,
     "pause a node",
     "pause a machine",
     "cut off a machine",
