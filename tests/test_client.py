@@ -427,3 +427,17 @@ def test_a_full_disk_is_waited_out_if_another_coordinator_can_take_over(tmp_path
 def test_an_answer_of_another_release_gets_a_message(tmp_path):
     with scripted_leader((200, {"run": "r1"})) as url, pytest.raises(BadInput, match="the same release"):
         Client([url], "token").submit(bell(tmp_path), submission())
+
+
+def test_a_silent_leader_is_not_tried_again_while_the_others_choose_a_new_one(monkeypatch):
+    def answer(request):
+        asked.append(request.url.port)
+        if request.url.port == 1:
+            raise httpx.ConnectTimeout("timed out", request=request)
+        return httpx.Response(200 if len(asked) == 8 else 503, json=[])
+
+    monkeypatch.setattr("bondchain.client.connection.STALE_AFTER_S", 1000.0)
+    asked, client = [], Client([f"http://127.0.0.1:{port}" for port in (1, 2, 3)], "token")
+    client._connection.http._transport = httpx.MockTransport(answer)
+    assert client.runs() == []
+    assert asked == [1, 2, 3, 2, 3, 2, 3, 2]

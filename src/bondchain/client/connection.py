@@ -148,6 +148,7 @@ class LeaderConnection:
         A leader whose disk takes nothing lets another lead. We wait for that only if we know of another.
         """
         problems: dict[str, str] = {}  # The last of each server.
+        silent_since_s: dict[str, float] = {}  # Of those that have missed a probe.
         failure, patience_s = Unreachable, self._patience_s
         tries_in_doubt = 0  # Those that were sent, and may have taken effect.
         first_ticket = ""  # Of those.
@@ -185,7 +186,7 @@ class LeaderConnection:
                 is_lost = True
                 if isinstance(error, httpx.TimeoutException):  # It may only be slow.
                     is_lost = error.request.url.path.endswith("/health")  # Or else only the call has hung.
-                    silent_after_s = min(1.5 * silent_after_s, 10.0)
+                    silent_after_s, silent_since_s[server] = min(1.5 * silent_after_s, 10.0), time.monotonic()
             else:
                 if response.is_success:
                     return response.content
@@ -210,6 +211,11 @@ class LeaderConnection:
             lost_leaders += worked_s > PROBE_EVERY_S
             failing_since_s = failing_since_s + worked_s if failing_since_s else time.monotonic()
             self._move_on(server, None if named_leader in problems else named_leader)
+            # Another try of a silent server would take seconds, in which one of the others may begin to lead.
+            resting = {
+                each for each, at_s in silent_since_s.items() if time.monotonic() - at_s < STALE_AFTER_S
+            }
+            self._servers = sorted(self._servers, key=resting.__contains__)
             if len(problems) >= len(self._servers):  # The longer it has lasted, the less often we ask.
                 time.sleep(min(0.01 + failing_s / 20, 0.5))
 

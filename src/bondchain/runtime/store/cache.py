@@ -28,10 +28,12 @@ from bondchain.runtime.store.store import (
     check_census,
     sparing_damage,
 )
+from bondchain.system.memory import free_unused_memory
 
 log = logging.getLogger(__name__)
 
 CATCH_UP_EVERY_S = 5.0
+MANY_KEYS = 10_000
 # A store that an operator has restored from an older disk gives out its revisions a second time. That takes
 # an outage, so after one the copy is read afresh.
 TRUSTED_FOR_S = 20.0
@@ -71,6 +73,9 @@ class LedgerCache:
             raise
         self.ledger.apply(changes | self._migration)
         self.note_applied(revision, changes)
+        if len(changes) > MANY_KEYS:  # Their values took as much again as the ledger does.
+            del keys, changes
+            free_unused_memory()
 
     def _is_marked(self, store_id: str) -> bool:
         return bool(self._data_dir and os.path.exists(self._data_dir / store_mark_folder(store_id)))  # noqa: PTH110
