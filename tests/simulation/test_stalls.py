@@ -473,7 +473,7 @@ def test_a_run_leaves_a_link_on_which_bytes_cross_but_no_site_ever_does(moves_fo
         assert "n1" not in cluster.run.plan.participants
 
 
-@pytest.mark.parametrize(("starvation", "least_s", "most_s"), [(1, 10, 30), (5, 50, 120)])
+@pytest.mark.parametrize(("starvation", "least_s", "most_s"), [(1, 15, 30), (3, 50, 75)])
 def test_a_gate_that_spins_is_found_by_the_cpu_time_that_it_uses(starvation, least_s, most_s):
     with scene(machine_count=1, grace_s=GRACE_S) as cluster:
         cluster.submit(depth=300)

@@ -30,6 +30,7 @@ OVERDUE_PER_COST = 100  # Beyond the run's patience, a task may stand still for 
 LONGEST_STEP_S = 0.1  # or this many times, if it is a gate or nothing on the node computes.
 COMPUTING_FACTOR = 10  # While the node's tasks are seen to use a core, it gets so many times as long,
 SPINNING_SHARE = 0.1  # or until it has itself used a core for that long and for this share of its cost.
+LEAST_SPIN_S = 20.0  # Even under a short grace period. A small gate counts no work, however slow it is.
 
 
 class _Entry(Struct):
@@ -90,7 +91,7 @@ class TasksUnderWay:
             return True
         uncounted_s = step_s if isinstance(task, RunGate | RunStep) else task.cost_s
         allowed_s = patience_s + OVERDUE_PER_COST * uncounted_s
-        is_spinning = entry.spun_s > allowed_s + SPINNING_SHARE * task.cost_s
+        is_spinning = entry.spun_s > max(allowed_s, LEAST_SPIN_S) + SPINNING_SHARE * task.cost_s
         return is_spinning or waited_s(stepped_s) > COMPUTING_FACTOR * allowed_s
 
     def is_getting_on(self, share: RunShare) -> bool:
