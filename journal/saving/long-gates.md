@@ -58,3 +58,11 @@ The bits were the same. So they were in an earlier pair of runs, in which the ki
 On one node whose two threads both had such gates, a small job was done 4.7 s after the command that submitted it. The cores were idle 2.5 s after `cancel`, but only 22 s after `suspend`.
 The rule then looked only at long gates below the checkpoint's layer. But slower sites may wait for the thread of one beyond it, so those count too now.
 It then took 3.7 s, while tests shared the cores.
+
+## Three later repairs
+- **A gate that spins** had ten times the patience by the clock, 200 s, as its machine might be starved. It is now also given up once it has used a core for 20 s and a tenth of its cost with no count. Our first version had no such floor,
+  and under a grace period of 3 s it restarted a sound run whose small gates were 2,500 times as slow as expected.
+- **The time for a move** went by the sizes that the leader had last heard, and a site on a link is in no report. Nodes now say how many bytes they have yet to deliver.
+  The leader keeps the largest such figure until the next sign of life: when we did not, it gave up in the instant between the delivery and the report of the sites.
+- **`unsaved_s`** was the time since the slowest site had passed the checkpoint, and so left out a hot spot that had run ahead. Each gate's cost is now noted under its layer (`protocol/run/work_by_layer.py`).
+  With two hot spots 60 layers apart and a bound of 6 s, status said 15 s and warned, and the restart took 19 s to catch up. Holding the second hot spot back would keep the bound, but idle its machines. That was not built.

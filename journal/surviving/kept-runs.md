@@ -67,8 +67,26 @@ We measured again at bc2d6ef, with `--watch 20`, three cores for the three coord
 submissions were confirmed again after 2.5, 2.7 and 2.8 s, with no resignation and no repair. A coordinator peaked at 520 MiB, an etcd member at
 408 MiB, and the file keeper or compiler beside them at 96 MiB. From a cold start to a confirmed submission took 18 s.
 
+## A year of jobs
+A lab has about 120,000 jobs in a year. An hour's soak showed 12 KiB of the leader's memory for each, and a default quota that a busy user meets in 12 days.
+To steer, one process built the ledger and four machines' listings for 30,000 copies of a real small job, with three files of three copies each.
+
+| Bytes for each job | Ledger, with the cache's keys | Listings |
+|---|---|---|
+| Objects, sets and lists | 5,000 | 4,900 |
+| An ended run is held as deflated bytes, behind a header of 16 (`protocol/ledger/packing.py`) | 1,700 | |
+| A listing has a tuple for a small run and no list for a lone name, and all listings share their strings | | 1,750 |
+
+Decoding an entry takes 12 to 20 µs on a busy host, so nothing that is done often may go through them all. Quotas became running totals. The search for a repeated upload, and the ranking of the runs that ended last, read only headers.
+The searches through all saved files, which a drain or a blank disk sets off, now rest in proportion to the ledger. With 120,000 jobs each still holds the leader up for some seconds.
+
+- **An archive in the store,** option 2 above, was again not built. The listings would have stayed.
+- **A point's own name as its key among equal contents** saved 330 bytes more, and was wrong: the leader keeps a working copy of a ladder's point under another name. Every ladder with a tolerance paused.
+- **The first trial on real processes had followers of 490 MiB.** The values of their first reading were freed, but the C library kept the pages. They are now given back.
+- **What it costs:** a whole reading of the ledger takes about three times as long, 140 µs a job. A failover does none.
+
 ## What still grows
-The ledger and the listings stay in memory, at a few kilobytes for each kept run. A follower's question makes etcd go through the
+The ledger and the listings stay in memory, at 3.4 kB for each kept run. A follower's question makes etcd go through the
 ledger's keys every 5 s. A coordinator that starts reads the whole ledger, and its etcd member checks the whole store before it serves.
 The timelines of all suspended runs are read at a failover. A running run of 1,500 qubits holds about 4 MiB of tables.
 
