@@ -40,7 +40,11 @@ FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move
 HOT = 0.6  # A bond is hot if its dimension is this share of the largest.
 FILLS = {"Z2": 0.5, "U(1)": 0.25}  # With one charge: see mps/cost.py.
 GROUP_LAYERS = 12  # Groups are planned for the mean of so many layers.
-READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
+
+
+def reading_gates(is_local: bool) -> float:
+    """A reading costs about as much as this many gates on every bond. A local one, with all pairs."""
+    return 0.2 if is_local else 0.5
 
 
 class ChainState(Struct, frozen=True):
@@ -54,6 +58,7 @@ class ChainState(Struct, frozen=True):
     first_fill: float = 1.0  # The fill to expect while all sites are still too small to tell.
     footprint: float = 2.0  # The memory that the run takes for each byte of its sites: see memory.py.
     is_measured: bool = True  # If not, some bonds are still guessed from the sizes of files.
+    reads_locally: bool = False  # A traversal is dearer, so it is assumed until a node has told.
 
     @property
     def sizes_bytes(self) -> Array:
@@ -62,7 +67,7 @@ class ChainState(Struct, frozen=True):
     @property
     def reading_costs_s(self) -> Array:
         """By site: what the last reading would cost, with the bonds as they are."""
-        return np.append(READING_GATES * self.gate_costs_s(self.bonds), 0)
+        return np.append(reading_gates(self.reads_locally) * self.gate_costs_s(self.bonds), 0)
 
     @property
     def bond_layers(self) -> Array:
@@ -241,7 +246,7 @@ class Forecaster:
         return UpcomingGates(
             per_layer=(self._gates_below(stops) - self._gates_below(starts)) / np.maximum(stops - starts, 1),
             cost_s=self._real_s(chain.gate_costs_s(dimensions)),
-            size_bytes=site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs)[1:],
+            held_bytes=site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs),
             fills=(fills[:-1] + fills[1:]) / 2,
         )
 

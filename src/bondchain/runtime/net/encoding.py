@@ -6,20 +6,22 @@ cargo's pieces may be small or strided. Its stream's thread copies those togethe
 
 import math
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from itertools import accumulate
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from bondchain.protocol.groups import UNHURRIED, Cargo
+from bondchain.protocol.groups import Cargo
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.precedence import INWARD
-from bondchain.runtime.net.stream import Charge, Stream, frame
+from bondchain.runtime.net.stream import Charge, Stream, frame, silent_s
 from bondchain.system.shortage import packed
 
 INLINE_BYTES = 2**17  # Smaller arrays are cheaper to copy into the msgpack than to send by themselves.
 PORTION_BYTES = 2**20  # Between two portions of a cargo, others may get their turn on the link.
+STALLED_AFTER_S = 0.25  # An array of which nothing has come for so long holds up no copy.
 _NUMBER_TYPES = {dtype.str: dtype for dtype in map(np.dtype, "?bhilqBHILQfdFD")}
 VALUE_BYTES = 96  # The most that one value of msgpack takes once it is decoded, although it may be one byte.
 VALUES_PER_CHARGE = 2**12  # Counting them takes a millisecond.
@@ -88,7 +90,7 @@ class FrameWriter:
     def _set_aside(self, array: np.ndarray | Cargo) -> tuple[object, ...]:
         """What stands for an array in the msgpack: its type, its shape, and its bytes unless they follow."""
         if isinstance(array, Cargo):
-            return array.urgency == UNHURRIED, [(piece.dtype.str, piece.shape) for piece in array.pieces]
+            return tuple((piece.dtype.str, piece.shape) for piece in array.pieces)
         data = _bytes_of(np.ascontiguousarray(array))
         if array.nbytes <= INLINE_BYTES or not self._is_packet:
             return array.dtype.str, array.shape, data
@@ -127,27 +129,23 @@ class FrameReader:
 
     def _read_array(self, kind: type, description: Any) -> np.ndarray | Cargo:
         if kind is Cargo:
-            return self._read_cargo(*description)
+            return self._read_cargo(description)
         dtype, shape, inline = description
         self._take(math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize)
         array = np.empty(shape, _NUMBER_TYPES[dtype])
         if inline is not None:
             _bytes_of(array)[:] = inline
         else:
-            with INWARD.crossing():
+            with INWARD.crossing(self._is_moving):
                 self._receive(_bytes_of(array), is_cargo=False)
         return array
 
-    def _read_cargo(self, gives_way: bool, forms: list[tuple[str, list[int]]]) -> Cargo:
+    def _read_cargo(self, forms: list[tuple[str, list[int]]]) -> Cargo:
         sizes = [math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize for dtype, shape in forms]
         self._take(sum(sizes))
         data = np.empty(sum(sizes), np.uint8)
-        if gives_way:
-            for portion in portions(data.data):
-                INWARD.give_way(len(portion))
-                self._receive(portion, is_cargo=True)
-        elif data.size:
-            with INWARD.crossing():
+        if data.size:
+            with INWARD.crossing(self._is_moving):
                 self._receive(data.data, is_cargo=True)
         starts = accumulate(sizes, initial=0)
         return Cargo(
@@ -156,6 +154,11 @@ class FrameReader:
                 for (dtype, shape), start in zip(forms, starts, strict=False)
             ]
         )
+
+    def _is_moving(self) -> bool:
+        with suppress(OSError):  # Another thread may close it at any moment.
+            return silent_s(self.stream.socket) < STALLED_AFTER_S
+        return False
 
     def _receive(self, data: memoryview, is_cargo: bool) -> None:
         if self._receive_array:
