@@ -12,7 +12,7 @@ from bondchain.protocol.files import Listing
 from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.leader.store_quota import stored_bytes
 from bondchain.protocol.ledger import Ledger, Saved, SavedPoint, packing
-from bondchain.protocol.ledger.committed import Usage
+from bondchain.protocol.ledger.committed import OwnersUsage
 from bondchain.schemas.refusals import Refused
 from tests.protocol.test_ledger import new_run
 
@@ -95,7 +95,7 @@ def test_quotas_and_searches_decode_no_finished_job(ledger):
 def test_deleting_every_job_leaves_its_owner_no_usage(ledger):
     for job in ledger.job_ids():
         ledger.apply(erase(ledger.job(job)))
-    assert ledger.usage == {"ada": Usage()}
+    assert ledger.usage == {"ada": OwnersUsage()}
 
 
 def test_the_default_quota_holds_most_of_a_labs_year():

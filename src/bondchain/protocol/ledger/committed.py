@@ -68,7 +68,7 @@ def history_key(job: str, serial: int) -> str:
     return f"{history_prefix(job)}{serial:012}"
 
 
-class Usage(Struct):
+class OwnersUsage(Struct):
     """What all the jobs of one owner keep."""
 
     saved_bytes: int = 0  # One copy of each file.
@@ -99,7 +99,7 @@ class Ledger(Struct):
     recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
     old_terms: dict[str, int] = {}  # and the same for all terms before those.
     saved_parts: dict[str, SavedParts] = {}  # `saved` as it is stored, for the runs that have blocks.
-    usage: dict[str, Usage] = {}  # By owner.
+    usage: dict[str, OwnersUsage] = {}  # By owner.
 
     @property
     def is_used(self) -> bool:
@@ -247,13 +247,13 @@ class Ledger(Struct):
         for entry, sign in (before, -1), (after, 1):
             if entry and entry.event:
                 size_bytes = entry.history_bytes * (entry.event - entry.forgotten) // entry.event
-                self.usage.setdefault(entry.spec.owner, Usage()).history_bytes += sign * size_bytes
+                self.usage.setdefault(entry.spec.owner, OwnersUsage()).history_bytes += sign * size_bytes
 
     def _count_files(self, owner: str | None, part: Saved, sign: int) -> None:
         count = self.copy_counts.update if sign > 0 else self.copy_counts.subtract
         count(chain.from_iterable(part.copies.values()))
         if owner is not None and part.copies:
-            usage = self.usage.setdefault(owner, Usage())
+            usage = self.usage.setdefault(owner, OwnersUsage())
             usage.saved_bytes += sign * part.size_bytes
             usage.file_count += sign * len(part.copies)
 

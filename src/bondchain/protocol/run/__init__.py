@@ -9,6 +9,7 @@
     participants.py  the nodes that take part in an attempt
     eligibility.py   which nodes the run may use just now
     progress.py      how far an attempt has got, how far it may go, and the time left
+    work_by_layer.py  how much of its work lies beyond a checkpoint
     timeline.py      its bonds and cuts over time
     checkpoints.py   naming a checkpoint, and committing it
     interval.py      how often that is done, by its cost and by how often attempts are lost
