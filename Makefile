@@ -18,7 +18,7 @@ ifneq ($(filter test durations,$(MAKECMDGOALS)),)
 MAKEFLAGS += --jobs
 endif
 
-.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test suite durations simulate faults fuzz bench pin
+.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test suite durations simulate faults soak fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -141,6 +141,9 @@ SEEDS ?= 10000
 simulate: dev  ## Run SEEDS seeds of the fault simulator from FIRST on, on every core.
 	$(BIN)/python -m tests.simulation $(FIRST) $(SEEDS)
 
+soak: dev etcd firewall  ## About two hours of ordinary faults, to see what grows. Try SOAK="--seed 7 --faults 16".
+	$(BIN)/python -m tests.faults.campaign --profile soak --clusters 1 --faults 220 $(SOAK)
+
 faults: dev etcd firewall  ## 500 faults on real processes. Try FAULTS=--help.
 	$(BIN)/python -m tests.faults.campaign $(FAULTS)
 ifndef FAULTS  # The whole campaign goes on with the cluster's own swings and tiles, and the seeds that once failed.
@@ -194,6 +197,7 @@ calibration: dev  ## Score error bars and estimates against exact answers, and t
 		OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect newest out/calibration-$$rule --truncation $$rule && \
 		$(BIN)/python -m benchmarks.calibration score newest out/calibration-$$rule --out out/estimates-$$rule.json || exit; done
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.search
+	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.climbs --seeds 6
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.readings
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.sums
 

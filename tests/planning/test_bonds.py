@@ -14,6 +14,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import zero_site
 from bondchain.planning.bonds import Bands, Extrapolation
+from bondchain.planning.thresholds import ByThresholds
 from bondchain.planning.trials import TimedCores, at_the_start, narrowed, run_trial
 from bondchain.reference.loop import run_reference
 
@@ -57,10 +58,15 @@ def test_so_are_they_under_a_threshold_with_a_cap_that_is_a_mere_limit(
     name, qubits, layers, threshold, tmp_path
 ):
     bench = Bench(tmp_path, name, qubits, layers, threshold=threshold)
-    foreseen = bench.outlook([bench.trial(32), bench.trial(64)], 2**20)
+    own, cores = bench.at_cap(2**20), partial(TimedCores, 1, math.inf)
+    coarser = (Truncation(2**20, threshold=factor * threshold) for factor in (256, 16))
+    trials = [
+        run_trial(bench.program, each, bench.start, bench.bands.layers, cores(), math.inf) for each in coarser
+    ]
+    foreseen = ByThresholds(bench.bands, trials, at_the_start(bench.start), own).outlook(own)
     real = bench.trial(2**20).outlook(bench.bands.gates)
     assert real.dimensions.max() >= 128
-    assert 1 / 2.5 < foreseen.work_s / real.work_s < 2.5
+    assert 1 / 1.5 < foreseen.work_s / real.work_s < 1.5
     assert 1 / 2 < foreseen.state_bytes / real.state_bytes < 2
 
 

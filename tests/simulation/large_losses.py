@@ -19,7 +19,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import pairwise
 from random import Random
-from statistics import median
+from statistics import mean
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -73,7 +73,8 @@ class PairingBalancer(Balancer):
 
 @contextmanager
 def _in_groups(workload):
-    site_bytes = median(site.tensor.nbytes for site in workload.final_sites)
+    third = workload.site_count // 3  # The sites near the ends are smaller.
+    site_bytes = mean(site.tensor.nbytes for site in workload.final_sites[third:-third])
 
     def deal_as_if_large(attempt, components, catalogues, hands, *rest):
         parts = (GatePart(attempt, [own]) for own in components)

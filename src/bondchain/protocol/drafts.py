@@ -259,9 +259,9 @@ class Draft(_EntryDraft[Run]):
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
-        if self.run is not ledger.runs.get(self.run.id):
+        if not ledger.runs.holds(self.run.id, self.run):
             changes[run_key(self.run.id)] = bytes(packed(self.run))
-        if self.saved is not ledger.saved.get(self.run.id):
+        if not ledger.saved.holds(self.run.id, self.saved):
             changes |= ledger.saved_as(self.run.id, self.saved)
         return changes
 
@@ -379,7 +379,7 @@ class JobDraft(_EntryDraft[Job]):
     def has_unjudged_rung(self) -> bool:
         """The rung under way has read its last point, and the policy has yet to hear of that."""
         climb = self.entry.decision.climb
-        under_way = self.members.get(climb.next_cap) if climb and climb.next_cap else None
+        under_way = self.members.get(climb.rung_under_way or 0) if climb else None
         return under_way is not None and under_way.saved.is_read
 
     def note_finished_form(self) -> None:
@@ -483,13 +483,14 @@ class JobDraft(_EntryDraft[Job]):
         """Its checkpoints stay for the next try, also if the job has had to make up for a loss since."""
         job = self.entry
         has_failed = (job.finished_form or job).reason.startswith(EXTENSION_FAILED)
+        has_failed |= bool(job.decision.climb and job.decision.climb.lacked_memory)
         return has_failed and not job.is_being_extended and member not in job.decision.members
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
         for draft in self.members.values():
             changes |= draft.changes(ledger)
-        if self.entry is not ledger.jobs.get(self.entry.id):
+        if not ledger.jobs.holds(self.entry.id, self.entry):
             changes[job_key(self.entry.id)] = bytes(packed(self.entry))
         return changes
 

@@ -148,8 +148,10 @@ class Reader:
 
     def wanted_at(self, layer: int) -> Array:
         """What the native loop is to read of each such site."""
-        short = self.reading(self._planned_purpose(layer), layer).plan.short
-        return short.wanted_of_each if isinstance(short, LocalReader) else self._nothing_wanted
+        plan = self.reading(self._planned_purpose(layer), layer).plan
+        if isinstance(plan.short, LocalReader) and not plan.reads_cuts_at(layer):  # Only views have those.
+            return plan.short.wanted_of_each
+        return self._nothing_wanted
 
     def pieces_of(self, layer: int, found: Found) -> Iterator[Piece]:
         """What the native loop has read, and what it has left to the steps."""

@@ -20,6 +20,7 @@ from numpy.typing import ArrayLike
 
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
+from bondchain.results.climb_estimates import LEAST_RATIO
 from bondchain.results.error_bars import smaller_cap
 from bondchain.results.evidence import ROUNDING, Terms
 from bondchain.results.fields import Floats, Values, errors_in_order
@@ -100,6 +101,9 @@ def _share_left(part: Array, whole: Array) -> Array:
 
 def _partner(result: Result) -> Result:
     """The rung that gave it its estimates, or else the result itself."""
+    if result.settings.drift is not None:  # The rungs of a climb differ in their thresholds.
+        least = LEAST_RATIO * (result.settings.threshold or 0)
+        return next((rung for rung in result.ladder[::-1] if (rung.settings.threshold or 0) >= least), result)
     rungs = {rung.max_bond: rung for rung in result.ladder}
     return rungs.get(smaller_cap(rungs, result.max_bond) or 0, result)
 

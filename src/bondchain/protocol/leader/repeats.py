@@ -17,9 +17,7 @@ from bondchain.schemas.refusals import Refused
 
 class Relation(Enum):
     SAME = "same"  # It may have other tuning, and may trust the estimates where the job trusts the bars.
-    EXTENSION = (
-        "extension"  # It asks for further shots or caps, a smaller tolerance, a larger limit, or the bars.
-    )
+    EXTENSION = "extension"  # It asks for further shots or caps, another tolerance or limit, or the bars.
     OTHER_CAPS = "other caps"  # It leaves out something that the job was asked for, so it is refused.
     OTHER_JOB = "other job"  # It has another circuit, request, state or truncation, so it is refused.
 
@@ -36,7 +34,7 @@ def compare(stored: Spec, new: Spec) -> Relation:
     if shots_now != shots_before and now == before:
         return Relation.EXTENSION if shots_now > shots_before else Relation.OTHER_CAPS
     if not now.covers(before):
-        return Relation.OTHER_CAPS
+        return Relation.EXTENSION if now.tolerance and before.tolerance else Relation.OTHER_CAPS
     asks_for_more = not before.covers(now) or (new.trusts_bars and not stored.trusts_bars)
     return Relation.EXTENSION if asks_for_more else Relation.SAME
 

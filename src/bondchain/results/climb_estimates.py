@@ -1,0 +1,225 @@
+"""The error estimates of a climb in the threshold, from three of its rungs.
+
+The error goes about as the root of the threshold, so a value's change from a rung with at least 16 times the
+threshold says what is left. That alone can miss a thousandfold, as all rungs may drop the same states. So an
+estimate has four parts. A cut's *amplitude* is the root of the share of the weight that it took.
+
+    rest      2.5 · change / (ratio^q − 1)   the change is the value's own, or that of any Pauli around it;
+                                             q is fitted to the three rungs, and is at most 1/2. A value that
+                                             has moved nearly as far as the cuts allow gets their worst
+    stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
+              threshold, each held against the same gate's (mps/cuts.py)
+    weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it
+    heaviest  the amplitude of the heaviest state that was dropped
+
+The last three count within the value's light cone. The estimate is the larger of the last and the sum of the
+others, and then gets what no rung can lower: the floor, and the worst that a saved start state's losses can
+do. It is no bound. journal/readout/climb.md says how many false claims each part prevents, and what still
+fools them all.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.mps.cuts import PERIOD, unpack_cuts
+from bondchain.mps.gate import THRESHOLD_BOND
+from bondchain.mps.tensor import Array
+from bondchain.readout.point import PROBE_REACH, Probes
+from bondchain.results.evidence import FAR_ENOUGH, Comparison, floor_at_any_cap, floor_of
+from bondchain.results.losses import site_total, spread
+from bondchain.results.result import Result
+
+LEAST_RATIO, MOST_RATIO = 16, 512  # Of the thresholds of two rungs whose change tells the error.
+SAFETY = 2.5
+EXPONENTS = np.linspace(0.1, 0.5, 41)  # Those that q may take.
+USUAL_EXPONENT = 0.45
+STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
+HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
+COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
+BINDING_SHARE = 0.05  # Of all amplitudes. A cap that cuts more has a say in a rung's errors.
+
+
+class Cutting(NamedTuple):
+    """What one rung shows by itself. Those of release 0.3 noted no cuts, and are taken to be at their cap."""
+
+    threshold: float
+    cap: int
+    widest: int
+    share_of_cap: float  # In the sum of all amplitudes.
+    largest: float  # Of any cut's amplitude.
+    path: float  # The largest sum of amplitudes along a chain of gates, since the start of the run.
+    work_s: float
+
+    @classmethod
+    def of(cls, result: Result) -> "Cutting":
+        last, threshold = result.probes[-1], result.settings.threshold or 0.0
+        inherited = site_total(last, "inherited_amplitude").max()
+        path = max(0.0, float(site_total(last, "path_amplitude").max() - inherited))
+        if not threshold:
+            return cls(0.0, result.max_bond, result.max_bond, 1.0, result.truncation_error**0.5, path, 0.0)
+        cuts = unpack_cuts(last.cuts)
+        widest = int(cuts["widest"].max(initial=max(result.plain_bond_dimensions, default=1)))
+        at_cap, of_all, work_s = (math.fsum(cuts[name].flat) for name in ("at_cap", "by_layer", "work_s"))
+        largest = float(cuts["largest"].max(initial=0))
+        return cls(threshold, result.max_bond, widest, at_cap / (of_all or 1), largest, path, work_s)
+
+    @property
+    def is_at_cap(self) -> bool:
+        return self.share_of_cap > BINDING_SHARE
+
+    def is_far_below(self, finer: "Cutting") -> bool:
+        """Does it differ enough from a later rung, in all that truncates that one?"""
+        has_smaller_bonds = self.widest <= FAR_ENOUGH * finer.cap or not finer.is_at_cap
+        return self.threshold >= LEAST_RATIO * finer.threshold and has_smaller_bonds
+
+    def ratio_to(self, finer: "Cutting") -> float:
+        """That of their thresholds. Where a cap cuts too, the losses say what that amounts to."""
+        given = self.threshold / finer.threshold
+        if not ((self.is_at_cap or finer.is_at_cap) and finer.path):
+            return given
+        seen = max((self.path / finer.path) ** 2, 1.01)
+        return min(given, seen) if finer.is_at_cap else seen
+
+
+def partners_of(rungs: Sequence[Cutting]) -> list[int]:
+    """The places of the rung that the last is compared with, and of that one's partner, as far as any are."""
+    places = [len(rungs) - 1]
+    for at in reversed(range(places[0])):
+        if len(places) < 3 and rungs[at].is_far_below(rungs[places[-1]]):
+            places.append(at)
+    return places[1:]
+
+
+def can_estimate(rungs: Sequence[Cutting]) -> bool:
+    """Of the last rung. If not, only the worst case can meet a tolerance."""
+    partners = partners_of(rungs)
+    return (
+        len(partners) == 2
+        and bool(rungs[-1].threshold)
+        and rungs[partners[0]].ratio_to(rungs[-1]) <= MOST_RATIO
+    )
+
+
+class EstimateParts(NamedTuple):
+    """Of the estimates. Each is [point, value]."""
+
+    own: Array  # What a lower threshold or a larger cap makes smaller.
+    cautious: Array  # The same, with the worst case of any chain of gates for what the rungs share.
+    likely: Array  # The same, at the usual q. That says better how far there is to go.
+    floor: Array  # All the rest,
+    likely_floor: Array  # and the same with only the probable effect of a start state's losses.
+    lasting: Array  # The part of the floor which no rung can lower.
+    worst: Array  # The most that the value can be off, whatever the other rungs say.
+
+
+class _Shared(NamedTuple):
+    """Amplitudes by bond, up to one check."""
+
+    layer: int
+    stalled: Array  # Along any chain of gates that ends there.
+    largest: Array
+    heaviest: Array
+    turns: Sequence[float] | None  # None if any weak pair may be there.
+
+
+def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
+    """For the last of one rung, or of three that `can_estimate`. One alone has only its worst case."""
+    late = Comparison(rungs[len(rungs) // 2], rungs[-1])
+    parts = EstimateParts(*np.zeros((7, len(late.readings), late.terms.value_count)))
+    for part in late.parts():
+        own = slice(part.terms.values.start, part.terms.values.stop)
+        for at, reading in enumerate(part.readings):
+            terms = part.terms.at(reading.probes)
+            cones = part.widest_cones(terms, reading)
+            of_start, at_worst = terms.scale * cones.inherited_path, 2 * terms.scale * cones.inherited
+            parts.floor[at, own] = floor_of(terms, cones) + at_worst
+            parts.likely_floor[at, own] = floor_of(terms, cones) + of_start
+            parts.lasting[at, own] = floor_at_any_cap(terms, reading.probes) + at_worst
+            parts.worst[at, own] = part.worst_errors(at)
+    parts.own[:] = parts.cautious[:] = parts.likely[:] = np.maximum(parts.worst - parts.floor, 0)
+    if len(rungs) == 3 and rungs[-1].probes[-1].cuts and not any(each.wiped_out for each in rungs):
+        _lower_by_rule(parts, late, Comparison(*rungs[:2]), rungs)
+    return parts
+
+
+def _lower_by_rule(
+    parts: EstimateParts, late: Comparison, early: Comparison, rungs: Sequence[Result]
+) -> None:
+    coarse, middle, fine = map(Cutting.of, rungs)
+    ratio, early_ratio = middle.ratio_to(fine), coarse.ratio_to(middle)
+    factor = SAFETY / (ratio ** _exponent(late, early, ratio, early_ratio) - 1)
+    # What an earlier change becomes in the later one, if errors go as the root of the threshold.
+    carried = (1 - ratio**-0.5) / (early_ratio**0.5 - 1)
+    checks = list(_shared_losses(rungs[2].probes, rungs[1].probes, fine, middle))
+    for part, earlier in zip(late.parts(), early.parts(), strict=True):
+        own = slice(part.terms.values.start, part.terms.values.stop)
+        for at, reading in enumerate(part.readings):
+            terms, (step, pauli_steps) = part.terms.at(reading.probes), part.steps(at)
+            around = spread(abs(pauli_steps).max(axis=1), PROBE_REACH + 1)
+            change = np.maximum(step, terms.largest(np.maximum(around[terms.first], around[terms.last])))
+            # A sum's own change is often small by accident.
+            change = np.maximum(change, carried * earlier.steps(at)[0] * terms.is_sum)
+
+            cones, lengths = (
+                part.widest_cones(terms, reading),
+                np.sqrt(np.maximum(terms.letter_counts / 2, 1)),
+            )
+            seen = next(each for each in checks if each.layer >= reading.probes.layer)
+            stalled = np.minimum(cones.largest(seen.stalled), fine.path)
+            # A cut from which no gate leads here still takes its weight from all that it is correlated with.
+            far_weight = max(seen.stalled.max(), seen.heaviest.max()) ** 2
+            by_term = 2 * (stalled + far_weight) + _weak_turns(seen.turns, cones.largest(seen.largest))
+            shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
+            heaviest = terms.largest(cones.largest(seen.heaviest))
+
+            room = COHERENT_SHARE * worst * max(middle.path / (fine.path or 1) - 1, 1)
+            rest = np.maximum(factor * change, worst * (step / np.maximum(room, step + 1e-300)) ** 3)
+            parts.likely[at, own] = np.maximum(SAFETY * change / (ratio**USUAL_EXPONENT - 1), heaviest)
+            for found, added in (parts.own, shared), (parts.cautious, np.maximum(shared, worst)):
+                found[at, own] = np.minimum(found[at, own], np.maximum(rest + added, heaviest))
+
+
+def _exponent(late: Comparison, early: Comparison, ratio: float, early_ratio: float) -> float:
+    """The largest with which the probes' later change would be no smaller than it is, given the earlier."""
+    late_change, early_change = (
+        math.sqrt(math.fsum(math.fsum(part.steps(at)[1].ravel() ** 2) for at in range(len(part.readings))))
+        for part in (next(late.parts()), next(early.parts()))
+    )
+    expected = (early_ratio**EXPONENTS - 1) / (1 - ratio**-EXPONENTS)
+    return float(EXPONENTS[expected * late_change <= early_change + 1e-12].max(initial=EXPONENTS[0]))
+
+
+def _shared_losses(
+    history: Sequence[Probes], coarser: Sequence[Probes], fine: Cutting, middle: Cutting
+) -> Iterator[_Shared]:
+    """At each check. Nothing says where the gates are that cut nothing, so a chain may go on anywhere."""
+    checks = [(own, other) for own, other in zip(history, coarser, strict=True) if own.cuts and other.cuts]
+    shrinking = (fine.threshold / middle.threshold) ** STALLED_EXPONENT
+    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in pair], float) for pair in checks]
+    layers, paths = [0, *(own.layer for own, _ in checks)], np.zeros(len(sums[0][0]))
+    for (probes, _), (first, stop), (before, now) in zip(
+        checks, pairwise(layers), pairwise([0 * sums[0], *sums]), strict=True
+    ):
+        own, other = now - before
+        stalled = own * (own > shrinking * other)
+        for layer in range(first, min(stop, first + PERIOD)):
+            paths = spread(paths, 1) + stalled[:, layer % PERIOD]
+        cuts = unpack_cuts(probes.cuts)
+        largest = cuts["largest"].astype(float)
+        by_threshold = math.sqrt(fine.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
+        heaviest = np.maximum(np.minimum(largest, by_threshold), cuts["heaviest_at_cap"])
+        has_start_state = site_total(probes, "inherited_amplitude").any()
+        yield _Shared(probes.layer, paths, largest, heaviest, None if has_start_state else probes.turns)
+
+
+def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:
+    """A start state may hold any weak pair, and so may a program that was not compiled for a tolerance."""
+    if by_octave is None:
+        return np.asarray(2 * largest_cuts)
+    least_angles, sums = np.exp2(np.arange(1.0 - len(by_octave), 1)), np.cumsum([0, *by_octave[::-1]])
+    hidden = sums[np.searchsorted(least_angles, HIDDEN_PER_CUT * largest_cuts)]
+    return np.asarray(np.minimum(hidden, 2 * largest_cuts))
