@@ -24,7 +24,7 @@ from bondchain.readout.steps import Extent
 from bondchain.results.members import DYNAMIC_GATE_S
 
 OVERLAPPING_SHARE = 1 / 4  # Of the readings of a series, no more are under way at once.
-POINT_PASSES = 2  # One core makes each local point, and one puts it into the result. Both take about as long.
+POINT_PASSES = 4  # A local point is made, saved, put into the result and sent, each by one core.
 WALK_BYTES_PER_CORE = 2**26  # Many walks may begin, but few are far along at one time.
 # A walk that crosses some sites holds what it arrived with, and what it has on either side of one site.
 COPIES_PER_WALK, LEAST_COPIES_PER_WALK = 3, 2

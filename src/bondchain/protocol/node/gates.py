@@ -46,6 +46,7 @@ OPENING_S = 0.04
 DYNAMIC_SITES_AT_ONCE = 4  # So many are placed before that is looked at again.
 WIDEST_IN_TILES = WIDEST_UNPLANNED  # A gate on wider bonds lasts many milliseconds even by blocks.
 STAY_S = 0.02  # A thread stays in the loop this long, which is far longer than the Python between two stays.
+THREADS_PER_STAY, MOST_STAYS = 8, 4  # With more threads it stays longer, since they share one interpreter.
 SHORTEST_TILE_S = 100e-6  # A tile should last much longer than it takes to claim its sites.
 LONGEST_TILE_S = 0.005  # The sites of such a tile stay in one core's cache for several layers.
 # A site that comes out may wait this long, divided by the node's threads, for others to share its message.
@@ -85,6 +86,7 @@ class GateQueue:
         self._pairs: list[tuple[int, int, int]] = []  # A heap of the waiting gates: clock, rank and bond.
         self.waits_for_disk = False  # Meanwhile none of those starts.
         self._threads_in_loop = 0
+        self._stay_s = STAY_S * min(max(1, self._threads / THREADS_PER_STAY), MOST_STAYS)
         self._is_loop_moving = False  # The last thread that came out of it had run a gate.
         self._widest = 0  # The loop's tasks ask for the memory of a gate on bonds of this size.
         self._lowest_layer, self._highest_stop = NEVER, 0  # All gates in the loop lie between these.
@@ -216,7 +218,7 @@ class GateQueue:
         run, widest = self._attempt.run, min(self._widest, self._truncation.max_bond)
         last_layer = max(0, self._highest_stop - 1)
         first_layer = min(self._lowest_layer, last_layer)
-        task = RunTiles(self._loop, self._pace(may_wait), SITES_AT_ONCE, run=run, cost_s=STAY_S)
+        task = RunTiles(self._loop, self._pace(may_wait), SITES_AT_ONCE, run=run, cost_s=self._stay_s)
         task.place = ProgramPlace(
             run, "gates", self._sites.start, self._sites.stop - 1, first_layer, last_layer
         )
@@ -235,7 +237,7 @@ class GateQueue:
             swing_s = layer_s * min(cut.swing for cut in self._cuts)
             gather_s = min(swing_s / 4, LONGEST_GATHER_S / self._threads)
             longest_tile_s = gather_s / 2
-        return TilePace(STAY_S, SHORTEST_TILE_S, longest_tile_s, gather_s, STAY_S if may_wait else 0.0)
+        return TilePace(self._stay_s, SHORTEST_TILE_S, longest_tile_s, gather_s, self._stay_s * may_wait)
 
     # The group's gates.
 
