@@ -72,13 +72,16 @@ def test_all_three_commands_choose_the_same_caps_for_a_tolerance(environment, tm
     settings = "--max-bond", 200, "--tolerance", 1e-4, "--every-layers", 10, "--correlations", "ZZ 4-6"
     expected = result_of("reference", circuit, tmp_path, *settings)
     assert expected["tolerance_met"] and max(expected["error_bars"].values()) < 1e-4
-    assert len(expected["rungs"]) > 2 and expected["settings"]["max_bond"] < 200
+    assert len(expected["rungs"]) > 2 and expected["rungs"][-1]["widest"] < 200
 
     assert answers(result_of("run", circuit, tmp_path, *settings, "--nodes", 2)) == answers(expected)
     (run,) = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.split()
     bondchain("result", run, "--wait", "--out", tmp_path / "out.json", env=environment, check=True)
     assert answers(json.loads((tmp_path / "out.json").read_text())) == answers(expected)
-    assert "cap 32: largest bar" in bondchain("status", run, env=environment, check=True).stdout
+    assert (
+        f"(bond {expected['rungs'][-1]['widest']}): largest bar"
+        in bondchain("status", run, env=environment, check=True).stdout
+    )
 
 
 def test_only_a_tolerance_does_without_a_bond_cap(circuit, tmp_path):
@@ -89,8 +92,9 @@ def test_only_a_tolerance_does_without_a_bond_cap(circuit, tmp_path):
 def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circuit, tmp_path):
     where = "--dir", tmp_path / "run", "--nodes", 2
     assert not result_of("run", circuit, tmp_path, "--max-bond", 4, "--dir", tmp_path / "plain")["ladder"]
-    refused = bondchain("run", circuit, "--max-bond", 4, "--error-bars", "--dir", tmp_path / "plain")
-    assert refused.returncode == 2 and "error bars need" in refused.stderr and "To fix" in refused.stderr
+    with_bars = "--max-bond", 4, "--error-bars"
+    grown = result_of("run", circuit, tmp_path, *with_bars, "--dir", tmp_path / "plain")
+    assert grown["error_bars"] == result_of("reference", circuit, tmp_path, *with_bars)["error_bars"]
     shorter = result_of("run", circuit, tmp_path, "--max-bond", "4,6", *where)
     longer = result_of("run", circuit, tmp_path, "--max-bond", "4,6,8", *where)
     assert longer["ladder"][0]["timing"]["gates_s"] == shorter["ladder"][0]["timing"]["gates_s"]

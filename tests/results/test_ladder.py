@@ -5,16 +5,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Outgrown
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.writer import write_program
-from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder, choose_ladder
 from bondchain.results.policies import policy_for
-from bondchain.results.tolerance import CapSearch, _cut_nothing, largest_bar
+from bondchain.results.tolerance import largest_bar
 
 
 def circuit(qubit_count: int, depth: int, angle: float, calm: int = 0) -> Program:
@@ -38,7 +37,7 @@ def test_a_tolerance_is_met_at_every_point_and_in_every_table():
     program, request = circuit(16, 24, 0.14), Request(correlations=("ZZ 5-9",), every_layers=8)
     result = climb(program, Ladder((256,), 1e-3), request)
     exact, _ = run_reference(program, Truncation(256), request)
-    assert result.tolerance_met and 32 < result.settings.max_bond < 256
+    assert result.tolerance_met and 32 < result.rungs[-1].widest < 256
     assert largest_bar(result) == result.rungs[-1].largest_bar < 1e-3 / 2 <= result.rungs[-2].largest_bar
     for ours, theirs in [
         (result.series.observables, exact.series.observables),
@@ -86,16 +85,8 @@ def test_no_cutoff_is_advised_for_a_tolerance_below_rounding(observable, toleran
 
 def test_a_cap_that_cut_nothing_ends_the_ladder():
     met, missed = (climb(circuit(6, 20, 1.0), Ladder((1024,), tolerance)) for tolerance in (1e-6, 1e-14))
-    assert [rung.max_bond for rung in met.rungs] == [rung.max_bond for rung in missed.rungs] == [16]
+    assert len(met.rungs) == len(missed.rungs) == 1
     assert met.tolerance_met and not missed.tolerance_met and "Rounding alone" in missed.warnings[-1]
-
-
-def test_a_cap_that_cut_something_only_between_two_points_does_not_pass_for_idle():
-    """In an echo the bonds swell and shrink again, and no point may be there to see it."""
-    calm = Point(layer=40, final=True, gate_index=200, bond_dimensions=[2, 4, 4, 4, 2])
-    assert _cut_nothing(16, 1e-14, [replace(calm, truncation_error=1e-13)])
-    assert not _cut_nothing(16, 1e-14, [replace(calm, truncation_error=1e-9)])
-    assert not _cut_nothing(16, 1e-14, [replace(calm, bond_dimensions=[2, 9, 9, 9, 2], final=False), calm])
 
 
 def test_what_a_start_state_had_lost_is_not_blamed_on_the_cap():
@@ -103,18 +94,21 @@ def test_what_a_start_state_had_lost_is_not_blamed_on_the_cap():
     start = [replace(site, clock=0, layer=0, history=0) for site in sites]
     request = Request(start_digest="0" * 32)
     idle, full = (climb(circuit(6, 20, 1.0), Ladder((cap,), 1e-9), request, start=start) for cap in (1024, 6))
-    assert idle.settings.max_bond == 32
+    assert len(idle.rungs) == 1
     assert "saved state" in idle.warnings[-1] and "saved state" in full.warnings[-1]
 
 
-def test_a_hopeless_rung_is_given_up_at_the_same_point_however_late_that_is_seen():
-    program, ladder, request = circuit(12, 100, 1.0), Ladder((128,), 1e-3), Request(probes=True)
-    result = climb(program, ladder)
-    assert result.tolerance_met and result.rungs[0].given_up and result.rungs[0].layer < 50
-    points = {rung.max_bond: [] for rung in result.rungs}
-    for cap, own in points.items():
-        run_reference(program, Truncation(cap), request, on_point=own.append)
-    assert CapSearch(ladder, program.header, Truncation(128), request).climb(points).rungs == result.rungs
+def test_the_reference_ends_with_its_best_answer_and_state_if_a_rung_outgrows_the_memory():
+    def on_gate(_, sites):
+        if max(len(site.schmidt) for site in sites) > whole.rungs[1].widest:
+            raise Outgrown(Outgrown.OPENING)
+
+    program, ladder = circuit(16, 24, 0.14), Ladder((256,), 1e-4)
+    whole = climb(program, ladder)
+    result, sites = run_job(program, policy_for(ladder, Truncation(256)), Request(), on_gate=on_gate)
+    assert result.rungs == whole.rungs[:2] and result.tolerance_met is False
+    assert "outgrew the memory. A cap of about" in result.warnings[-1]
+    assert [len(site.schmidt) for site in sites[1:]] == list(result.bond_dimensions)
 
 
 @pytest.mark.parametrize("caps", [(8, 16), (8, 9, 32), (64, 128)])
@@ -149,7 +143,7 @@ def test_many_caps_may_not_have_a_long_series_each():
     "asked", [Request(shots=2**20), Request(correlations=("ZZ",))], ids=["shots", "table"]
 )
 def test_the_limits_on_a_result_hold_for_all_rungs_together(ladder, asked):
-    header = circuit(64 if asked.shots else 1500, 1, 1.0).header
+    header = circuit(64 if asked.shots else 2500, 1, 1.0).header
     Ladder((16, 32, 64)).check_size(asked, header)
     with pytest.raises(BadInput, match="too large together"):
         ladder.check_size(asked, header)

@@ -13,12 +13,12 @@ def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
             f"run {name} is a list of circuits or shots, so it has no one state.\n"
             "  To fix: fetch the members that have finished, with --partial."
         )
-    runs = [run for run in ledger.runs_in(name) if ledger.saved[run.id].manifests]
-    if not runs:
+    members = job.runs if isinstance(job, Job) else {job.max_bond: job.id}
+    if not (saved := [member for member, run in members.items() if ledger.saved[run].manifests]):
         raise Refused(f"run {name} has no checkpoint{' yet' if job.ended_at is None else ' any more'}")
-    run = max(runs, key=lambda each: each.max_bond)
-    if isinstance(job, Job) and run.max_bond < job.decision.main:  # It is a finished rung's final state.
-        raise Refused(f"run {name} has no checkpoint of its bond cap {job.decision.main} yet")
+    run = ledger.runs[members[max(saved)]]
+    if isinstance(job, Job) and max(saved) < job.decision.main:  # It is a finished rung's final state.
+        raise Refused(f"run {name} has no checkpoint of its last rung yet")
     manifest, (program, request) = ledger.saved[run.id].manifests[0], job.program_and_request
     shards = tuple(shard.file for shard in manifest.shards)
     inputs = run.spec.inputs
