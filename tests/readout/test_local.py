@@ -196,10 +196,10 @@ def test_the_kernel_refuses_a_view_whose_arrays_do_not_fit(field):
         local.kernel.read_views([tuple(view)], 1, 7, 1, 2**30)
 
 
-def read_in_the_loop(program, reader, sites, rng, threads=1):
+def read_in_the_loop(program, truncation, reader, sites, rng, threads=1):
     """Sites come out at random, and the loop is asked at random what it has found. Also counts its views."""
     layers, queue, view_count = reader.layers[:-1], StepQueue(reader, range(QUBITS)), 0
-    loop = TileLoop(program, Truncation(6), threads, [(layer, reader.wanted_at(layer)) for layer in layers])
+    loop = TileLoop(program, truncation, threads, [(layer, reader.wanted_at(layer)) for layer in layers])
     read_counts, finished_count = [0] * QUBITS, 0
     while finished_count < QUBITS:
         for site in sites:
@@ -232,7 +232,8 @@ def read_in_the_loop(program, reader, sites, rng, threads=1):
 @pytest.mark.parametrize("kind", [None, *KINDS])
 def test_what_the_native_loop_reads_has_the_bits_of_a_reading_outside_it(kind, threads):
     rng, half_count, view_count = np.random.default_rng(threads), 0, 0
-    for _ in range(6):
+    for turn in range(6):
+        truncation = Truncation(6, threshold=1e-4) if turn % 2 else Truncation(6)
         gates = symmetric_brickwork(kind, QUBITS, 16) if kind else brickwork(QUBITS, 16)
         share = rng.choice([1, 0.7])  # Without some gates, one old value serves several readings.
         program = program_of(QUBITS, [gate for gate in gates if rng.random() < share])
@@ -241,10 +242,11 @@ def test_what_the_native_loop_reads_has_the_bits_of_a_reading_outside_it(kind, t
         request = Request(
             ("Z3", *pairs), entropies=True, spectra=spectra, every_layers=int(rng.integers(1, 4))
         )
-        reader = Reader(program, replace(request, probes=bool(rng.integers(2))))
+        reader = Reader(program, replace(request, probes=turn < 4))
         start, expected = evolved(kind, QUBITS, [], Truncation(6)), []
-        run_reference(program, Truncation(6), reader.request, start=start, on_point=expected.append)
-        points, count = read_in_the_loop(program, reader, start, rng, threads)
+        run_reference(program, truncation, reader.request, start=start, on_point=expected.append)
+        points, count = read_in_the_loop(program, truncation, reader, start, rng, threads)
         assert points == {point.layer: untimed(point) for point in expected[:-1]}
+        assert any(point.cuts for point in points.values()) or turn not in (1, 3) or 8 not in points
         half_count, view_count = half_count + 2 * len(pairs) * len(points), view_count + count
     assert 0 < view_count < half_count / 3, "the loop should read most pairs itself, and leave some"

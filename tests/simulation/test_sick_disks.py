@@ -311,7 +311,7 @@ def run_that_seems_to_need_both(work, tuning):
     """By the estimate, its readings need the memory of both workers. In truth either has enough."""
     with (
         small_nodes(10, machine_count=3, grace_s=10.0, gate_s=0.25) as cluster,
-        constants_set_to({"MOST_MEMORY_FACTOR": 15}),
+        constants_set_to({"MOST_MEMORY_FACTOR": 15, "LOCAL_MEMORY_FACTOR": 15}),
     ):
         cluster.world.run_for(2)
         cluster.only_keep_files("n2")

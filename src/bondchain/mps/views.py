@@ -33,6 +33,7 @@ class Wanted(IntFlag):
     ENTROPY = 4
     LEFT_OF_PAIR = 8
     RIGHT_OF_PAIR = 16
+    WITH_CUTS = 32
 
 
 class Found(NamedTuple):

@@ -80,6 +80,7 @@ class LocalReader(ShortStrings):
         self.wanted_of_each[self._pair_sites] += int(Wanted.LEFT_OF_PAIR)
         self.wanted_of_each[self._pair_sites + 1] += int(Wanted.RIGHT_OF_PAIR)
         self.wanted_of_each[[bond + 1 for bond in self._spectrum_bonds]] = Wanted.NOTHING
+        self.wanted_at_checks = self.wanted_of_each + np.uint8(Wanted.WITH_CUTS) * (self.wanted_of_each > 0)
 
     def visits(self, index: int) -> int:
         return 0

@@ -149,9 +149,9 @@ class Reader:
     def wanted_at(self, layer: int) -> Array:
         """What the native loop is to read of each such site."""
         plan = self.reading(self._planned_purpose(layer), layer).plan
-        if isinstance(plan.short, LocalReader) and not plan.reads_cuts_at(layer):  # Only views have those.
-            return plan.short.wanted_of_each
-        return self._nothing_wanted
+        if not isinstance(short := plan.short, LocalReader):
+            return self._nothing_wanted
+        return short.wanted_at_checks if plan.reads_cuts_at(layer) else short.wanted_of_each
 
     def pieces_of(self, layer: int, found: Found) -> Iterator[Piece]:
         """What the native loop has read, and what it has left to the steps."""

@@ -22,7 +22,7 @@ typedef struct {
 } PairRow;
 
 /* As `Wanted` in views.py. */
-enum { TOTALS = 1, BLOCK_WEIGHTS = 2, ENTROPY = 4, LEFT_OF_PAIR = 8, RIGHT_OF_PAIR = 16 };
+enum { TOTALS = 1, BLOCK_WEIGHTS = 2, ENTROPY = 4, LEFT_OF_PAIR = 8, RIGHT_OF_PAIR = 16, WITH_CUTS = 32 };
 
 /* The blocks of one left sector of a tensor. They lie side by side, as one matrix. */
 typedef struct {

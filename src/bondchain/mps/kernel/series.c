@@ -103,12 +103,17 @@ static bool meet_or_wait(Series *series, Sheet *sheet, Use *own) {
     return give_view(sheet, other), give_view(sheet, atomic_exchange(place, own)), false;
 }
 
+/* Rows have no room for the cuts that a threshold notes, so a site that has any goes as a view. */
+static int wanted_of(const Reading *r, Size index, const Record *record) {
+    return r->wanted[index] & WITH_CUTS && record->cuts.work_s ? 0 : r->wanted[index];
+}
+
 /* All that serving the readings up to this layer can allocate, so that nothing fails after a gate has succeeded.
  * Returns the bytes that it may need on a sheet, or -1. The old value stays NULL if rows will do. */
 static Size prepare_readings(const Site *s, Size layer, OldValue **old) {
     Size count = 0, use_count = 0;
     for (const Reading *r = s->next_reading; r && r->layer <= layer; r++, count++) {
-        int wanted = r->wanted[s->index];
+        int wanted = wanted_of(r, s->index, &s->record);
         use_count += !wanted + !!(wanted & LEFT_OF_PAIR) + !!(wanted & RIGHT_OF_PAIR);
     }
     if (use_count && !(*old = malloc(sizeof(OldValue) + use_count * sizeof(Use)))) return -1;
@@ -128,7 +133,7 @@ static bool serve_readings(Site *s, const Record *record, Size layer, OldValue *
     bool has_read_pair = false;
     Use *use = old ? old->uses : NULL;
     for (const Reading *r = s->next_reading; r && r->layer <= layer; s->next_reading = ++r) {
-        int wanted = r->wanted[s->index];
+        int wanted = wanted_of(r, s->index, record);
         Size block_count = wanted & BLOCK_WEIGHTS ? s->tensor.table->block_count : 0;
         if (wanted) {
             SiteRow *row = add_entry(sheet, r, SITES, sizeof(SiteRow));

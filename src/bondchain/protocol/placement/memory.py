@@ -31,6 +31,7 @@ from bondchain.system.memory import RESERVE_BYTES
 
 LEAST_FOOTPRINT = 2.0  # The sites, and a checkpoint's copy of each.
 MOST_MEMORY_FACTOR = 3.0  # Of a reading with entropies; any other has 1 less. See `Reading.memory_factor`.
+LOCAL_MEMORY_FACTOR = 1.0
 LEAST_SITES_PER_GATE = 4  # In place of SITES_PER_GATE, if memory is short and components are weighed twice.
 PLANNED_SHARE = 0.8  # Of a node's memory. The rest is for retained values, further readings and their walks.
 GATES_SHARE = 0.25  # Of a node's memory. No more is set aside for gates, unless one alone needs it.
@@ -91,7 +92,7 @@ class Footprint(Struct, frozen=True):
 
     def if_read_locally(self) -> "Footprint":
         """Such a reading keeps only the old values of sites that wait for a neighbour."""
-        return replace(self, of_small_sites=LEAST_FOOTPRINT + 1, kept_of_large_sites=0.5)
+        return replace(self, of_small_sites=LEAST_FOOTPRINT + LOCAL_MEMORY_FACTOR, kept_of_large_sites=0.5)
 
     def mean(self, chain: ChainState) -> float:
         """Over all bytes of the chain.
