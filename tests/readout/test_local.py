@@ -239,14 +239,12 @@ def test_what_the_native_loop_reads_has_the_bits_of_a_reading_outside_it(kind, t
         program = program_of(QUBITS, [gate for gate in gates if rng.random() < share])
         pairs = [f"X{left} Y{left + 1}" for left in range(QUBITS - 1) if rng.random() < 0.7]
         spectra = tuple(rng.choice(QUBITS - 1, rng.integers(2)).tolist())
-        request = Request(
-            ("Z3", *pairs), entropies=True, spectra=spectra, every_layers=int(rng.integers(1, 4))
-        )
+        request = Request(("Z3", *pairs), entropies=True, spectra=spectra, every_layers=1 + turn % 3)
         reader = Reader(program, replace(request, probes=turn < 4))
         start, expected = evolved(kind, QUBITS, [], Truncation(6)), []
         run_reference(program, truncation, reader.request, start=start, on_point=expected.append)
         points, count = read_in_the_loop(program, truncation, reader, start, rng, threads)
         assert points == {point.layer: untimed(point) for point in expected[:-1]}
-        assert any(point.cuts for point in points.values()) or turn not in (1, 3) or 8 not in points
+        assert turn != 1 or points[8].cuts
         half_count, view_count = half_count + 2 * len(pairs) * len(points), view_count + count
     assert 0 < view_count < half_count / 3, "the loop should read most pairs itself, and leave some"
