@@ -1,12 +1,13 @@
 """One run at the best threshold, against the least cap with the same error, on quenches that grow to the end.
 
-    python -m benchmarks.threshold [--seed N] [--only hubbard xxz] [--against PYTHON] [--quick]
+    python -m benchmarks.threshold [--seeds N ...] [--only hubbard xxz] [--against PYTHON] [--quick]
 
 Each quench runs once at its cap, and then at thresholds until two of them enclose that run's error: the worst
 of all Z, ZZ and XX at the end, against exact values. The threshold's figures are interpolated between those.
-Each run has one core and a process of its own, and they go side by side. With `--against`, the capped runs
-are those of that Python's bondchain, which may be release 0.3. A run that is far off fails the benchmark.
-On 32 cores, `strong` takes about seven minutes, and all the others together three.
+A whole climb to 1e-3 by the estimates is held against the cap that would leave that error, going by the
+thresholds' cost. Each run has one core and a process of its own, and they go side by side. With `--against`,
+the capped runs are those of that Python's bondchain, which may be release 0.3. A run that is far off fails
+the benchmark. On 32 cores, `strong` takes about seven minutes, and all the others together three.
 """
 
 import argparse
@@ -26,6 +27,7 @@ import numpy as np
 from benchmarks.growing_quenches import FAMILIES
 
 MOST_ERROR = 0.02  # The caps leave about 1e-3.
+TOLERANCE, NEGLIGIBLE, KINDS = 1e-3, 1e-7, ("Z", "ZZ", "XX")
 MOST_THRESHOLDS, STRIDE = 6, 3  # A third of the threshold leaves 0.6 of the error.
 QUICK_STEPS, QUICK_CAP, QUICK_THRESHOLD = 0.5, 1 / 25, 1e4  # These multiply a family's own.
 
@@ -52,6 +54,26 @@ result, _ = run_reference(Program(open(program, "rb")), job.truncation, job.requ
 costs = result.timing.kernel_cpu_s, result.timing.critical_path_s, max(sizes), max(bonds)
 json.dump([result.observables, *costs], sys.stdout)
 """
+CLIMB = """
+import json, sys
+from pathlib import Path
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
+from bondchain.frontend.options import make_job
+
+circuit, tolerance, names = json.load(sys.stdin)
+job = make_job(Path(circuit), 2**20, names, tolerance=tolerance, trust="estimate")
+result = Execution(job, Display(quiet=True)).in_this_process()
+cpu_s = sum(each.timing.kernel_cpu_s for each in result.ladder or [result])
+json.dump([result.observables, result.error_estimates, cpu_s, result.tolerance_met], sys.stdout)
+"""
+
+
+class Climbed(NamedTuple):
+    error: float
+    cpu_s: float
+    of_values: float  # The median estimate over the error.
+    of_sums: float
 
 
 class Run(NamedTuple):
@@ -71,13 +93,22 @@ def at_error(runs: list[Run], error: float) -> Run:
     return Run(*np.exp([np.interp(np.log(error), logs[:, 1], column) for column in logs.T]))
 
 
-def compare(name: str, options: argparse.Namespace, cores: Semaphore) -> tuple[Run, Run]:
+def means_of(names: list[str]) -> dict[str, dict[str, float]]:
+    """By name, the coefficients of some sums. The sizes of each one's add up to 1."""
+    kinds = {kind: [each for each in names if "".join(filter(str.isalpha, each)) == kind] for kind in KINDS}
+    sums = {f"mean {kind}": dict.fromkeys(own, 1.0) for kind, own in kinds.items() if kind != "Z"}
+    sums["staggered"] = {each: (-1.0) ** at for at, each in enumerate(kinds["Z"])}
+    sums["left half"] = dict.fromkeys(kinds["Z"][: len(kinds["Z"]) // 2], 1.0)
+    return {name: {term: sign / len(own) for term, sign in own.items()} for name, own in sums.items()}
+
+
+def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore) -> tuple[Run, Run, Climbed]:
     _, make, step_count, cap, threshold = FAMILIES[name]
     if options.quick:
         step_count, cap = round(QUICK_STEPS * step_count), round(QUICK_CAP * cap)
         threshold *= QUICK_THRESHOLD
-    circuit = make(step_count, options.seed)
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(4) as pool:
+    circuit = make(step_count, seed)
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(5) as pool:
         (path := Path(folder, "circuit.qasm")).write_text(circuit.qasm)
 
         def solve() -> dict[str, float]:
@@ -94,45 +125,82 @@ def compare(name: str, options: argparse.Namespace, cores: Semaphore) -> tuple[R
         def run_at(threshold: float) -> Run:
             return run(sys.executable, threshold, max_bond=2**20, threshold=threshold)
 
+        def climb() -> Climbed:
+            sums, tolerance = means_of(circuit.names), TOLERANCE * (30 if options.quick else 1)
+            texts = (" ".join(f"{c:+} {term}" for term, c in own.items()) for own in sums.values())
+            asked = [str(path), tolerance, circuit.names + list(map("{} = {}".format, sums, texts))]
+            with cores:
+                found = subprocess.check_output(
+                    [sys.executable, "-c", CLIMB], input=json.dumps(asked), text=True
+                )
+            (values, estimates, cpu_s, is_met), right = json.loads(found), exact.result()
+            right = right | {
+                key: sum(c * right[term] for term, c in own.items()) for key, own in sums.items()
+            }
+            errors = {key: abs(value - right[key]) for key, value in values.items()}
+            if not is_met or max(errors.values()) > tolerance:
+                sys.exit(f"{name} has missed its tolerance.")
+            medians = (
+                np.median(
+                    [estimates[key] / errors[key] for key in keys if errors[key] > NEGLIGIBLE] or np.nan
+                )
+                for keys in (circuit.names, sums)
+            )
+            return Climbed(max(errors.values()), cpu_s, *medians)
+
         capped, exact = pool.submit(run, options.against, cap, max_bond=cap), pool.submit(solve)
+        climbed = pool.submit(climb)
         runs = list(pool.map(run_at, [threshold * STRIDE**0.5, threshold / STRIDE**0.5]))
         error = capped.result().error
         while len(runs) < MOST_THRESHOLDS and len({each.error < error for each in runs}) == 1:
             nearest = min(runs, key=lambda run: abs(np.log(run.error / error)))  # The error goes as its root.
             beyond = STRIDE ** (0.5 if nearest.error < error else -0.5)
             runs.append(run_at(nearest.setting * (error / nearest.error) ** 2 * beyond))
-    return capped.result(), at_error(runs, error)
+    # The climb's time as it compares with this cap's, whose error is not the tolerance.
+    _, log_errors, log_costs, *_ = np.log(runs).T
+    for_tolerance = (error / TOLERANCE) ** np.clip(np.polyfit(log_errors, log_costs, 1)[0], -1.5, -0.5)
+    scaled_s = climbed.result().cpu_s * (1 if options.quick else for_tolerance)
+    return capped.result(), at_error(runs, error), climbed.result()._replace(cpu_s=scaled_s)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--seed", type=int, default=random.randrange(2**31))
+    parser.add_argument("--seeds", type=int, nargs="+", default=[random.randrange(2**31)])
     parser.add_argument("--only", nargs="+", choices=FAMILIES, default=list(FAMILIES))
     parser.add_argument("--against", type=os.path.abspath, default=sys.executable, metavar="PYTHON")
     parser.add_argument("--quick", action="store_true", help="at small bonds, only to see that it works")
     options = parser.parse_args()
     cores, gains = Semaphore(len(os.sched_getaffinity(0))), []
-    print(f"Seed {options.seed}. Each pair of figures is the cap's, and then the threshold's.\n")
+    cases = [(name, seed) for seed in options.seeds for name in options.only]
+    print(f"Seeds {options.seeds}. Each pair of figures is the cap's, and then the threshold's.\n")
     print(
-        "| Quench | Symmetry | Error | Threshold | Largest bond | CPU s | Longest chain, s | Peak state, MB |"
+        "| Quench | Error | Threshold | Largest bond | CPU s | Gain | ... in the longest chain "
+        "| ... in the peak state | Climb ÷ cap | Its error | Estimate ÷ error | ... of sums |"
     )
-    print("|---" * 8 + "|")
-    with ThreadPoolExecutor(len(options.only)) as pool:
-        found = pool.map(lambda name: compare(name, options, cores), options.only)
-        for name, (capped, best) in zip(options.only, found, strict=True):
-            pairs = np.array([capped[2:5], best[2:5]]).T / [[1], [1], [1e6]]
-            gains.append(pairs[:, 0] / pairs[:, 1])
-            cells = [name, FAMILIES[name].symmetry, f"{capped.error:.1e}", f"{best.setting:.1e}"]
-            cells += [f"{capped.bond:,.0f}, {best.bond:,.0f}"]
-            cells += [f"{before:.3g}, {after:.3g}: **{before / after:.1f}**" for before, after in pairs]
+    print("|---" * 12 + "|")
+    with ThreadPoolExecutor(len(cases)) as pool:
+        found = pool.map(lambda case: compare(*case, options, cores), cases)
+        for (name, _), (capped, best, climbed) in zip(cases, found, strict=True):
+            gains.append([*np.divide(capped[2:5], best[2:5]), climbed.cpu_s / capped.cpu_s, *climbed[2:]])
+            cells = [
+                name,
+                f"{capped.error:.1e}",
+                f"{best.setting:.1e}",
+                f"{capped.bond:,.0f}, {best.bond:,.0f}",
+            ]
+            cells += [f"{capped.cpu_s:.3g}, {best.cpu_s:.3g}", *(f"{each:.2g}" for each in gains[-1][:4])]
+            cells += [f"{climbed.error:.1e}", *(f"{each:.0f}" for each in climbed[2:])]
             print("|", " | ".join(cells), "|", flush=True)
             if capped.error > MOST_ERROR:
                 sys.exit(f"{name} is far off.")
+    means = np.exp(np.nanmean(np.log(gains), axis=0))
     for label, row in (
-        ("Geometric mean", np.exp(np.log(gains).mean(axis=0))),
-        ("Least", np.min(gains, axis=0)),
+        ("Geometric mean", means),
+        ("Least", np.nanmin(gains, 0)),
+        ("Most", np.nanmax(gains, 0)),
     ):
-        print(f"| {label} | | | | |", " | ".join(f"**{gain:.1f}**" for gain in row), "|")
+        cells = [f"{each:.3g}" for each in row]
+        print(f"| {label} | | | | |", " | ".join([*cells[:4], "", *cells[4:]]), "|")
 
 
 if __name__ == "__main__":

@@ -55,12 +55,12 @@ def test_a_threshold_is_timed_against_a_cap_with_the_same_error():
         "-m",
         "benchmarks.threshold",
         "--quick",
-        "--seed=1",
+        "--seeds=1",
         "--only",
         "hubbard",
         "ising",
     ]
-    assert "| ising | Z2 |" in subprocess.check_output(command, cwd=TOP, text=True)
+    assert "| ising |" in subprocess.check_output(command, cwd=TOP, text=True)
 
 
 def test_the_cases_of_lending_fill_their_bonds_and_agree_with_their_exact_answers():

@@ -13,7 +13,6 @@ from bondchain.results.tolerance import LEAP
 
 # Until its rungs say more, a climb is taken to end at so many times the square of its tolerance.
 USUAL_THRESHOLDS = {"estimate": 3e-3, "bars": 1e-7}
-LAST_LEAP = 16  # The rung before the last has so many times its threshold.
 
 
 def usual_threshold(ladder: Ladder) -> float:
@@ -33,7 +32,7 @@ def likely_rungs(own: Truncation, ladder: Ladder, climb: Climb | None = None) ->
     drift = 0.0 if ladder.trust == "bars" else rungs[-1].drift
     while threshold < (rungs[-1].threshold or 0) / 2:
         further.append(replace(own, threshold=threshold, drift=drift))
-        threshold *= 2**LEAP if len(further) > 1 else LAST_LEAP
+        threshold *= 2**LEAP
     return rungs + further[::-1]
 
 

@@ -33,7 +33,7 @@ from bondchain.results.evidence import FAR_ENOUGH, Comparison, floor_at_any_cap,
 from bondchain.results.losses import site_total, spread
 from bondchain.results.result import Result
 
-LEAST_RATIO, MOST_RATIO = 16, 512  # Of the thresholds of two rungs whose change tells the error.
+LEAST_RATIO, MOST_RATIO = 16, 1024  # Of the thresholds of two rungs whose change tells the error.
 SAFETY = 2.5
 EXPONENTS = np.linspace(0.1, 0.5, 41)  # Those that q may take.
 USUAL_EXPONENT = 0.45

@@ -24,7 +24,13 @@ from bondchain.mps.program import Header
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
-from bondchain.results.climb_estimates import Cutting, can_estimate, partners_of, parts_of_estimates
+from bondchain.results.climb_estimates import (
+    MOST_RATIO,
+    Cutting,
+    can_estimate,
+    partners_of,
+    parts_of_estimates,
+)
 from bondchain.results.error_bars import with_error_bars
 from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
@@ -49,8 +55,8 @@ AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer
 DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to an estimate.
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
-SHORTEST_LEAP, GAP, LEAP, LONG_LEAP = 2, 4, 6, 12
-ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.5, "bars": 0.45}  # Of the threshold.
+SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 8, 12
+ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.44, "bars": 0.45}  # Of the threshold.
 MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
@@ -70,6 +76,7 @@ class Miss(NamedTuple):
     error: float  # What must be below the tolerance.
     own: float  # The part of that which a finer rung lowers,
     lasting: float  # and the part which none does.
+    drift: float = 0.0  # What single precision has added, and probably will again.
 
 
 class Judged(NamedTuple):
@@ -101,8 +108,8 @@ def judge(results: Sequence[Result]) -> Judged:
         float(each.max(initial=0))
         for each in (np.minimum(own + parts.floor, parts.worst), parts.own, parts.lasting, parts.worst)
     )
-    bar = _width(largest_bar(last))
-    by_estimate = Miss(max(deciding, _width(largest_estimate(last))), most_own, lasting)
+    bar, drift = _width(largest_bar(last)), float((parts.floor - parts.lasting).max(initial=0))
+    by_estimate = Miss(max(deciding, _width(largest_estimate(last))), most_own, lasting, drift)
     by_bars = Miss(
         MARGIN * bar, MARGIN * max(0.0, (bar if bar < math.inf else worst) - lasting), MARGIN * lasting
     )
@@ -213,7 +220,7 @@ class RungSearch:
         if miss.lasting > HOPELESS_SHARE * self._tolerance:
             room = max(self._tolerance, miss.lasting / 4)
         elif goal == "estimate":
-            room -= min(DRIFT_SHARE * self._tolerance, 2 * MOST_DRIFT * self._scale, room / 2)
+            room -= min(miss.drift, room / 2)
         return math.ceil(
             math.log2(min(max(miss.own / max(AIM * room, 1e-300), 1), 1e30)) / ERROR_EXPONENTS[goal]
         )
@@ -238,8 +245,15 @@ class RungSearch:
             return LONG_LEAP
         if stage == "bars":
             return min(LONG_LEAP, needed - LEAP) if needed > LONG_LEAP else max(needed, GAP)
-        leap = min(LEAP, needed - GAP) if needed > LEAP else max(needed, SHORTEST_LEAP)
-        leap = leap if can_estimate(cuttings) else GAP
+        miss = last.misses[stage]  # While errors are large, the fitted exponent is low and overrates them.
+        needed = self._steps_left(miss._replace(own=max(last.likely.own, miss.own / 2)), stage)
+        leap = (
+            min(LEAP, max(GAP, needed - LAST_LEAP + 1)) if needed > LAST_LEAP else max(needed, SHORTEST_LEAP)
+        )
+        if not can_estimate(cuttings):
+            leap = GAP
+        elif cuttings[-2].threshold / last.cutting.threshold * 2**leap > MOST_RATIO:
+            leap = max(leap, GAP)  # Or the next would be compared with too coarse a rung.
         # While rungs are cheap they aim at the worst case, which needs no comparison across the leap.
         left_s = CHEAP_S - sum(each.work_s for each in cuttings)
         if left_s <= 0 or last.cutting.is_at_cap:
