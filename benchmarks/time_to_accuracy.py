@@ -36,31 +36,31 @@ Blocks = list[tuple[int, np.ndarray]]  # As peers.py takes them.
 def kicked_ising(rng: np.random.Generator) -> Blocks:
     kick = turn(Z=rng.uniform(0.2, 0.5)) @ turn(X=rng.uniform(0.5, 0.8))
     coupling = turn(ZZ=rng.uniform(0.6, 1.0))
-    return [(i, coupling if i % 2 else coupling @ np.kron(kick, kick)) for i, _ in bricks(QUBITS)] * 20
+    return [(i, coupling if i % 2 else coupling @ np.kron(kick, kick)) for i, _ in bricks(QUBITS)] * 24
 
 
 def one_random_gate(rng: np.random.Generator) -> Blocks:
     matrix = turn(**{left + right: rng.normal(0, 0.2) for left in "IXYZ" for right in "XYZ"})
-    return [(i, matrix) for i, _ in bricks(QUBITS)] * 20
+    return [(i, matrix) for i, _ in bricks(QUBITS)] * 32
 
 
 def heisenberg(rng: np.random.Generator) -> Blocks:
     """From the Néel state, which the first layer prepares. Sz is conserved."""
     angle = rng.uniform(0.22, 0.28)
     matrix = hop(angle, ZZ=angle)
-    blocks = [(i, matrix) for i, _ in bricks(QUBITS)] * 16
+    blocks = [(i, matrix) for i, _ in bricks(QUBITS)] * 28
     return [(i, matrix[:, [1, 0, 3, 2]]) for i, _ in blocks[: QUBITS // 2]] + blocks[QUBITS // 2 :]
 
 
 def parity_quench(rng: np.random.Generator) -> Blocks:
     """An Ising chain with further couplings, which conserves only the parity."""
     matrix = turn(XX=rng.uniform(0.5, 0.6), ZZ=rng.uniform(0.1, 0.2), ZI=0.3, IZ=0.3)
-    return [(i, matrix) for i, _ in bricks(QUBITS)] * 20
+    return [(i, matrix) for i, _ in bricks(QUBITS)] * 38
 
 
 def random_layers(rng: np.random.Generator) -> Blocks:
     terms = " ".join(left + right for left in "IXYZ" for right in "XYZ")
-    return [(i, random_turn(rng, 0.3, terms)) for i, _ in bricks(QUBITS) * 13]
+    return [(i, random_turn(rng, 0.3, terms)) for i, _ in bricks(QUBITS) * 23]
 
 
 _BUILDERS = kicked_ising, one_random_gate, heisenberg, parity_quench, random_layers

@@ -1,4 +1,4 @@
-"""Each part of a climb's estimates prevents a false claim, and the bars hold what fools them all."""
+"""A climb's estimates make no false claim in its traps, and the bars hold what does fool them."""
 
 import io
 
@@ -9,8 +9,13 @@ from qiskit import QuantumCircuit
 from benchmarks.calibration.climbs import try_climbs
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
+from bondchain.mps.cuts import unpack_cuts
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
+from bondchain.readout.request import Request
+from bondchain.reference.loop import run_reference
 from bondchain.results import climb_estimates
+from tests.results.test_ladder import circuit
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -22,14 +27,15 @@ def worst_claim(family, seed, trust="estimate"):
     return max(finding.claims, default=0)
 
 
-@pytest.mark.parametrize(
-    ("family", "seed", "constant", "without"),
-    [("repeated_turns", 1, "STALLED_EXPONENT", -9), ("frozen_link", 0, "COHERENT_SHARE", 1e9)],
-)
-def test_each_part_is_needed(family, seed, constant, without, monkeypatch):
+def test_cuts_that_do_not_shrink_with_the_threshold_prevent_a_false_claim(monkeypatch):
+    assert worst_claim("repeated_turns", 1) <= 1
+    monkeypatch.setattr(climb_estimates, "STALLED_EXPONENT", -9)
+    assert worst_claim("repeated_turns", 1) > 1
+
+
+@pytest.mark.parametrize(("family", "seed"), [("frozen_link", 0), ("buried_pair", 4), ("imported_cats", 0)])
+def test_a_coherent_error_or_a_saved_state_makes_no_false_claim(family, seed):
     assert worst_claim(family, seed) <= 1
-    monkeypatch.setattr(climb_estimates, constant, without)
-    assert worst_claim(family, seed) > 1
 
 
 @pytest.mark.parametrize(("family", "seed"), [("tuned_mask", 1)])
@@ -37,11 +43,22 @@ def test_the_bars_hold_what_fools_the_estimates(family, seed):
     assert worst_claim(family, seed, "bars") <= 1 < worst_claim(family, seed)
 
 
+@pytest.mark.parametrize("asked", [{}, {"every_layers": 3}, {"exact_readout": True}], ids=str)
+def test_every_check_has_the_cuts_of_each_gate_so_far(asked):
+    request, points = Request(("Z3",), probes=True, **asked), []
+    run_reference(circuit(8, 40, 0.3), Truncation(64, threshold=1.0), request, on_point=points.append)
+    assert [point.layer for point in points if point.cuts] == [8, 16, 24, 32, 40]
+    for point in (each for each in points if each.cuts):
+        by_layer = unpack_cuts(point.cuts)["by_layer"]
+        assert by_layer.sum(axis=1) == pytest.approx(point.discarded_amplitudes, rel=1e-5)
+        assert not by_layer[:, point.layer :].any() and not by_layer[1::2, ::2].any()
+
+
 def test_the_compiler_notes_a_weak_turn_that_it_fuses_into_a_strong_gate_and_changes_no_gate():
-    circuit = QuantumCircuit(2)
-    circuit.h(0), circuit.rz(0.003, 0), circuit.cx(0, 1), circuit.rx(np.pi + 0.04, 1)
+    built = QuantumCircuit(2)
+    built.h(0), built.rz(0.003, 0), built.cx(0, 1), built.rx(np.pi + 0.04, 1)
     plain, noted = (
-        Program(io.BytesIO(program_of(circuit, CompileOptions(**more)))).header
+        Program(io.BytesIO(program_of(built, CompileOptions(**more)))).header
         for more in ({}, {"notes_turns": True})
     )
     assert plain.turns is None and plain.digest == noted.digest

@@ -80,7 +80,7 @@ class ShortStrings:
         self._spectrum_bonds = set(request.spectra)
         self.schmidt_bonds = self._spectrum_bonds.union(self._entropy_bonds)
         self._has_bases, self._takes_digests = bool(header.final_axes), takes_digests
-        self._takes_bits = header.is_dynamic
+        self._takes_bits, self._takes_cuts = header.is_dynamic, request.probes
         self._header = header
         # Z on both qubits needs only the diagonal of a pair's density matrix. X and Y flip their qubit.
         pair_letters = {letter for string in strings if len(string) == 2 for _, letter in string}
@@ -160,7 +160,7 @@ class ShortStrings:
         return found
 
     def _cuts_of(self, of_sites: Iterable[tuple[int, bytes]]) -> list[PartialResult]:
-        noted = {index: cuts for index, cuts in of_sites if cuts} if self._probed_bonds else {}
+        noted = {index: cuts for index, cuts in of_sites if cuts} if self._takes_cuts else {}
         return [PartialResult(Topic.CUTS, min(noted), 0, msgpack.encode(noted))] if noted else []
 
     def _schmidt_values(self, resting: Resting, threads: int) -> PartialResult:
