@@ -128,7 +128,7 @@ def test_a_folder_that_is_asked_for_less_runs_no_further_rung(tmp_path):
     assert (
         missed["state_digest"] == looser["state_digest"] == lower["state_digest"] and begun_count() == count
     )
-    assert run("--tolerance=1e-4", "--max-bond=128")["tolerance_met"]
+    assert run("--tolerance=1e-4", "--max-bond=128", "--trust=estimate")["tolerance_met"]
 
 
 def test_a_plan_foresees_the_rungs():
