@@ -111,3 +111,5 @@ The leader's load and the waits among 45 groups show only at this size.
 **A second try on 20 machines, at ff7f22a1,** had the 48 qubits again, and a loss at 260 s. It took 647 s, where the limit is 189, and its 142 values were within 2.5e-7.
 It took its layout after 2 s. But the hosts took up to five of eight cores from three machines, each just as it was first given large sites. We suspect that such a machine gets its memory only when it first touches it.
 The first checkpoint was committed at 176 s, some 60 s after the slowest site had reached its layer: 25 s to gather, 6 to write, and 29 to copy. The loss cost about 210 s.
+
+The question for 96 machines stands, and is asked again with those mended.
