@@ -13,6 +13,9 @@ from random import Random
 import msgspec
 import numpy as np
 
+from bondchain.mps.gate import Truncation
+from bondchain.results.ladder import Footing, truncation_of_rung
+
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 QASM2, QASM3 = 'OPENQASM 2.0;\ninclude "qelib1.inc";', 'OPENQASM 3.0;\ninclude "stdgates.inc";'
 FLAGS = {"observables": "observe", "spectra": "spectrum", "amplitudes": "amplitude"}
@@ -101,10 +104,13 @@ class Job:
         return [("submission", json.dumps(settings).encode()), ("circuit", b"".join(sources)), *parts]
 
 
-def reference(job: Job, *options: str) -> dict:
+WITH_DRIFT = "import bondchain.mps.gate as gate; gate.MOST_DRIFT = {drift!r}; import bondchain.cli.__main__"
+
+
+def reference(job: Job, *options: str, program: list[str] = BONDCHAIN) -> dict:
     with tempfile.TemporaryDirectory() as scratch:
         out = Path(scratch, "result.json")
-        command = [*BONDCHAIN, "reference", *job.options(), *options, f"--out={out}"]
+        command = [*program, "reference", *job.options(), *options, f"--out={out}"]
         done = subprocess.run(command, capture_output=True, text=True, timeout=900)
         if done.returncode:
             raise RuntimeError(f"the reference of {job.name} {options} failed: {done.stderr}")
@@ -113,15 +119,20 @@ def reference(job: Job, *options: str) -> dict:
 
 def digest_at(job: Job, member: int | None, gate_index: int) -> str:
     """Of the reference's state at that gate. A run may get there even if it stops early, by running ahead."""
+    program = BONDCHAIN
     if len(job.circuits) > 1:
         job = replace(job, circuits=(job.circuits[member],))
     elif job.name.endswith("shots"):
         job = replace(job, request=job.request | {"shots": 1, "trajectory": member})
+    elif member and Footing.of(member):  # No option sets a rung's drift, so the command is run with a patch.
+        rung = truncation_of_rung(Truncation(1), member)
+        job = replace(job, caps=(rung.max_bond,), threshold=rung.threshold, tolerance=None, trust=None)
+        program = [sys.executable, "-c", WITH_DRIFT.format(drift=rung.drift)]
     elif member:
         job = replace(job, caps=(member,), tolerance=None, trust=None)
     if "stop_below_fidelity" in job.request:  # Without the option, the compiler would make another program.
         job = replace(job, request=job.request | {"stop_below_fidelity": math.ulp(0)})
-    return reference(job, f"--until={gate_index}")["state_digest"]
+    return reference(job, f"--until={gate_index}", program=program)["state_digest"]
 
 
 # Circuits.

@@ -18,7 +18,7 @@ NO_ANSWER = 0  # In place of an HTTP status: the request may or may not have tak
 UNSETTLED = (NO_ANSWER, 429, 503, 507)  # All of these mean: ask again.
 STATUS_FIELDS = (
     *("state", "reason", "gates_done", "gate_count", "saved_gate_index", "unreachable", "stale"),
-    *("warnings", "unsaved_s", "member_count", "max_bond", "nodes", "phase", "phase_done"),
+    *("warnings", "unsaved_s", "member_count", "max_bond", "climb", "nodes", "phase", "phase_done"),
     *("checkpoint_count", "restart_count", "swings"),
 )
 

@@ -143,7 +143,8 @@ def reference(job: Job) -> Reference:
     with tempfile.TemporaryDirectory() as scratch:
         source, compiled = Path(scratch) / "circuit.qasm", Path(scratch) / "program"
         source.write_bytes(job.source())
-        compile_file(source, compiled, CompileOptions(every_layers=job.every_layers))
+        options = CompileOptions(every_layers=job.every_layers, notes_turns=bool(job.tolerance))
+        compile_file(source, compiled, options)
         with compiled.open("rb") as file:
             program, request = (
                 Program(file),

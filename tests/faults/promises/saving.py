@@ -236,7 +236,9 @@ def _statuses_while_newest(trial: Trial, run: str, checkpoint: Line) -> Iterator
     alike = (e for e in trial.histories[run] if e["event"] == "checkpoint" and e["gate_index"] == index)
     until = min((event["time"] for event in alike if event["time"] > since), default=math.inf)
     for call in trial.statuses(run):
-        is_of_member = checkpoint.get("member") in (None, call["body"].get("max_bond"))
+        climb = call["body"].get("climb") or {}
+        shown = climb.get("next_number") or (climb.get("rungs") or [{}])[-1].get("number")
+        is_of_member = checkpoint.get("member") in (None, shown or call["body"].get("max_bond"))
         if (
             is_of_member
             and call["body"]["saved_gate_index"] == index

@@ -37,7 +37,8 @@ def test_the_leader_dies_between_two_rungs_and_nobody_is_watching(
         s.run = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.strip()
 
         # Traps are files, so nothing calls the cluster from here until the run is done.
-        s.traps.arm(moment, "kill", where='"event":"member_started","member":32')
+        numbers = [rung["number"] for rung in expected["rungs"]]
+        s.traps.arm(moment, "kill", where=f'"event":"member_started","member":{numbers[1]}')
         s.traps.remove("hold")
         s.traps.wait(moment)
         s.traps.arm("after commit", "kill", where='"event":"done"')
@@ -46,8 +47,7 @@ def test_the_leader_dies_between_two_rungs_and_nobody_is_watching(
         bondchain("result", s.run, "--wait", "--out", tmp_path / "out.json", env=environment, check=True)
         result = json.loads((tmp_path / "out.json").read_text())
         assert {key: result[key] for key in SAME} == {key: expected[key] for key in SAME}
-        caps = [rung["max_bond"] for rung in expected["rungs"]]
-        assert [event["max_bond"] for event in s.events("member_started")] == caps[1:]
+        assert [event["member"] for event in s.events("member_started")] == numbers[1:]
         assert [run["run"] for run in s.settled(s.operator.runs)] == [s.run] and not cluster.crashes()
     finally:
         cluster.kill(*cluster.hosts)
