@@ -127,3 +127,16 @@ def test_a_folder_takes_more_shots_and_error_bars(files, tmp_path):
     assert_is_as_if_asked(run(4, "bars", error_bars=True), files / "small.qasm", 4, error_bars=True)
     for folder in "shots", "bars":
         bondchain("verify", "--dir", tmp_path / folder, check=True)
+
+
+@pytest.mark.parametrize("begins_plainly", [False, True])
+def test_an_accepted_ladder_keeps_the_state_of_its_last_cap(files, client, tmp_path, begins_plainly):
+    job = files / "wide.qasm", "--keep-state", "--key", f"state {begins_plainly}", "--max-bond"
+    if begins_plainly:
+        client.wait(submit(*job, "8"))
+    run = submit(*job, "4,8,4096")
+    wait_for("two caps", lambda: (climb := client.status(run).climb) and len(climb.rungs) == 2)
+    bondchain("accept", run, check=True)
+    assert_is_as_if_asked(client.wait(run), job[0], [4, 8])
+    saved = bondchain("result", run, "--save-state", tmp_path / "state")
+    assert saved.returncode == 0, saved.stderr

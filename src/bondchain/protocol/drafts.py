@@ -379,7 +379,7 @@ class JobDraft(_EntryDraft[Job]):
     def has_unjudged_rung(self) -> bool:
         """The rung under way has read its last point, and the policy has yet to hear of that."""
         climb = self.entry.decision.climb
-        under_way = self.members.get(climb.rung_under_way or 0) if climb else None
+        under_way = self.members.get(climb.rung_under_way) if climb and climb.rung_under_way else None
         return under_way is not None and under_way.saved.is_read
 
     def note_finished_form(self) -> None:
