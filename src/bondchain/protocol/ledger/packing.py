@@ -40,7 +40,11 @@ class Entries(MutableMapping[str, T], Generic[T]):
     def __init__(self, kind: type[T]) -> None:
         self._all: dict[str, T | bytes] = {}
         self.unpacked: dict[str, T] = {}
-        self._unpack: Callable[[bytes], T] = _UNPACKERS[kind]
+        self._kind = kind  # And not its unpacker, since an excerpt of the ledger is pickled for a child.
+
+    @property
+    def _unpack(self) -> Callable[[bytes], T]:
+        return _UNPACKERS[self._kind]
 
     def put(self, name: str, value: T, encoded: bytes, may_pack: bool) -> None:
         if may_pack and len(encoded) <= MOST_PACKED_BYTES:
@@ -86,7 +90,7 @@ class Entries(MutableMapping[str, T], Generic[T]):
 
     def copy(self) -> Mapping[str, T]:
         copy = object.__new__(Entries)
-        copy._all, copy.unpacked, copy._unpack = self._all.copy(), self.unpacked.copy(), self._unpack
+        copy._all, copy.unpacked, copy._kind = self._all.copy(), self.unpacked.copy(), self._kind
         return copy
 
 
