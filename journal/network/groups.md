@@ -37,6 +37,16 @@ These are from one host of 32 threads on 16 cores, unless they name the 18 machi
     H  BONDCHAIN_LINK=1,0.2 python -m benchmarks.large_bonds hubbard --qubits 52 --bond 4096 --layers 12 -- --nodes 32 --threads 1
     U  python -m benchmarks.lending hot_region --bond 4096 --layers 10 --nodes 16 --threads 2 --link 2,0.2
 
+| Seconds from the file to the answer | H | U |
+|---|---|---|
+| Release 0.3, in turn with the last row | 59.9, 46.5, 47.9 | 51.5, 47.8, 46.9 |
+| The first groups, with slices and streaming: one run, traced | 35.2 | 35.8 |
+| With shares by bytes, urgencies, better dealing and no late moves: one run | 29.1 | 31.9 |
+| At the end | 30.4, 31.8, 28.4 | 34.5, 35.6, 31.8 |
+
+The host was robbed of 343 core-seconds in the first runs of 0.3, and of 81 in the second runs with groups. The trace costs H about 3 s. U's circuit on one node of 32 threads took 17.2 s, once.
+The last reading is 5 s of H's gain, and 3 s of U's. It has become local since 0.3, which is no merit of groups: the gates alone are 1.46 and 1.33 times as fast.
+
 - **The last reading, shared out among the group.** At first each owner gathered all of its range. With the range cut evenly by count, a short Hubbard chain on six nodes read in 0.5 s, and not 1.5.
   That did nothing for U, whose ten large sites among 120 fell to two nodes: 3.8 s. Cut by bytes, it takes 1.6 s.
 - **Members load what they saved,** and send only headers. Otherwise a restart would send all of a range through its owner's link, twice. On 96 machines, loading took 10 s. The other way was not timed there.
@@ -58,7 +68,7 @@ These are from one host of 32 threads on 16 cores, unless they name the 18 machi
 | Weighing, in which each slice repeats the reduction | 1.05 |
 | Writing | 0.35 |
 
-Twice the speed of lending needs 1.25 s. That is less than the last two rows, so no change to the nodes' messages can reach it. With fewer slices, the job took 37 s and not 32.
+Twice the speed of 0.3 needs 1.25 s. That is less than the last two rows, so no change to the nodes' messages can reach it. With fewer slices, the job took 37 s and not 32.
 
 **A byte costs 1.5 ns of CPU time** at its two ends together, and the Python around its messages as much again at these sizes. No single function has a tenth of that. At the target's sizes it is about 1% of the cores.
 

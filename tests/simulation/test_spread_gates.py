@@ -1,6 +1,7 @@
 """What the nodes of a group do. harness/groups.py makes tiny gates seem worth spreading."""
 
 import gc
+import math
 import weakref
 from collections import Counter
 from contextlib import contextmanager
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import Site
+from bondchain.mps.spread.plan import SpreadGate
 from bondchain.protocol.leader.commands import Cancel, Declare, Retune
 from bondchain.protocol.node.spread_gates import SpreadGates
 from bondchain.protocol.tasks import RunStep
@@ -227,3 +229,18 @@ def test_gates_that_do_not_fit_together_take_turns():
             cluster.submit_workload(workload, Tuning(balance=False))
             cluster.finish()
     assert max(counts) == 1 and cluster.run.attempt == 1
+
+
+def test_a_gate_whose_parts_fit_nowhere_runs_whole_if_its_owner_has_room_for_that():
+    deal = SpreadGate.deal
+
+    def without_room(self, hands, *rest):
+        return None if all(hand.room_bytes < math.inf for hand in hands) else deal(self, hands, *rest)
+
+    with scene_with_groups(0, 1.0, owners=OWNERS[:1], machine_count=3) as cluster:
+        workload = Workload(6, brickwork(6, 6), Request(start_bits="01" * 3), 8, seed=1, symmetry="U(1)")
+        with patch.object(SpreadGate, "deal", without_room):
+            cluster.submit_workload(workload, Tuning(balance=False))
+            cluster.until(lambda: cluster.run and cluster.run.plan and cluster.run.plan.layout.members)
+            cluster.finish()
+    assert cluster.run.attempt == 1 and not cluster.world.tally["groups: spread gates"]
