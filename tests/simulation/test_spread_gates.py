@@ -20,7 +20,6 @@ from bondchain.protocol.tasks import RunStep
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.mps.symmetries import KINDS
-from tests.simulation.harness import workloads
 from tests.simulation.harness.groups import small_groups
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import NodeProcess
@@ -67,11 +66,8 @@ def draw_features(random):
         start = [Site(site.index, site.tensor, site.schmidt) for site in before.final_sites]
     elif symmetry:
         request = replace(request, start_bits="".join(random.choices("01", k=qubit_count)))
-    with patch.object(workloads, "Truncation", lambda _: truncation):
-        places, cuts = brickwork(qubit_count, 14), [qubit_count // 2]
-        workload = Workload(
-            qubit_count, places, request, max_bond, random.randrange(99), start, cuts, symmetry
-        )
+    places, cuts = brickwork(qubit_count, 14), [qubit_count // 2]
+    workload = Workload(qubit_count, places, request, truncation, random.randrange(99), start, cuts, symmetry)
     features = {
         "threshold": truncation.threshold,
         "compensation": truncation.rule == "compensated",
