@@ -123,7 +123,8 @@ def _fill(bench: Bench, kept_count: int, queued_count: int) -> list[str]:
     began_s, cluster = time.monotonic(), bench.cluster
     done = bench.submit(TINY)
     wait_for("a first run", lambda: bench.status(done)["state"] == "done")
-    copies = add_copies(cluster, {done: kept_count, bench.submit(WIDE): queued_count})
+    waiting = {bench.submit(WIDE): queued_count} if queued_count else {}
+    copies = add_copies(cluster, {done: kept_count} | waiting)
     cluster.kill(*MACHINES)
     took_s = time.monotonic() - began_s
     print(f"made {kept_count:,} finished and {queued_count:,} waiting runs in {took_s:.0f} s")
@@ -141,6 +142,7 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
     repairs = cluster.count_in_logs('"event": "repaired"')
     old, resignations = bench.leader(), cluster.count_in_logs("resigning")
     bench.note_memory()
+    leader_mib = max(each.memory_info().rss >> 20 for each in cluster.processes(old) if each.name() != "etcd")
     began_s = time.monotonic()
     cluster.kill(old)
     bench.submit(TINY)
@@ -153,7 +155,7 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
         f"slowest confirmation before {max(before):.2f} s, "
         f"in the next {watch_s:.0f} s {max(after):.2f} s of {len(after)}; "
         f"{cluster.count_in_logs('resigning') - resignations} resignations, {repairs} repairs; "
-        f"before it, coordinators had peaked at {bench.peaks_mib['coordinator']} MiB",
+        f"before it, the leader held {leader_mib} MiB, and coordinators had peaked at {bench.peaks_mib['coordinator']} MiB",
         flush=True,
     )
 
