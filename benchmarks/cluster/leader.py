@@ -155,7 +155,8 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
         f"slowest confirmation before {max(before):.2f} s, "
         f"in the next {watch_s:.0f} s {max(after):.2f} s of {len(after)}; "
         f"{cluster.count_in_logs('resigning') - resignations} resignations, {repairs} repairs; "
-        f"before it, the leader held {leader_mib} MiB, and coordinators had peaked at {bench.peaks_mib['coordinator']} MiB",
+        f"before it, the leader held {leader_mib} MiB, "
+        f"and coordinators had peaked at {bench.peaks_mib['coordinator']} MiB",
         flush=True,
     )
 
