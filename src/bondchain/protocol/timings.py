@@ -22,6 +22,8 @@ MODELLED, WALL, CPU = range(3)  # The places of those sums.
 NO_TIMINGS: Timings = ((0.0, 0.0, 0.0),) * len(CLASS_COSTS_S)
 
 WINDOW_S = 1.5  # A node's share of a core is taken over so much work, and is reported for as long.
+LONGEST_TICK_S = WINDOW_S / 3  # A longer one counts only for so much, or one pause would fill the window.
+OLDEST_TICK_S = 30.0  # A node that is avoided gets little work, which must not keep its old ticks in use.
 LEAST_PACED_GATE_S, LEAST_PACED_S = 2e-4, 1.0  # Smaller gates, or less work, say little of a core's speed.
 
 
@@ -63,17 +65,18 @@ class CoreShare:
     """
 
     def __init__(self) -> None:
-        self._window: deque[tuple[float, float]] = deque()  # The time wanted and got, in each tick.
+        self._window: deque[tuple[float, float, float]] = deque()  # Each tick's time wanted and got, and end.
         self._share, self._measured_s = 1.0, -WINDOW_S
 
     def add(self, now_s: float, wanted_s: float, got_s: float) -> None:
         window = self._window
-        window.append((wanted_s, got_s))
-        all_wanted_s = sum(wanted for wanted, _ in window)
-        while all_wanted_s - window[0][0] >= WINDOW_S:
+        weight = LONGEST_TICK_S / max(wanted_s, LONGEST_TICK_S)
+        window.append((weight * wanted_s, weight * got_s, now_s))
+        all_wanted_s = sum(wanted for wanted, _, _ in window)
+        while all_wanted_s - window[0][0] >= WINDOW_S or now_s - window[0][2] > OLDEST_TICK_S:
             all_wanted_s -= window.popleft()[0]
         if all_wanted_s >= WINDOW_S and got_s:  # If it got nothing, a task hangs, which is another matter.
-            self._share = min(1.0, sum(got for _, got in window) / all_wanted_s)
+            self._share = min(1.0, sum(got for _, got, _ in window) / all_wanted_s)
             self._measured_s = now_s
 
     def recent(self, now_s: float) -> float | None:
