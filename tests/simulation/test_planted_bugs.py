@@ -79,8 +79,8 @@ BUGS = {
     "a list's batch is lost: the gap that it leaves is overlooked": (
         "no member is lost",
         BatchController._gaps,
-        "if first > reached and",
-        "if first == self._member_count and",
+        "for each in parts if",
+        "for each in parts if first == self._member_count and",
     ),
     "a list's batch stays in the plan once it is saved, to be counted twice": (
         "each member once",
