@@ -24,7 +24,8 @@ def turns_by_octave(operations: Operations, options: CompileOptions) -> Array | 
     for angles_of, chosen in (_from_pauli, is_gate & ~is_pair), (_from_product, is_pair):
         counts = np.bincount(rows[chosen, 2])
         used = np.flatnonzero(counts)
-        for some in np.split(used, range(MATRICES_AT_ONCE, len(used), MATRICES_AT_ONCE)):
+        for part in np.split(used, range(MATRICES_AT_ONCE, len(used), MATRICES_AT_ONCE)):
+            some = part[operations.matrices[part].any(axis=(1, 2))]  # An event's matrix is zero.
             angles = 2 * np.arcsin(np.sqrt(angles_of(operations.matrices[some]).clip(0, 1)))
             octaves = np.ceil(-np.log2(angles.clip(2.0**-TURN_OCTAVES, 1)) - 1e-6).astype(int)
             sums += np.bincount(octaves, angles * counts[some], TURN_OCTAVES + 1)[:TURN_OCTAVES]
