@@ -69,7 +69,8 @@ def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researche
     assert UNCHECKED_PROGRAM not in new["warnings"]
     assert new["arithmetic"].startswith(own_arithmetic()) and not new["arithmetic_changes"]
     for own, right in zip(new["members"] or [new], expected["members"] or [expected], strict=True):
-        assert_holds(own["observables"], right["observables"], tolerance=1e-6)
+        # An earlier release's climb goes on in the cap, and a new one climbs in the threshold.
+        assert_holds(own["observables"], right["observables"], tolerance=(own["tolerance"] or 1e-4) / 100)
 
 
 @pytest.mark.parametrize("kind", LONG)

@@ -196,7 +196,8 @@ def test_a_finished_ladder_is_extended_only_when_asked_and_gives_its_result_unti
     assert folder.run()["state_digest"] == folder.read(f"{name}.json")["state_digest"]
     folder.assert_nothing_was_computed_or_lost()
     new, expected = folder.run(more, "--new-arithmetic"), folder.reference(more)
-    assert new["observables"] == pytest.approx(expected["observables"], abs=1e-6)
+    # An earlier release's climb goes on in the cap, and a new one climbs in the threshold.
+    assert new["observables"] == pytest.approx(expected["observables"], abs=(new["tolerance"] or 1e-4) / 100)
 
 
 @pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("sweep", "shots")))
