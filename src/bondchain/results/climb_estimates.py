@@ -37,6 +37,8 @@ LEAST_RATIO, MOST_RATIO = 16, 1024  # Of the thresholds of two rungs whose chang
 SAFETY = 2.5
 EXPONENTS = np.linspace(0.1, 0.5, 41)  # Those that q may take.
 USUAL_EXPONENT = 0.45
+# The error of a string whose ends are further apart falls more slowly than the probes', in small steps.
+SEEN_SPAN, FAR_EXPONENT = 2, 0.3
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
@@ -151,7 +153,7 @@ def _lower_by_rule(
 ) -> None:
     coarse, middle, fine = map(Cutting.of, rungs)
     ratio, early_ratio = middle.ratio_to(fine), coarse.ratio_to(middle)
-    factor = SAFETY / (ratio ** _exponent(late, early, ratio, early_ratio) - 1)
+    fitted = _exponent(late, early, ratio, early_ratio)
     # What an earlier change becomes in the later one, if errors go as the root of the threshold.
     carried = (1 - ratio**-0.5) / (early_ratio**0.5 - 1)
     checks = list(_shared_losses(rungs[2].probes, rungs[1].probes, fine, middle))
@@ -176,9 +178,14 @@ def _lower_by_rule(
             shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
             heaviest = terms.largest(cones.largest(seen.heaviest))
 
+            is_far = terms.largest(terms.last - terms.first > SEEN_SPAN) > 0
+            factor, usual_factor = (
+                SAFETY / (ratio ** np.where(is_far, min(each, FAR_EXPONENT), each) - 1)
+                for each in (fitted, USUAL_EXPONENT)
+            )
             room = COHERENT_SHARE * worst * max(middle.path / (fine.path or 1) - 1, 1)
             rest = np.maximum(factor * change, worst * (step / np.maximum(room, step + 1e-300)) ** 3)
-            parts.likely[at, own] = np.maximum(SAFETY * change / (ratio**USUAL_EXPONENT - 1), heaviest)
+            parts.likely[at, own] = np.maximum(usual_factor * change, heaviest)
             for found, added in (parts.own, shared), (parts.cautious, np.maximum(shared, worst)):
                 found[at, own] = np.minimum(found[at, own], np.maximum(rest + added, heaviest))
 

@@ -310,7 +310,7 @@ function describe(group, run) {
     restart: `Restarted from gate ${number(gate)}`,
     retired: `Retired the checkpoint at gate ${number(gate)}`,
     member_started: `Began ${nameOfMember(member ?? cap, run)}`,
-    rung_ended: `The rung at ${limitsOf(cap, threshold)} ended`,
+    rung_ended: threshold ? `Threshold ${scientific(threshold)} ended` : `Bond cap ${number(cap)} ended`,
     layout: "New layout",
     lenders: "Lenders changed",
     repaired: "Copies made again",
