@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit
 
-from benchmarks.calibration.climbs import try_climbs
+from benchmarks.calibration.climbs import climb, try_climbs
+from benchmarks.calibration.exact import add_gates, by_free_fermions
+from benchmarks.calibration.families import on_each, turn
+from benchmarks.calibration.hard_families import chain
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.cuts import unpack_cuts
@@ -41,6 +44,21 @@ def test_a_coherent_error_or_a_saved_state_makes_no_false_claim(family, seed):
 @pytest.mark.parametrize(("family", "seed"), [("tuned_mask", 1)])
 def test_the_bars_hold_what_fools_the_estimates(family, seed):
     assert worst_claim(family, seed, "bars") <= 1 < worst_claim(family, seed)
+
+
+def test_a_distant_pair_under_small_steps_makes_no_false_claim(monkeypatch):
+    def error_in_tolerances():
+        result = climb(built, 1024, ["Y10 Y15"], np.inf, tolerance=1e-4, trust="estimate")
+        assert result.tolerance_met
+        return abs(result.values[0] - exact(((10, "Y"), (15, "Y")))) / 1e-4
+
+    gates = (chain(28, turn(XX=0.0268)) + on_each(range(28), turn(Z=0.05092))) * 111
+    add_gates(built := QuantumCircuit(28), gates)
+    (exact,) = by_free_fermions(28, [gates])
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
+    assert error_in_tolerances() < 1
+    monkeypatch.setattr(climb_estimates, "FAR_EXPONENT", 0.5)
+    assert error_in_tolerances() > 1
 
 
 @pytest.mark.parametrize("asked", [{}, {"every_layers": 3}, {"exact_readout": True}], ids=str)
