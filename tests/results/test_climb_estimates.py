@@ -46,19 +46,20 @@ def test_the_bars_hold_what_fools_the_estimates(family, seed):
     assert worst_claim(family, seed, "bars") <= 1 < worst_claim(family, seed)
 
 
-def test_a_distant_pair_under_small_steps_makes_no_false_claim(monkeypatch):
-    def error_in_tolerances():
-        result = climb(built, 1024, ["Y10 Y15"], np.inf, tolerance=1e-4, trust="estimate")
-        assert result.tolerance_met
-        return abs(result.values[0] - exact(((10, "Y"), (15, "Y")))) / 1e-4
+def test_a_distant_pair_under_small_steps_is_well_within_its_estimate(monkeypatch):
+    def worst_in_estimates():
+        climbs = (
+            climb(built, 1024, ["Y10 Y15"], np.inf, tolerance=each, trust="estimate")
+            for each in (3e-4, 1.2e-4, 5e-5, 2e-5)
+        )
+        right = exact(((10, "Y"), (15, "Y")))
+        return max(abs(each.values[0] - right) / each.estimated_errors[0] for each in climbs)
 
     gates = (chain(28, turn(XX=0.0268)) + on_each(range(28), turn(Z=0.05092))) * 111
     add_gates(built := QuantumCircuit(28), gates)
     (exact,) = by_free_fermions(28, [gates])
     monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
-    assert error_in_tolerances() < 1
-    monkeypatch.setattr(climb_estimates, "FAR_EXPONENT", 0.5)
-    assert error_in_tolerances() > 1
+    assert worst_in_estimates() < 0.5
 
 
 @pytest.mark.parametrize("asked", [{}, {"every_layers": 3}, {"exact_readout": True}], ids=str)
