@@ -57,6 +57,7 @@ def breaches(trial: Trial) -> list[str]:
 def audit_the_oracle(trial: Trial, count: int) -> list[str]:
     """Hold the digests that checkpoints were compared with against the command `reference --until`."""
     jobs = {(run, event["gate_index"]): trial.job_at(run, event) for run, event in trial.events("checkpoint")}
+    jobs = {place: job for place, job in jobs.items() if not job.rung}  # No option names a rung's drift.
     return [
         f"`reference --until {gate_index}` disagrees with the checker about {run}"
         for run, gate_index in random.Random(0).sample(sorted(jobs), min(count, len(jobs)))

@@ -24,7 +24,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.arithmetic import Scope
-from bondchain.results.ladder import Ladder
+from bondchain.results.ladder import Ladder, truncation_of_rung
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from tests.mps.dynamic.chains import random_chain
@@ -39,15 +39,17 @@ class Job(NamedTuple):
     max_bond: int
     seed: int = 0
     every_layers: int | None = None
-    tolerance: float | None = None  # With one, the run climbs a ladder of caps, up to `max_bond` at most.
+    tolerance: float | None = None  # With one, the run climbs in the threshold, and `max_bond` is a limit.
     shots: int = 0  # With these, so many trajectories are the members of one job.
     points: int = 0  # With these, the workload is "sweep": one circuit with parameters, at so many values.
     threshold: float = 0.0
     exact_readout: bool = False
+    rung: int = 0  # With this number, it is one rung of the climb to `max_bond`.
 
     @property
     def truncation(self) -> Truncation:
-        return Truncation(self.max_bond, 1e-14, threshold=self.threshold)
+        asked = Truncation(self.max_bond, 1e-14, threshold=self.threshold)
+        return truncation_of_rung(asked, self.rung) if self.rung else asked
 
     @property
     def is_in_batches(self) -> bool:

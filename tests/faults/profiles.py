@@ -68,6 +68,32 @@ PROFILES = {
         calm_s=0.0,
         must_see=("lent tasks",),
     ),
+    # The same faults, under runs whose bonds a threshold sets, climbs, and series that are read from sites.
+    "groups-readings": Profile(
+        {
+            "tess": Habits(
+                (
+                    Job("heisenberg", 24, 100, 96, every_layers=4, threshold=1e-7),
+                    Job("lab", 16, 80, 48, every_layers=10, threshold=1e-6),
+                ),
+                0.1,
+                0.0,
+            ),
+            "cleo": Habits(
+                (
+                    Job("fsim", 20, 30, 96, tolerance=0.01),
+                    Job("parity", 24, 80, 64, every_layers=20, threshold=1e-7, exact_readout=True),
+                ),
+                0.1,
+                2.0,
+            ),
+        },
+        absent=("ada", "bo", "cy", "eve", "fay", "gus", "hal", "ivy"),
+        routes_not_taken=("in turned bases", "averaged over shots"),
+        has_groups=True,
+        calm_s=0.0,
+        must_see=("lent tasks",),
+    ),
     "large-sites": Profile(has_large_sites=True, calm_s=0.0, must_see=("second checkpoints",)),
     # Thresholds, and series of 300 and 100 points, which are read inside the native loop and share files.
     "readings": Profile(

@@ -52,9 +52,9 @@ class Trial:
             yield from ((run, event) for event in history if event["event"] in kinds)
 
     def job_at(self, run: str, event: Line) -> Job:
-        """The run with one cap whose states this run must have had at that event."""
+        """The plain run whose states this run must have had at that event."""
         job = self.jobs[run]
-        return job._replace(max_bond=event["member"], tolerance=None) if job.tolerance else job
+        return job._replace(rung=event["member"], tolerance=None) if job.tolerance else job
 
     def history_of_member(self, run: str, member: int | None) -> list[Line]:
         """With the events that are about the job as a whole. Those of a plain job name no member."""
