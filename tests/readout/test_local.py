@@ -1,5 +1,7 @@
 """The local reading against plain NumPy, on truncated states, and driven the way a cluster drives it."""
 
+import multiprocessing
+import threading
 from bisect import bisect_left, bisect_right
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +12,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.basis import USERS_AXIS, basis_matrices
 from bondchain.mps.gate import Truncation
-from bondchain.mps.native import Kernel
+from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.tensor import BlockTensor
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
 from bondchain.mps.views import view_of
@@ -248,3 +250,26 @@ def test_what_the_native_loop_reads_has_the_bits_of_a_reading_outside_it(kind, t
         assert turn != 1 or points[8].cuts
         half_count, view_count = half_count + 2 * len(pairs) * len(points), view_count + count
     assert 0 < view_count < half_count / 3, "the loop should read most pairs itself, and leave some"
+
+
+def test_a_reading_of_small_pairs_can_give_its_core_to_a_thread_that_waits():
+    """That thread needs the GIL to give the core back. In a child, since a deadlock would stop pytest too."""
+    context = multiprocessing.get_context("fork")
+    (child := context.Process(target=read_while_another_thread_wants_the_core)).start()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 0
+
+
+def read_while_another_thread_wants_the_core():
+    def keep_coming():
+        while True:
+            kernel.hold_core(1)
+            kernel.hold_core(0)
+
+    sites, reader = truncated(None), Reader(PROGRAM, much_to_read())
+    threading.Thread(target=keep_coming, daemon=True).start()
+    for _ in range(20):
+        kernel.hold_core(1)
+        read(reader, 0, sites)
+        kernel.hold_core(0)
