@@ -34,6 +34,19 @@ The job was Hubbard at bond 32,768, on machines of 8 cores with about 1.2 Gbit/s
 
 **Our wrong guess** was that a replay of exact bonds, layer by layer, would show how the planner behaves. It made one to four moves where the real run made sixteen, because all its sites were in one layer.
 
+## Lost machines
+
+`python -m tests.simulation.large_losses --groups --layers 50 --seeds 2` has 24 machines in groups of two, with sites of 2 GiB. These are simulated seconds of gates.
+
+| Gbit/s | No checkpoints | Calm | Eight losses an hour | A loss costs | Speed lost, against calm |
+|---|---|---|---|---|---|
+| 10 | 1,111 | 1,138 | 1,312, 1,270 | 51 s | 11% |
+| 2 | 1,642 | 1,945 | 2,527, 2,574 | 110 s | 24% |
+
+**At 2 Gbit/s that share flatters.** Checkpoints already cost the calm run 18%, where the aim is 3%, and against no checkpoints the disturbed runs lose 36%. Each moves one and a half sites over every link, which takes 13 s of a layer's 33.
+The model's cargoes share a link evenly, whereas real gathers come after the blocks that gates wait for, so the real cost should be less. It has not been measured.
+The interval counts only the CPU time of saving. With the links' time it would be about twice as long, which by the same formula gains 4% under losses. That was not tried. Shards of blocks would spare the gather.
+
 ## The model of whole jobs
 
 `bondchain plan` and `benchmarks/target_model.py` use the same planner, for each band of layers. Its layers are too short, since real gates vary and wait for each other, so they are taken 1.2 times as long.
