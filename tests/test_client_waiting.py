@@ -18,7 +18,7 @@ def outcome(awaited, finished, reason, events):
     """The waiter sees the run once before it ends."""
     client = Client(["http://127.0.0.1:1"], "token")  # It makes no call.
     client.result, client.history = lambda _: "the result", lambda _: "\n".join(map(json.dumps, events))
-    common = {"id": "r1", "stale": False, "set_aside": ""}
+    common = {"id": "r1", "stale": False, "set_aside": "", "shot_count": 0}
     assert client.outcome(SimpleNamespace(state="running", ladder=awaited, reason="", **common)) is None
     return client.outcome(SimpleNamespace(state="done", ladder=finished, reason=reason, **common))
 

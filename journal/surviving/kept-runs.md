@@ -83,7 +83,12 @@ The searches through all saved files, which a drain or a blank disk sets off, no
 - **An archive in the store,** option 2 above, was again not built. The listings would have stayed.
 - **A point's own name as its key among equal contents** saved 330 bytes more, and was wrong: the leader keeps a working copy of a ladder's point under another name. Every ladder with a tolerance paused.
 - **The first trial on real processes had followers of 490 MiB.** The values of their first reading were freed, but the C library kept the pages. They are now given back.
-- **What it costs:** a whole reading of the ledger takes about three times as long, 140 µs a job. A failover does none.
+- **What it costs:** a whole reading of the ledger takes about three times as long, 110 to 140 µs a job. A failover does none.
+
+`python -m benchmarks.cluster.leader kept --kept 120000 --queued 0` then ran once, on four cores of a host with a load of 75 to 100. The leader held 525 MiB, **which misses the aim of 500,** and its followers 330 and 345.
+All three had peaked at 560 MiB in their first reading. From a cold start to a confirmed submission took 162 s. No failover was timed, as the store's members were not all serving within 240 s more.
+In one process, a new term on such a ledger takes 0.03 s of CPU time until its second tick. Taking in the listings then needs about 25 s more, page by page, which submissions do not wait for.
+What is left to save is the cache's set of keys, at about 30 MiB, and the keys of the index by content.
 
 ## What still grows
 The ledger and the listings stay in memory, at 3.4 kB for each kept run. A follower's question makes etcd go through the
