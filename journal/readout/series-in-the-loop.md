@@ -34,6 +34,16 @@ Seconds through Python on 32 cores, in single runs:
 | The plain run | 2.2 | 2.3 | 2.1 | 1.5 |
 | Before | 4.6 | 5.0 | 7.1 | 6.1 |
 | Pairs in the loop, findings by ticks, and the early child | 3.4 | 4.0 | 4.6 | 3.2 |
+| ... and many points in one task | | 3.4, 4.0 | 4.5, 4.6 | 2.6 |
+| ... and stays of 80 ms for 20 | | 3.5, 3.4 | 4.1, 4.1 | |
+
+The first three rows checked their values, and so did the 2.6. The other figures come from a script that did not, on a noisier host. It left out compiling, for which we have added 0.4 and 0.2 s.
+The longer stays also took the gates of 1,500 × 1,000 `disordered` from 3.1 and 3.2 s to 2.9 and 2.8. So a node's stays now grow with its threads, from 8 on.
+Calling back 96 sites in a tick for 256 gained a tenth more in three of four runs, but would make reports older, so we left it. A shorter switch interval of the interpreter gained nothing.
+
+**What is in the way.** A point takes 0.17 ms, or 1.1 ms for 1,500 qubits and 2.6 ms with probes, all under one interpreter, and about three times that again until the client has it.
+Points are dictionaries and lists of Python's floats at each of those stages. Arrays would need a new format for saved points.
+The last figures through the command line and a shared cluster, and those of 1,500 × 4,002 layers, have not been taken.
 
 ## The plain run
 

@@ -24,6 +24,7 @@ The 24 newest families have 99.91% and 17.3, and under a threshold 99.81% and 15
 
 Counting what swaps gather only once hardly shows in the families, but narrows the hadron's estimate eightfold.
 At cap 512 its last step is off by 0.38, with an estimate of 1.7. **Where it has converged, the estimate is still far too wide:** at step 15 it is 0.025 for an error of 4e-5.
+At cap 2,048 it is 2.507 ± 0.023, and the difference is 0.11685 ± 0.014, where other methods agree to 1e-4.
 Its losses grow tenfold with each step, so the last few cuts of a bond carry all the weight, and look like a dropped pair. Counting only cuts that are old enough to have been gathered might help. We have not tried that.
 
 ## A weighted sum of runs
