@@ -52,7 +52,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     The `precision` of a pub, or else of `run`, or else `default_precision`, is a tolerance: the threshold is
     lowered, within `max_bond`, until every error bar is below half of it. The metadata then has
-    `tolerance_met` and the `max_bond` that each run ended with. A precision of 0 asks for one run at
+    `tolerance_met` and the `max_bond` that each run came to. A precision of 0 asks for one run at
     `max_bond`.
 
     With a tolerance, `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN
@@ -138,8 +138,11 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
                 fields["error_estimates"] = shaped(estimates)
                 fields["stds"] = shaped(estimates if self._trust == "estimate" else errors)
             data = DataBin(**fields, shape=pub.shape)
-            of_a_tolerance = ("tolerance_met", "max_bond") if any(each.tolerance for each in results) else ()
+            of_a_tolerance = ("tolerance_met",) if any(each.tolerance for each in results) else ()
             metadata = pub_metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
+            if of_a_tolerance:  # A climb's own `max_bond` is only a limit.
+                bonds = [(each.rungs and each.rungs[-1].widest) or each.max_bond for each in results]
+                metadata["max_bond"] = np.reshape(bonds, pub.parameter_values.shape)
             return PubResult(data, metadata | ({"shots": shots} if shots else {}))
 
         def as_the_compiler_finds() -> Iterator[JobDescription]:
