@@ -86,6 +86,29 @@ def test_a_spare_takes_the_place_of_a_member_that_is_lost_and_no_cut_moves():
         cluster.finish()
 
 
+def test_machines_that_vanish_one_after_another_never_cost_a_run_its_groups():
+    """The second loss counts as a repeat. In a narrow chain any does, whose small ends run far ahead."""
+    with narrow_run(machine_count=8, grace_s=3.0) as cluster:
+        cluster.until(lambda: cluster.saved.manifests)  # Or a restart would be laid out from nothing.
+        member = member_at_work(cluster)
+        for attempt in 2, 3:
+            cluster.power_off(member.machine)
+            cluster.crippled.add(member.machine)
+            plan = cluster.until(lambda attempt=attempt: cluster.run.attempt == attempt and cluster.run.plan)
+            member = cluster.processes[next(name for name in plan.layout.members if name != "n0")]
+        assert cluster.run.failure_history.is_quarantined
+        step_count = cluster.world.tally["groups: steps of members"]
+        while cluster.run.failure_history.is_quarantined and cluster.status().phase in ("loading", "gates"):
+            cluster.world.run_for(0.1)
+            assert cluster.run.plan.layout.members
+        assert cluster.world.tally["groups: steps of members"] > step_count
+        assert not cluster.run.failure_history.is_quarantined
+        for _ in range(20):
+            cluster.world.run_for(0.1)
+            assert cluster.run.plan.layout.members
+        cluster.finish()
+
+
 def test_the_groups_come_back_after_the_quarantine_that_a_killed_process_costs():
     with narrow_run() as cluster:
         cluster.crash(member_at_work(cluster), 1.0)

@@ -42,8 +42,14 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
 
 
 def may_have_members(run: Run, roster: Roster) -> bool:
-    """While a run is kept apart, each of its gates stays on the node that answers for it."""
-    return run.spec.tuning.lend and not (run.failure_history.is_quarantined or run.id in roster.parties)
+    """A run that is suspected of harming its nodes keeps each gate on the one that answers for it.
+
+    Machines that vanish without a trace point to no gate. A run in quarantine for those alone keeps its
+    members, which are then its own.
+    """
+    history, is_of_harmful_job = run.failure_history, roster.parties.get(run.id, run.id) != run.id
+    is_suspect = is_of_harmful_job or (history.is_quarantined and bool(history.failures))
+    return run.spec.tuning.lend and not is_suspect
 
 
 def with_enough_memory(
