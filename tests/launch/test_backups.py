@@ -277,7 +277,10 @@ def upgrade(config: Config) -> None:
     commit(config, migration.changes_for(peek(config.sqlite_path, Ledger.PREFIX), lambda prefix: {}))
 
 
-@pytest.mark.parametrize("count", [1, -1])
+NO_RUN_IN_COMMON = pytest.mark.xfail(reason="only a run tells its cluster", raises=BadInput, strict=True)
+
+
+@pytest.mark.parametrize("count", [1, -1, pytest.param(None, marks=NO_RUN_IN_COMMON)])
 def test_a_backup_of_release_0_1_gets_its_clusters_id_though_its_oldest_runs_were_deleted(
     tmp_path, count
 ) -> None:

@@ -69,6 +69,15 @@ def test_a_ladder_ends_with_its_finished_caps_and_can_then_get_others(files, cli
     assert_is_as_if_asked(client.wait(run), job[0], [4, 8, 16], at_barriers=True)
 
 
+def test_a_ladder_with_a_threshold_keeps_the_caps_that_have_finished_since_it_was_accepted(files, client):
+    job = files / "wide.qasm", "--threshold", 1e-30, "--key", "threshold", "--max-bond"
+    for caps in [4, 8], [4, 6, 8], [4, 6, 8, 12]:
+        run = submit(*job, ",".join(map(str, [*caps, 4096])))
+        wait_for("those caps", lambda run=run, own=caps: client.status(run).climb.whole_rungs == own)
+        bondchain("accept", run, check=True)
+        assert [rung.max_bond for rung in client.wait(run).rungs] == caps
+
+
 def test_a_plain_run_becomes_a_ladder_and_keeps_its_result_if_that_is_cancelled(files, client, tmp_path):
     job = files / "wide.qasm", "--keep-state", "--key", "plain", "--max-bond"
     plain = client.wait(run := submit(*job, "8"))

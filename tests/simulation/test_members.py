@@ -88,7 +88,7 @@ HARMS = {
     "paused": lambda cluster, node: pause(cluster, node, 5.0),
     "cut off": lambda cluster, node: cut_off(cluster, node, 5.0),
 }
-CASES = [(stage, harm) for stage in STAGES for harm in HARMS if stage != SLICING or "for long" not in harm]
+CASES = [(stage, harm) for stage in STAGES for harm in HARMS]
 
 
 @pytest.mark.parametrize(("stage", "harm"), CASES)

@@ -136,11 +136,11 @@ def test_the_first_command_is_told_how_to_get_its_result_back():
         carry_out(Submit(told.job.finished_form.spec, ""), told.ledger, 0.0, lambda _: True)
 
 
-def as_an_earlier_release_left_it(told, is_remembered=lambda event: True) -> Ledger:
+def as_an_earlier_release_left_it(told, is_remembered=lambda event: True, **of_job) -> Ledger:
     """The ledger, as the migration reads such a store."""
     keys = dict(sorted(told.cluster.store.keys.items()))
     lost = [key for key in keys if key.startswith("history/") and not is_remembered(keys[key])]
-    keys[job_key("r1")] = msgpack.encode(replace(told.job, finished_form=None, forgotten=len(lost)))
+    keys[job_key("r1")] = msgpack.encode(replace(told.job, finished_form=None, forgotten=len(lost), **of_job))
     for name, run in told.ledger.runs.items():
         keys[run_key(name)] = msgpack.encode(replace(run, compiler_edition=0))
     return read_ledger(
@@ -153,6 +153,13 @@ def test_the_history_tells_what_an_earlier_version_had_finished(extension):
     with story(extension) as told:
         form, true_form = as_an_earlier_release_left_it(told).jobs["r1"].finished_form, told.job.finished_form
         assert (form.decision.members, form.ended_at) == (true_form.decision.members, true_form.ended_at)
+
+
+def test_a_tolerance_of_an_earlier_version_goes_back_to_the_caps_that_it_had_finished():
+    with story("a larger cap") as told:
+        spec = replace(told.job.spec, ladder=Ladder((8,), 1e-9))
+        form = as_an_earlier_release_left_it(told, spec=spec).jobs["r1"].finished_form
+        assert form == told.job.finished_form
 
 
 def test_a_job_of_an_earlier_version_that_was_never_done_has_no_finished_form():

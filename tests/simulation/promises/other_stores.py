@@ -40,8 +40,8 @@ class OtherStores:
         self._furthest_layers = {}  # By run: of any checkpoint that the serving store has had since the swap.
         self._over_since_s = {}  # By job: since when the serving store has had it done or cancelled.
         self._finished = set()  # The runs that it has had done, of jobs that keep no state.
-        self._term, self._newest = "", {}  # As of the last commit. The second has a manifest for each run.
-        self._inherited = {}  # By run: the newest manifest when the last term began.
+        self._term, self._newest = "", {}  # As of the last commit. The second is by run, like the next.
+        self._inherited = {}  # Its entry and what it had saved when the last term began, if that has a manifest.
         self._short_of_room_s = {}  # By machine: when it last was.
         self._ordered_s = {}  # By path: when a leader of the serving store last ordered it to be erased.
         self._earlier_orders = []  # The same for each store that has served, and the files that it needed.
@@ -88,7 +88,7 @@ class OtherStores:
         """After each commit of the serving store."""
         if ledger.progress[0] != self._term:
             self._term, self._inherited = ledger.progress[0], self._inherited | self._newest
-        self._newest = {name: saved.manifests[0] for name, saved in ledger.saved.items() if saved.manifests}
+        self._newest = {name: (ledger.runs[name], own) for name, own in ledger.saved.items() if own.manifests}
         for name, run in ledger.runs.items():
             submission = run.spec.key, run.submitted_at
             require(self._submissions.setdefault(name, submission) == submission, "no id twice", name)
@@ -173,14 +173,21 @@ class OtherStores:
         return [machine for machine in self._cluster.machines.values() if machine.volume.holds(name)]
 
     def _owe_a_later_one(self, store, name):
-        """A checkpoint may go for a later one that is whole on the disks. The store is then owed that one."""
-        later, layer = self._inherited.get(run_of(name)), store.owed[name]
-        if layer is None or later is None or later.layer <= layer:
+        """A checkpoint may go for a later one that the store can adopt. It is then owed that one.
+
+        That must be of its own arithmetic, and whole on the disks, with the readings before it.
+        """
+        if (layer := store.owed[name]) is None or run_of(name) not in self._inherited:
             return ""
-        files, volumes = files_of([later]), [machine.volume for machine in self._cluster.machines.values()]
-        if not all(self._holders(each) or any(volume.has_lost(each) for volume in volumes) for each in files):
+        run, saved = self._inherited[run_of(name)]
+        (other := Ledger()).apply(store.keys)
+        if (later := saved.manifests[0]).layer <= layer or other.runs[run.id].arithmetic != run.arithmetic:
             return ""
-        store.owed |= dict.fromkeys(files, later.layer)
+        owed = dict.fromkeys(files_of([later]), later.layer) | dict.fromkeys(saved.point_files)
+        volumes = [machine.volume for machine in self._cluster.machines.values()]
+        if not all(self._holders(each) or any(volume.has_lost(each) for volume in volumes) for each in owed):
+            return ""
+        store.owed |= owed
         return "a later checkpoint stays in its place"
 
     def _why_it_may_go(self, machine, name, layer):
