@@ -200,6 +200,16 @@ def test_a_finished_ladder_is_extended_only_when_asked_and_gives_its_result_unti
     assert new["observables"] == pytest.approx(expected["observables"], abs=(new["tolerance"] or 1e-4) / 100)
 
 
+@pytest.mark.parametrize("release", ["24e3b521", "1ff255f4"])
+def test_finished_shots_are_added_to_only_when_asked_and_give_their_result_until_then(release, tmp_path):
+    folder = OldFolder(release, "shots", tmp_path)
+    old = folder.read("shots.json")
+    assert "The run stays as it is" in folder.say(*words_for("shots"), "--shots=51", code=2)
+    assert folder.run()["outcomes"] == old["outcomes"]
+    folder.assert_nothing_was_computed_or_lost()
+    assert folder.run("--shots=51", "--new-arithmetic")["trajectory_count"] == 51
+
+
 @pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("sweep", "shots")))
 def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path):
     folder = OldFolder(release, name, tmp_path)

@@ -294,8 +294,8 @@ class Execution:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
         if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
-        if host.folder and self._job.ladder and not host.new_arithmetic:
-            check_can_be_extended(host.folder, key, self._job.ladder)
+        if host.folder and (self._job.ladder or self._job.request.shots) and not host.new_arithmetic:
+            check_can_be_extended(host.folder, key, self._job.ladder, self._job.request.shots)
         needs_cluster = host != HostOptions(threads=host.threads) or self._tuning != Tuning()
         needs_cluster |= self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:

@@ -27,17 +27,19 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.protocol.leader.binding import those_with_equal_bits
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Job, Ledger, Run
 from bondchain.protocol.migration import version_of
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results.arithmetic import Scope
 from bondchain.results.ladder import Ladder
+from bondchain.results.members import ListOutline, decode_list
 from bondchain.results.result import Result
 from bondchain.runtime.net.link_setting import wanted_link
 from bondchain.runtime.store.backup import SALT_FILE
@@ -196,8 +198,8 @@ def _refuse_foreign_files(folder: Path, further_names: tuple[str, ...]) -> None:
         )
 
 
-def check_can_be_extended(folder: Path, key: str, ladder: Ladder) -> None:
-    """Refuse to extend a finished ladder whose arithmetic this host lacks.
+def check_can_be_extended(folder: Path, key: str, ladder: Ladder | None, shot_count: int) -> None:
+    """Refuse to extend a finished job whose arithmetic this host lacks.
 
     The extension would only pause, and the folder would give no result until that was cancelled.
     """
@@ -206,14 +208,27 @@ def check_can_be_extended(folder: Path, key: str, ladder: Ladder) -> None:
     except (BadInput, Unreachable):  # Starting the cluster will tell what is wrong, if anything is.
         return
     job = ledger.job(name) if (name := ledger.find(OPERATOR_NAME, key)) else None
-    if job is None or job.phase != "done" or job.spec.ladder == ladder:
+    if job is None or job.phase != "done":
+        return
+    if job.spec.ladder == ladder if ladder else shot_count <= _shot_count_of(folder, job):
         return
     if not those_with_equal_bits(job, ledger.runs[job.id], [own_arithmetic(Scope.COMPILER)]):
+        what = "other caps or another tolerance" if ladder else "fewer shots"
         raise BadInput(
-            f"{folder} has a finished run with other caps or another tolerance, and this host does not have "
+            f"{folder} has a finished run with {what}, and this host does not have "
             "the arithmetic that computed it. The run stays as it is.",
             "add --new-arithmetic to extend it all the same, or give this run its own --dir.",
         )
+
+
+def _shot_count_of(folder: Path, job: Job | Run) -> float:
+    """Infinite unless shots can be added. Only its list tells, since release 0.3 did not note the count."""
+    if (outline := job.spec.outline) and outline.is_one_circuit:
+        for path in folder.glob(f"machines/*/{job.program_and_request[1]}"):
+            with suppress(OSError, BadInput, IndexError):  # This copy may be damaged.
+                counts = ListOutline.of(decode_list(path.read_bytes())).shot_counts
+                return replace(outline, shot_counts=counts).wanted_shot_count(job.spec.inputs.added_shots)
+    return math.inf
 
 
 def keep_result(folder: Path, status: Status, result: Result) -> None:
