@@ -1357,3 +1357,25 @@ The second reader found these in the difference from 1ff255f4.
 | `restarts_use_the_newest_manifest` of the campaign, and `restarts_use_the_newest_checkpoint` of the audit | No restart may use a checkpoint that was `thinned`, and to thin the newest is a breach | [They did not know the event](record-of-0.4.md), and would have demanded a restart from a checkpoint that is gone | As strict, by reading alone. Read by a model that did not write the change |
 | The audit's load | A tenth researcher runs thresholds, and long series of both kinds of reading. The others keep their jobs. Two new faults change the order that a seed draws | It had no threshold | As strict, by reading alone. Read by a model that did not write the change |
 | The simulator's loop, and `test_a_job_is_repeated_and_extended_after_the_first_run_is_deleted` | The rows of a long series get the simulated time. The test waits until the deleted run is in the trash, empties that, and makes its old assertion | [A real clock reached messages](../bugs/tests/a-real-clock-reached-the-simulators-messages.md), and deleted files now wait in the trash | The first has had no second reader |
+
+## Groups, climbs in the threshold, and fewer guesses
+
+The changes since 2092df1c, read by a model that wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `other_stores.py` | A checkpoint that a shelved store is owed may go for a later one | Weaker than it had to be, and **made stricter**: the later one must be of that store's arithmetic, and its readings are owed too |
+| `test_members.py` | It replaces the tests of lenders, whose promises were withdrawn | It left out a long pause and a long cut while slices wait, with no reason. **Both are in now,** and pass |
+| `test_backups.py` | "All its runs were deleted" became "all but one". Tests of placeholders and of other signs went with their code | The first hid that such a backup of 0.1 is now refused as another cluster's. **The case is back,** as a strict expected failure. The rest is sound |
+| `test_extensions.py` | The migration was no longer fed a tolerance | **It is again,** with a climb that has only caps |
+| The audit's comparison of checkpoints | It skipped those of a tolerance | Needless, as `digest_at` gives a rung's digest: it did for 6 of 6. **They are compared again.** No whole audit was run with that |
+| Two tests of old climbs in `tests/release` | They allowed 1e-4, for 1e-6 | **1e-6 again,** against a plain run at the climb's last cap |
+| `lists.py`, `observer.py`, `results.py` | Only wanted shots are due, added shots may join the end, and a lesser ladder may replace a climb by a rung that is no coarser | Sound. `lists.py` takes the wanted shots from the ledger, so only the comparison of results would catch a job that shrinks unasked |
+| `bundles.py`, `census.py`, `ending.py` | They follow blocks in place of loans. A header of a whole site counts as no try | As strict: its bits are compared all the same |
+| `reasons_fit_the_faults` | A harmed member and the soak's faults justify "no answer" | As strict: the reason must still name only the victim |
+| `members_are_counted`, and the audit's `only_a_lost_member_costs_a_restart` | They replace `lenders_cost_no_restart` | Weaker by design. The audit's is also looser than it need be: any harmed member explains a restart, even one of another run. That is left |
+| `test_drains_in_turn_cost_no_rollback` | Reports are dropped only until the sites first leave, and the expected failure is gone | Sound: the old scene silenced a node for good, which must cost a rollback |
+| `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It reads each reason for 60 s, in place of one | As strict. It also held for 600 s |
+| `test_adoption.py`, `test_work_to_adopt.py` | Work without a lineage is kept, but not adopted | The subject was changed on purpose, and nothing is erased |
+| `test_accepting.py`, `test_finished_results.py`, `test_ladders.py`, the scene of ladders | Rungs go by numbers, and two workloads are deeper, so that the two trusts still differ | As strict |
+| `test_sick_disks.py`, `test_transcripts.py`, `test_full_store.py`, `test_ledger.py`, `test_local_readings.py`, `test_planted_bugs.py`, `poison.py`, `kept_runs.py` | They follow new names and rules | As strict |

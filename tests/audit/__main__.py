@@ -152,7 +152,6 @@ def add_references(
         log.add("reference", job=f"{name} {count}", result=result, state=False)
 
     loaded = [each for each in trial.checkpoints if each.sites and each.event["gate_index"] < 50_000]
-    loaded = [each for each in loaded if not used[each.job].tolerance]  # No option names a rung's drift.
     rng.shuffle(loaded)
     loaded.sort(key=lambda each: not each.was_restarted_from)
     states = list(

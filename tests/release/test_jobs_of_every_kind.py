@@ -68,9 +68,12 @@ def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researche
     new = ada.result(key, "--wait")
     assert UNCHECKED_PROGRAM not in new["warnings"]
     assert new["arithmetic"].startswith(own_arithmetic()) and not new["arithmetic_changes"]
+    if new["tolerance"]:  # An earlier release's climb goes on in the cap, and a new one in the threshold.
+        assert_holds(new["observables"], expected["observables"], tolerance=new["tolerance"] / 100)
+        ada.runs["new"] = ada.say("submit", "short.qasm", "--max-bond", new["rungs"][-1]["max_bond"])
+        expected = ada.result("new", "--wait")
     for own, right in zip(new["members"] or [new], expected["members"] or [expected], strict=True):
-        # An earlier release's climb goes on in the cap, and a new one climbs in the threshold.
-        assert_holds(own["observables"], right["observables"], tolerance=(own["tolerance"] or 1e-4) / 100)
+        assert_holds(own["observables"], right["observables"], tolerance=1e-6)
 
 
 @pytest.mark.parametrize("kind", LONG)

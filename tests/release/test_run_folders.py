@@ -196,8 +196,10 @@ def test_a_finished_ladder_is_extended_only_when_asked_and_gives_its_result_unti
     assert folder.run()["state_digest"] == folder.read(f"{name}.json")["state_digest"]
     folder.assert_nothing_was_computed_or_lost()
     new, expected = folder.run(more, "--new-arithmetic"), folder.reference(more)
-    # An earlier release's climb goes on in the cap, and a new one climbs in the threshold.
-    assert new["observables"] == pytest.approx(expected["observables"], abs=(new["tolerance"] or 1e-4) / 100)
+    if new["tolerance"]:  # An earlier release's climb goes on in the cap, and a new one in the threshold.
+        assert new["observables"] == pytest.approx(expected["observables"], abs=new["tolerance"] / 100)
+        expected = folder.result_of("reference", "short.qasm", "--max-bond", new["rungs"][-1]["max_bond"])
+    assert new["observables"] == pytest.approx(expected["observables"], abs=1e-6)
 
 
 @pytest.mark.parametrize("release", ["24e3b521", "1ff255f4"])

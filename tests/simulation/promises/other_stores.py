@@ -41,7 +41,7 @@ class OtherStores:
         self._over_since_s = {}  # By job: since when the serving store has had it done or cancelled.
         self._finished = set()  # The runs that it has had done, of jobs that keep no state.
         self._term, self._newest = "", {}  # As of the last commit. The second is by run, like the next.
-        self._inherited = {}  # Its entry and what it had saved when the last term began, if that has a manifest.
+        self._inherited = {}  # Its entry and its saved work, as of the start of the last term.
         self._short_of_room_s = {}  # By machine: when it last was.
         self._ordered_s = {}  # By path: when a leader of the serving store last ordered it to be erased.
         self._earlier_orders = []  # The same for each store that has served, and the files that it needed.
