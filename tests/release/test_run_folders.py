@@ -196,8 +196,20 @@ def test_a_finished_ladder_is_extended_only_when_asked_and_gives_its_result_unti
     assert folder.run()["state_digest"] == folder.read(f"{name}.json")["state_digest"]
     folder.assert_nothing_was_computed_or_lost()
     new, expected = folder.run(more, "--new-arithmetic"), folder.reference(more)
-    # An earlier release's climb goes on in the cap, and a new one climbs in the threshold.
-    assert new["observables"] == pytest.approx(expected["observables"], abs=(new["tolerance"] or 1e-4) / 100)
+    if new["tolerance"]:  # An earlier release's climb goes on in the cap, and a new one in the threshold.
+        assert new["observables"] == pytest.approx(expected["observables"], abs=new["tolerance"] / 100)
+        expected = folder.result_of("reference", "short.qasm", "--max-bond", new["rungs"][-1]["max_bond"])
+    assert new["observables"] == pytest.approx(expected["observables"], abs=1e-6)
+
+
+@pytest.mark.parametrize("release", ["24e3b521", "1ff255f4"])
+def test_finished_shots_are_added_to_only_when_asked_and_give_their_result_until_then(release, tmp_path):
+    folder = OldFolder(release, "shots", tmp_path)
+    old = folder.read("shots.json")
+    assert "The run stays as it is" in folder.say(*words_for("shots"), "--shots=51", code=2)
+    assert folder.run()["outcomes"] == old["outcomes"]
+    folder.assert_nothing_was_computed_or_lost()
+    assert folder.run("--shots=51", "--new-arithmetic")["trajectory_count"] == 51
 
 
 @pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("sweep", "shots")))
