@@ -83,14 +83,17 @@ class Run(NamedTuple):
 def time_to_error(method: str, cutoff: float, blocks: Blocks, exact: np.ndarray, most_s: float) -> Run:
     """If a run has taken too long, that run: its error says that the time is only a lower limit."""
     warnings.simplefilter("ignore")
-    PEERS[method](QUBITS, blocks, 8)  # This loads its libraries.
+    PEERS[method](QUBITS, blocks[: 2 * QUBITS], 8)  # This loads its libraries.
     runs: list[Run] = []
     with threadpool_limits(1):
         for step in range(15):
             cap, more = round(2 ** (4 + step / 2)), {}
             if method.startswith("bondchain"):
                 cap, more = 2**20, {"threshold": 1e-2 / 4**step}
-            gates_s, z = PEERS[method](QUBITS, blocks, cap, cutoff=cutoff, **more)
+            try:
+                gates_s, z = PEERS[method](QUBITS, blocks, cap, cutoff=cutoff, **more)
+            except SystemExit:  # Aer's LAPACK mode fails on some processors.
+                return Run(np.inf, np.inf)
             runs.append(Run(gates_s, float(abs(np.array(list(z)) - exact).max())))
             has_stalled = len(runs) > 2 and runs[-1].error == runs[-3].error
             if gates_s > most_s or runs[-1].error < ERROR or has_stalled:
