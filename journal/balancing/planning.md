@@ -97,3 +97,16 @@ Memory is least sure for small jobs, where it is mostly the idle processes, 440 
 ## The largest jobs
 `python -m benchmarks.plans target --plans-only` planned the six target jobs, up to bond 65,536, in 9 to 19 s each: 450 to 2,600 s on 768 such cores. No run has checked those plans.
 The largest that one has is `two-charges` above, at bond 8,192, from trials up to 1,024. Nor has any plan for separate machines been checked: it uses the balancer's models of links and of loans.
+
+## Plans for a threshold
+
+Trials at small caps overrated a threshold's work by up to 38 times. We recorded eight quenches at thresholds a factor of 4 apart, and compared the modelled work that each method foresaw with the real one. A cell is the root mean square of that ratio, in logarithms.
+
+| Method | Trials' threshold 16 times the run's | 256 times | 4,096 times | 65,536 times |
+|---|---|---|---|---|
+| The depth of the last state's weight, as for caps | 1.09 | 1.38 | 2.14 | 4.30 |
+| Each sixteenth adds 0.7 of the bits that the one before did | 1.17 | 1.54 | 2.44 | 4.29 |
+| ... 0.8 | 1.07 | 1.19 | 1.50 | 1.75 |
+| ... 0.87 | 1.07 | 1.24 | 1.61 | 2.10 |
+
+Trials at caps up to 64 gave 7.0, and up to 256 they gave 1.9, which took as long as the third column. We take 0.82. It was chosen on these same quenches, so others may fare worse.

@@ -31,3 +31,48 @@ The product differs from it in these ways.
 
 A member's settings never change, so a rung's number holds its threshold, its drift and its cap. A job that is asked for more walks the path of a new one, and so has the reference's bits. With a larger limit it repeats the rungs whose caps were at the old one, which cost far less than the next.
 One that is asked for less keeps its own rungs. We first dropped those beyond a lower limit, but that replaced a finished result with a worse one, which the simulator's owner found at once.
+
+## How far to leap
+
+A step halves the threshold, and costs about 1.3 times more. The first leaps were at most 6 steps, aimed with the power 0.5. On `grid` at bond 1,400 that went 3, 4 and 3 steps at the end, missed once by a little, and took 191 s of gates where the cap took about 80.
+The power that is fitted there is 0.37 to 0.47. So the forecast now takes 0.44, and a last leap may have 8 steps.
+
+A first rung at cap 32 would be shared by more limits, but its cost says nothing of the next rung's: a leap from it went straight to a rung that took a quarter of the climb. The first cap is now 352, which the first threshold cannot fill.
+
+## The second stage
+
+Whole climbs to bars of 1e-3, by thresholds and with their first stage, against release 0.3 by caps. These are CPU seconds of `bondchain reference` on a busy host, once each, on shortened quenches.
+
+| Quench | Thresholds (last bond) | Caps (last bond) |
+|---|---|---|
+| `ising` | 2.3 (164) | 2.7 (176) |
+| `kicked` | 4.8 (345) | 6.6 (352) |
+| `tilted` | 4.5 (288) | 5.9 (280) |
+| `xxz` | 2.4 (573) | 2.5 (464) |
+| `hubbard` | 10.7 (1,977) | 16.9 (1,488) |
+
+We had expected the bars, which add every cut's amplitude, to favour a cap that cuts only late. They do not, so the search in the cap is gone. A climb that release 0.3 began doubles its cap.
+With `--trust estimate` and three quarters of the steps, the same comparison gave 4.4 s against 32 (`ising`), 3.8 against 13 (`xxz`) and 5.8 against 87 (`hubbard`). Small steps can be slower than before: 300 steps of 0.01 on 60 qubits took 23 s against 12, in six rungs of bond 45 or less, whose time is not in their bonds.
+
+## Why weak links and impurities crawl
+
+It is the spectrum, and not the rule. Each particle that meets a weak link passes or not, so a few bonds get a nearly *flat* spectrum of 2ⁿ states. A threshold then keeps as many as can pass it, which is the most for its cost, and still cuts much.
+
+| `impurity`, 48 qubits, 38 steps | 1.6e-3 | 1e-4 | 6.3e-6 | 9.8e-8 |
+|---|---|---|---|---|
+| Largest bond | 212 | 511 | 1,199 | 2,048, the limit |
+| Worst error | 0.44 | 0.33 | 0.22 | 0.12 |
+
+The bond grows as the power 0.31 of the threshold, of at most a third, and the error falls as the power 0.13. So a sixteenth of the threshold costs 4 to 8 times more and gains a third, where a quench pays 3 times and gains fourfold. The largest cut still had an amplitude of 0.2.
+The prototype also took one short step at a time while stalled cuts decided, as they then do. We leap by the whole error. We did not measure what a cap costs on these circuits.
+
+## False claims of the product
+
+`python -m benchmarks.calibration.climbs --dear` switches the fifth condition off, so that small circuits test the rule of large ones. Half of its seeds are read locally, a third have a limit that binds, and a fifth of the small ones start from a saved state.
+
+CLAIMS
+
+A search by a model that had written none of this then found two more.
+
+- **Distant pairs under small steps.** The error of `Y10 Y15` in an ordinary Ising quench fell as the power 0.2 to 0.3, and the neighbouring Paulis' as 0.45. Eight of 65 such circuits made a false claim, of up to 1.28 tolerances. Strings whose ends are more than two sites apart now take a power of at most 0.3. In 30 new circuits the worst error was then 0.57 estimates.
+- **A ring that a very weak bond closes.** All three rungs lost its whole signal, at 1.23 tolerances: the weak turns add up, but count for at most twice the largest cut. Counting them all would make every circuit with random angles or a ramp climb much further, so this stays.
