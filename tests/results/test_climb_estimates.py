@@ -36,8 +36,11 @@ def test_cuts_that_do_not_shrink_with_the_threshold_prevent_a_false_claim(monkey
     assert worst_claim("repeated_turns", 1) > 1
 
 
-@pytest.mark.parametrize(("family", "seed"), [("frozen_link", 0), ("buried_pair", 4), ("imported_cats", 0)])
-def test_a_coherent_error_or_a_saved_state_makes_no_false_claim(family, seed):
+@pytest.mark.parametrize(
+    ("family", "seed"),
+    [("frozen_link", 0), ("buried_pair", 4), ("imported_cats", 0), ("first_xy_steps", 205)],
+)
+def test_a_coherent_error_a_saved_state_or_a_long_sum_makes_no_false_claim(family, seed):
     assert worst_claim(family, seed) <= 1
 
 

@@ -163,8 +163,9 @@ def _lower_by_rule(
             terms, (step, pauli_steps) = part.terms.at(reading.probes), part.steps(at)
             around = spread(abs(pauli_steps).max(axis=1), PROBE_REACH + 1)
             change = np.maximum(step, terms.largest(np.maximum(around[terms.first], around[terms.last])))
-            # A sum's own change is often small by accident.
-            change = np.maximum(change, carried * earlier.steps(at)[0] * terms.is_sum)
+            # A sum's own change is often small by accident, while the errors of its terms all add up.
+            of_sums = np.maximum(carried * earlier.steps(at)[0], terms.probe_step(pauli_steps))
+            change = np.maximum(change, of_sums * terms.is_sum)
 
             cones, lengths = (
                 part.widest_cones(terms, reading),
