@@ -1,0 +1,55 @@
+"""Everyday circuits whose faint signals have fooled an estimate. No bar is fooled with it."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+
+import bondchain
+from benchmarks.calibration.climbs import climb
+from benchmarks.calibration.exact import add_gates, by_state_vector
+from benchmarks.calibration.families import bricks, hop, on_each, turn
+from benchmarks.calibration.hard_families import filled
+from benchmarks.calibration.traps import HADAMARD
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+def built(n, gates):
+    add_gates(circuit := QuantumCircuit(n), gates)
+    return circuit
+
+
+def localised_ring():
+    """An XXZ chain in random fields. Two probes feel its ends, and one weak bond joins them."""
+    weak, count, dt = 4.6e-5, 67, 0.0916
+    fields = [2.5, 1.8, -0.5, -1.9, -2.2, 0.2, -0.6, -2.5, 2.4, -2.1, 2.3, -2.3, 2.4]
+    step = [(edge, turn(ZZ=dt / 5) if {0, 12} & {*edge} else hop(dt, ZZ=dt)) for edge in bricks(13)]
+    step += [((qubit,), turn(Z=field * dt)) for qubit, field in enumerate(fields)]
+    start = filled([3, 4, 5, 6]) + on_each([0, 12], HADAMARD)
+    return start + (step + [((0, 12), turn(ZZ=weak))]) * count
+
+
+def test_a_weak_bond_that_the_first_three_rungs_lose_makes_no_false_claim(monkeypatch):
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
+    gates, tolerance = localised_ring(), 2.8e-3
+    (oracle,) = by_state_vector(13, [gates])
+    options = {"tolerance": tolerance, "trust": "estimate", "keep_order": True}
+    result = climb(built(13, gates), 1024, ["Z0 Y12"], np.inf, **options)
+    errors = [abs(rung.values[0] - oracle(((0, "Z"), (12, "Y")))) for rung in result.ladder]
+    assert min(errors[:3]) > tolerance > errors[-1] and result.tolerance_met
+    assert all(error < rung.errors[0] for error, rung in zip(errors[2:], result.ladder[2:], strict=True))
+
+
+def test_no_bar_vouches_for_a_difference_whose_steps_cancel_better_than_its_errors():
+    """An ancilla reads a two-time correlation of an XXZ chain, with and without a small turn at the start."""
+    step = [((left + 1, right + 1), hop(0.253, ZZ=0.1265)) for left, right in bricks(11)]
+    first_kick = np.diag([1, 1, -1j, 1j])
+    plain = on_each([0], HADAMARD) + filled(range(1, 12, 2)) + step * 5 + [((0, 6), first_kick)]
+    plain += step * 10 + [((0, 7), np.diag([1, 1, 1, -1]))]
+    both = [plain, [((6,), turn(Y=0.053)), *plain]]
+    exact = [sum(o(((q, "Z"),)) for q in range(6)) for gates in both for o in by_state_vector(12, [gates])]
+    half = " + ".join(f"Z{qubit}" for qubit in range(6))
+    members = bondchain.run([built(12, gates) for gates in both], 34, half, error_bars=True, progress=False)
+    difference = bondchain.weighted_sum(members, [1, -1])
+    error = abs(difference.values[0] - (exact[0] - exact[1]))
+    assert error > 2 * difference.estimated_errors[0] and np.isnan(difference.errors[0])
