@@ -26,7 +26,7 @@ def localised_ring():
     step = [(edge, turn(ZZ=dt / 5) if {0, 12} & {*edge} else hop(dt, ZZ=dt)) for edge in bricks(13)]
     step += [((qubit,), turn(Z=field * dt)) for qubit, field in enumerate(fields)]
     start = filled([3, 4, 5, 6]) + on_each([0, 12], HADAMARD)
-    return start + (step + [((0, 12), turn(ZZ=weak))]) * count
+    return start + [*step, ((0, 12), turn(ZZ=weak))] * count
 
 
 def test_a_weak_bond_that_the_first_three_rungs_lose_makes_no_false_claim(monkeypatch):
