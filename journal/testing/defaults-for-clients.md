@@ -5,12 +5,13 @@ Each case was held against an exact answer, a fresh job or release 0.3. None gav
 | What | Cases | Outcome |
 |---|---|---|
 | Readout errors alone, with swaps, layouts, resets and bits that are measured twice or never | 48 circuits through `run`, a file, the `Sampler` and the `Backend` | The exact chances. One circuit differed, since Aer's model drops an ideal error for one qubit, and the exact answer had kept it. Aer's own counts differed for 13: it misreads a bit for a measurement that a later one has overwritten |
-| Damping of 0.001 to 0.9, drawn ahead | 96 circuits of 24 shots | The bits of 0.3, and its values to 3e-15 |
+| Damping of 0.001 to 0.9, drawn ahead | 96 circuits of 24 shots, and 64 at a cap of 2 | The bits of 0.3, and its values and fidelities to 2e-14 |
 | Faded strings: cat, W and cluster states, distant Bell pairs | 42 runs of four tables on 70 qubits | Those of 0.3, to 6e-14 |
 | Samples in single precision, up to 900 qubits and down to a fidelity of 1e-25 | 600 shots | All are those of 0.3 |
 | Loops that ramp an angle, nested definitions, matrices and evolution gates, also in QPY | 330 circuits | The amplitudes of 0.3 to the bit, or its refusal in one case. No caller's circuit was changed |
-| The caller's own threads | 6 kinds of job, 30 interrupts, 4 runs in forks | The bits of a cluster |
+| The caller's own threads | 7 kinds of job, 60 interrupts, 8 runs in forks | The bits of a cluster |
 | `accept`, and more shots or caps, with restarts, cancels, kept states, stages and unequal jobs | About 60 steps | One bug, below |
+| A key under a job that differs in one thing | 19 jobs | 18 are refused. One differs only in a register's name, and finds the old job |
 | A cluster and two folders of 0.3, read, accepted and extended | 8 jobs | One bug, below |
 
 ## What was found

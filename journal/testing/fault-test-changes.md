@@ -1373,7 +1373,7 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | `lists.py`, `observer.py`, `results.py` | Only wanted shots are due, added shots may join the end, and a lesser ladder may replace a climb by a rung that is no coarser | Sound. `lists.py` takes the wanted shots from the ledger, so only the comparison of results would catch a job that shrinks unasked |
 | `bundles.py`, `census.py`, `ending.py` | They follow blocks in place of loans. A header of a whole site counts as no try | As strict: its bits are compared all the same |
 | `reasons_fit_the_faults` | A harmed member and the soak's faults justify "no answer" | As strict: the reason must still name only the victim |
-| `members_are_counted`, and the audit's `only_a_lost_member_costs_a_restart` | They replace `lenders_cost_no_restart` | Weaker by design. The audit's is also looser than it need be: any harmed member explains a restart, even one of another run. That is left |
+| `members_are_counted`, and the audit's `only_a_lost_member_costs_a_restart` | They replace `lenders_cost_no_restart` | Weaker by design. The audit's is also looser than it need be: any harmed member explains a restart, even one of another run. Members are harmed one at a time, so that is left |
 | `test_drains_in_turn_cost_no_rollback` | Reports are dropped only until the sites first leave, and the expected failure is gone | Sound: the old scene silenced a node for good, which must cost a rollback |
 | `test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_link` | It reads each reason for 60 s, in place of one | As strict. It also held for 600 s |
 | `test_adoption.py`, `test_work_to_adopt.py` | Work without a lineage is kept, but not adopted | The subject was changed on purpose, and nothing is erased |
