@@ -25,7 +25,7 @@ QUBITS, ERROR = 22, 1e-3
 CUTOFFS = 1e-14, 1e-7  # Of a gate's discarded weight. The second saves time where the cap does not yet bind.
 METHODS = {
     "bondchain": ("bondchain", "bondchain-compensated"),
-    "Aer": ("aer", "aer-default"),
+    "Aer": ("aer-default",),  # Its LAPACK mode fails from bond 128 on, and may crash.
     "quimb": ("quimb", "quimb-eig"),
     "TeNPy": ("tenpy", "tenpy-qr"),
 }
@@ -90,10 +90,7 @@ def time_to_error(method: str, cutoff: float, blocks: Blocks, exact: np.ndarray,
             cap, more = round(2 ** (4 + step / 2)), {}
             if method.startswith("bondchain"):
                 cap, more = 2**20, {"threshold": 1e-2 / 4**step}
-            try:
-                gates_s, z = PEERS[method](QUBITS, blocks, cap, cutoff=cutoff, **more)
-            except SystemExit:  # Aer's LAPACK mode fails on some processors.
-                return Run(np.inf, np.inf)
+            gates_s, z = PEERS[method](QUBITS, blocks, cap, cutoff=cutoff, **more)
             runs.append(Run(gates_s, float(abs(np.array(list(z)) - exact).max())))
             has_stalled = len(runs) > 2 and runs[-1].error == runs[-3].error
             if gates_s > most_s or runs[-1].error < ERROR or has_stalled:

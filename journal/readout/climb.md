@@ -70,9 +70,37 @@ The prototype also took one short step at a time while stalled cuts decided, as 
 
 `python -m benchmarks.calibration.climbs --dear` switches the fifth condition off, so that small circuits test the rule of large ones. Half of its seeds are read locally, a third have a limit that binds, and a fifth of the small ones start from a saved state.
 
-CLAIMS
+| Families | Circuits (out of time) | With single precision | Claims | False | Worst error, in tolerances | ... in bars |
+|---|---|---|---|---|---|---|
+| 28 of traps, seeds from 100 | 280 (5) | 100 | 382 | 0 | 0.92 | 1.00 |
+| 71 hard and everyday, shortened, seeds from 200 | 426 (52) | 190 | 480 | 1 | 1.18 | 0.12 |
+| 4 of disguised pairs | 40 | 36 | 59 | 2 | 1.29 | 0.23 |
+| 2 of tuned masks | 20 (1) | 0 | 27 | 14 | 450 | 0.99 |
+
+The false claim among the families was a sum of 31 pairs that stood still between two rungs. The probes' change had counted only once, for the largest coefficient. It now adds up as the terms do, which mends that circuit. The table was not made again after that.
 
 A search by a model that had written none of this then found two more.
 
-- **Distant pairs under small steps.** The error of `Y10 Y15` in an ordinary Ising quench fell as the power 0.2 to 0.3, and the neighbouring Paulis' as 0.45. Eight of 65 such circuits made a false claim, of up to 1.28 tolerances. Strings whose ends are more than two sites apart now take a power of at most 0.3. In 30 new circuits the worst error was then 0.57 estimates.
-- **A ring that a very weak bond closes.** All three rungs lost its whole signal, at 1.23 tolerances: the weak turns add up, but count for at most twice the largest cut. Counting them all would make every circuit with random angles or a ramp climb much further, so this stays.
+- **Distant pairs under small steps.** The error of `Y10 Y15` in an ordinary Ising quench fell as the power 0.2 to 0.3, and the neighbouring Paulis' as 0.45. Six of 58 such circuits made a false claim, of up to 1.28 tolerances. Strings whose ends are more than two sites apart now take a power of at most 0.3. In 30 new circuits the worst error was then 0.57 estimates.
+- **A ring that a very weak bond closes.** All three rungs lost its whole signal, at 1.23 tolerances. The same change mends that circuit. Weak turns that add up still count for at most twice the largest cut, since counting them all would make every circuit with random angles or a ramp climb much further.
+
+## What a climb costs
+
+These are single runs on a busy host, and none is from a quiet one. Climbs went to 1e-3 by the estimates, on the quenches of `benchmarks.threshold`, before the longer last leap. The caps' times are those of [the threshold's table](../gate/threshold.md#what-it-gains), on another seed and at errors of 5e-4 to 1.7e-3, so the quotients are rough.
+
+| Quench | Gates of the climb, s | ... of the cap | Error | Median estimate ÷ error |
+|---|---|---|---|---|
+| `hot_spot` | 18 | 38 | 1.7e-4 | 210 |
+| `hubbard` | 56 | 79 | 1.7e-4 | 39 |
+| `ising` | 152 | 141 | 1.8e-4 | 21 |
+| `kicked` | 204 | 112 | not known | |
+| `grid` | 191 | 78 | 6.4e-5 | 108 |
+
+With the final rule, `hot_spot` on a new seed took 0.59 of its cap's time, and its median estimates were 55 errors for values and 25 for sums. We had aimed for 20. An estimate takes the largest change of 15 Paulis on seven bonds, times 2.5, and most values move far less than that.
+A call of the whole benchmark with three seeds on 26 cores printed no row within 450 s, and we did not find why.
+
+`benchmarks.time_to_accuracy --seed 83`, for a worst error of 1e-3 on 22 qubits, in seconds of gates. Aer's LAPACK mode is left out of that benchmark, as a call that had it lost a process.
+
+| Circuit | bondchain | quimb | TeNPy | Times sooner |
+|---|---|---|---|---|
+| kicked_ising | 0.0439 | 0.825 | 1.67 | 18.8 |

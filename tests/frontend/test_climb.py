@@ -8,7 +8,7 @@ import os
 
 import numpy as np
 import pytest
-from qiskit import qasm2
+from qiskit import QuantumCircuit, qasm2
 
 import bondchain
 from bondchain.primitives import Estimator
@@ -98,6 +98,15 @@ def test_the_drift_is_limited_by_the_tolerance_and_the_coefficients_and_the_bars
     circuits = steps("U(1)", 5, np.random.default_rng(0))
     by_bars = bondchain.run(joined(circuits), None, "Z6", tolerance=1e-2, **options)
     assert by_bars.rungs[-2].largest_estimate < 1e-2 and by_bars.settings.drift == 0
+
+
+def test_a_list_is_not_refused_for_a_limit_that_its_climbs_never_reach():
+    circuit = QuantumCircuit(40)
+    for layer in range(30):
+        circuit.rx(0.05, range(40))
+        circuit.rzz(0.05, range(layer % 2, 39, 2), range(layer % 2 + 1, 40, 2))
+    result = bondchain.run([circuit] * 2, None, "Z20", tolerance=1e-3, progress=False)
+    assert result[1].tolerance_met and result[1].rungs[-1].widest < 32
 
 
 def test_the_estimator_climbs_too():

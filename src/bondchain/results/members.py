@@ -36,7 +36,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes
-from bondchain.mps.expected_bonds import expected_bond
+from bondchain.mps.expected_bonds import FIRST_GUESS, expected_bond
 from bondchain.mps.gate import Truncation
 from bondchain.mps.memory import any_gate_bytes
 from bondchain.mps.program import Program, UnusedNoise, gates_by_bond
@@ -307,7 +307,8 @@ def write_list(
             member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
         members.append(replace(member, swept={shown_name(key): value for key, value in swept}))
     is_mistaken = mistaken_count == len(members) or UNSET
-    are_costs_guessed = bool(truncation and truncation.threshold)
+    has_climbs = any(each.ladder and each.ladder.tolerance for each in members)
+    are_costs_guessed = bool(truncation and truncation.threshold) or has_climbs
     members = _with_shots_in_groups(_with_large_ones_marked(members, are_costs_guessed))
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes), is_noise_mistaken=is_mistaken)
 
@@ -361,6 +362,8 @@ def _modelled(
     places = np.arange(len(gates))
     doublings = np.minimum(np.minimum(places, places[::-1]), 31 if has_start else np.minimum(2 * gates, 31))
     bonds = np.minimum(2.0**doublings, expected_bond(truncation))
+    if member.ladder and member.ladder.tolerance:  # Its cap is a mere limit too.
+        bonds = np.minimum(bonds, FIRST_GUESS)
 
     gates_s = gates[1:-1] @ (gate_cost_s(bonds[:-2], bonds[2:]) + DYNAMIC_GATE_S * program.is_dynamic)
     state_bytes, widest = site_bytes(bonds[:-1], bonds[1:]).sum(), int(bonds.max())
@@ -384,7 +387,7 @@ def _total_cost_s(members: Iterable[Member]) -> float:
 
 
 def _with_large_ones_marked(members: list[Member], are_costs_guessed: bool) -> list[Member]:
-    """Under a threshold the bonds are not known beforehand, and no list is refused for a guess at them."""
+    """Under a threshold or a tolerance the bonds are not known, and no list is refused for a guess."""
     worth_a_run_s = max(WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE * _total_cost_s(members))
     for member in members:
         if member.ladder and member.cost_s > LARGE_FROM_S and not are_costs_guessed:

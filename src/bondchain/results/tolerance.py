@@ -250,7 +250,9 @@ class RungSearch:
         leap = (
             min(LEAP, max(GAP, needed - LAST_LEAP + 1)) if needed > LAST_LEAP else max(needed, SHORTEST_LEAP)
         )
-        if not can_estimate(cuttings):
+        if last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond:
+            leap = max(leap, LEAP)  # Any further rung costs about the same.
+        elif not can_estimate(cuttings):
             leap = GAP
         elif cuttings[-2].threshold / last.cutting.threshold * 2**leap > MOST_RATIO:
             leap = max(leap, GAP)  # Or the next would be compared with too coarse a rung.
