@@ -119,3 +119,13 @@ From the tests of the last fixes:
 - After a restore, the repeat of a sweep that is under way waits if one holder of a point's program has lost it and another is off. The manual tells only of finished jobs that wait. From reading.
 - A coordinator's guard that hangs on its disk may go on saying `serving`, which drains believe. From reading.
 - With coordinators of 7a6028b3 and of 0.3 side by side, which is not promised, one result read twice had a `compiler_error` of 0 and of 1e-14, and a drain was refused.
+
+From the trials of groups and of the climb in the threshold. None of these has a test:
+
+- A list with a tolerance and the default limit is refused from 24 qubits on, as in release 0.3. `are_costs_guessed` in `results/members.py` should probably be true for a tolerance.
+- `Estimator()` with only a `precision` demands a cap. `plan --tolerance` does not say when the tolerance will be missed.
+- After a lack of memory, a looser repeat that is still unmet reports the old tolerance. If the bars finish just after Ctrl-C with `--dir`, the advised repeat is refused.
+- Losses without a trace count as "in a row" until the slowest site has passed the layer that the fastest had reached. In a narrow chain that is 15 layers or more.
+- A gate whose cost is underestimated shows "100% done" for most of its time.
+- Seed 17000000000000000017 finishes a run that its scene meant not to fit. Seed 17000000000000000068 failed a run for memory on one node at da7e8f67, for a cause not found.
+- The count of "bundles at rest" in `test_members.py` was once 64, where the test wants over 100.

@@ -1,5 +1,59 @@
 # Where the main job's time goes
 
+**The job of 32,768 took 1,699 s on 96 machines, four of which were lost. That is 5.6 times its limit.** Its 358 values were within 1.2e-6 of the exact answer, and `verify` passed on its history.
+It is one run, at 505ce132, with the state digest e2cce4c7ded81b269fc0c25a2b499b6e. [The method](#the-method) and the runs that led to it follow the table.
+
+## The table
+
+These machines had AVX-512, and their own meters gave their links 0.9 Gbit/s in the median. Each had touched its memory once beforehand. Machines were cut off at 222, 675, 1,121 and 1,575 s. The third had no work then.
+
+| | Seconds | How it was counted |
+|---|---|---|
+| From the file to the answer | **1,699** | |
+| **The limit** | **302** | The CPU time of the gates and readings that survived, 231,800 s, over 768 cores |
+| The links' limit for this design | about 420 | A spread gate moved 2.7 GB, with the gathers. For about 1,700 large gates, over 96 links of 0.9 Gbit/s. Checkpoints' copies come on top |
+| The longest chain of gates, as they were run | 558 | From the result |
+
+| Layers | 0 to 31: growth | 32 to 41: one loss | 42 to 57: two losses, and mostly no members | 58 to 61: one loss |
+|---|---|---|---|---|
+| Half of the machines had finished at | 105 s | 477 s | 1,380 s | 1,644 s |
+| 90% | 128 s | 490 s | 1,411 s | 1,660 s |
+| The last | 139 s | 550 s | 1,431 s | 1,670 s |
+| **The tail** | 10 s | 60 s | 19 s | 10 s |
+| Cores, up to the 90%: computing | 31% | 37% | 23% | 24% |
+| ... sending, and on disk | 1.8%, 1.3% | 0.7%, 1.6% | 0.5%, 1.3% | 0.6%, 1.6% |
+| ... waiting for blocks; for gathers | 9%; 7% | 13%; 7% | 4%; 2% | 8%; 12% |
+| ... for other parts of the gate | 4% | 5% | 1% | 3% |
+| ... for the next gate, whose site a neighbour has | 34% | 21% | 16% | 42% |
+| ... at the horizon, for a checkpoint | 0 | 4% | 14% | 0 |
+| ... beside a task of their own machine | 8% | 9% | 3% | 5% |
+| ... with no part in the run; loading | 4%; 0.2% | 2%; 0.5% | 34%; 1% | 3%; 1.3% |
+| Machines: seconds of sending; mean Gbit/s | 77%; 0.49 | 80%; 0.61 | 53%; 0.29 | 78%; 0.53 |
+| Machines: disk busy, mean and most | 1%, 2% | 1%, 2% | 1%, 2% | 1%, 3% |
+| **Why the last was last** | A slower machine: its host took 22% | Waiting for the one before it, whose host took 31% | More work: an owner with no members did 3.9 times the median's | Waiting for others |
+
+The last reading took 45 s, in which the cores were 5% busy. It gathers every site first.
+
+| | Typical | The slowest 1% |
+|---|---|---|
+| A step of a gate | 12 ms | 6 s |
+| A payload of 10 MB or more | 4.1 s | 19 s |
+| A checkpoint's copy of a shard | 2 s | 67 s |
+
+### What stands in the way
+
+The machines mostly waited, and for these things. The seconds are estimates from the counts of gates.
+
+| Seconds | For what | The measurement | What might help |
+|---|---|---|---|
+| about 650 | Links, and the gate before | A calm layer took 26 to 31 s, and has 9 s of work for each core. Machines sent in 80% of all seconds, at two thirds of their links' speed | Fewer bytes: a checkpoint gathers each site and then copies it whole. Shards of blocks would save the gather, and half of the copy is already on the other member |
+| about 350 | Three losses | They cost about 100, 170 and 80 s, of which silence and loading are 22 to 60. The rest is the checkpoint's age, since 18 were committed and their slowest copies took a minute | The same. A commit waits for the slowest of 120 chains of gather, write and copy |
+| about 220 | A bug | The second loss put the run in quarantine, as the small sites at the chain's ends had been far ahead at the first. In quarantine it had no members for 630 s | Mended in bd28ce6c for losses that leave no trace, and not run again at this size. A crash or a `kill -9` still costs the members for 15 layers or more |
+| about 100 | Slow machines | One whose host took 31% held all others at the horizon for a minute, before a spare took its place | Dealing a late part again |
+| 45 | The last reading | 3 s of work for each core | Reading a spread site where its blocks are |
+
+With faster cores the links decide, so this run was further from its limit than those on AVX2 below, which computed for 63% of a calm layer.
+
 ## The question, before any machine was borrowed
 
 No job has yet run on the target's 96 machines. [The runs on 47](the-targets-size.md) kept one node's trace, so what the others waited for is a guess.
@@ -17,8 +71,8 @@ One host cannot answer these: the state has 137 GiB, and pretend links cost no C
     python -m benchmarks.cluster.target two_charges FOLDER --seed 2701        Hubbard: 120 qubits, bond 32,768, 62 layers, 3,571 gates
     python -m benchmarks.cluster.where_time_goes FOLDER --layers 32 36 41
 
-The 96 machines were virtual, with 8 cores of an AMD EPYC with AVX2 and 32 GiB each. Three more were the coordinators. The runs on 47 had AVX-512, and a gate took about half the CPU time there.
-Traffic went through tunnels that use the machines' cores. With all sending at once, TCP gave 0.5 to 2.6 Gbit/s, and 1.2 in the median. A machine drawn at random was cut off for good every 450 s.
+The 96 machines were virtual, with 8 cores of an AMD EPYC and 32 GiB each. Three more were the coordinators. The two runs that were stopped had only AVX2, with which a gate takes about twice the CPU time. So their seconds do not compare with the table's.
+Traffic went through tunnels that use the machines' cores. With all sending at once in the first run, TCP gave 0.5 to 2.6 Gbit/s, and 1.2 in the median. A machine drawn at random was cut off for good every 450 s.
 
 A phase is a band of layers, and a machine has finished it after its last gate in those layers. Cores' time is CPU time from the traces, and the rest is shared out by what the node said that it waited for.
 A second counts as one of sending if the machine's link carried 0.1 Gbit/s either way.
@@ -112,4 +166,4 @@ The leader's load and the waits among 45 groups show only at this size.
 It took its layout after 2 s. But the hosts took up to five of eight cores from three machines, each just as it was first given large sites. We suspect that such a machine gets its memory only when it first touches it.
 The first checkpoint was committed at 176 s, some 60 s after the slowest site had reached its layer: 25 s to gather, 6 to write, and 29 to copy. The loss cost about 210 s.
 
-The question for 96 machines stands, and is asked again with those mended.
+The question for 96 machines was then asked again, and [the table](#the-table) is its answer. All these runs held 840 core-hours.
