@@ -11,7 +11,7 @@ These machines had AVX-512, and their own meters gave their links 0.9 Gbit/s in 
 |---|---|---|
 | From the file to the answer | **1,699** | |
 | **The limit** | **302** | The CPU time of the gates and readings that survived, 231,800 s, over 768 cores |
-| The links' limit for this design | about 420 | A spread gate moved 2.7 GB, with the gathers. For about 1,700 large gates, over 96 links of 0.9 Gbit/s. Checkpoints' copies come on top |
+| The links' limit for this design | about 380 | A spread gate moved 2.7 GB on average, with the gathers. For about 1,500 large gates, over 96 links of 0.9 Gbit/s. Checkpoints' copies come on top |
 | The longest chain of gates, as they were run | 558 | From the result |
 
 | Layers | 0 to 31: growth | 32 to 41: one loss | 42 to 57: two losses, and mostly no members | 58 to 61: one loss |
@@ -30,7 +30,7 @@ These machines had AVX-512, and their own meters gave their links 0.9 Gbit/s in 
 | ... with no part in the run; loading | 4%; 0.2% | 2%; 0.5% | 34%; 1% | 3%; 1.3% |
 | Machines: seconds of sending; mean Gbit/s | 77%; 0.49 | 80%; 0.61 | 53%; 0.29 | 78%; 0.53 |
 | Machines: disk busy, mean and most | 1%, 2% | 1%, 2% | 1%, 2% | 1%, 3% |
-| **Why the last was last** | A slower machine: its host took 22% | Waiting for the one before it, whose host took 31% | More work: an owner with no members did 3.9 times the median's | Waiting for others |
+| **Why the last was last** | A slower machine: its host took 22% | Waiting for a slower one, whose host took 31% | More work: an owner with no members did 3.9 times the median's | Waiting for others |
 
 The last reading took 45 s, in which the cores were 5% busy. It gathers every site first.
 
