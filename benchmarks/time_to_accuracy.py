@@ -25,7 +25,7 @@ QUBITS, ERROR = 22, 1e-3
 CUTOFFS = 1e-14, 1e-7  # Of a gate's discarded weight. The second saves time where the cap does not yet bind.
 METHODS = {
     "bondchain": ("bondchain", "bondchain-compensated"),
-    "Aer": ("aer", "aer-default"),
+    "Aer": ("aer-default",),  # Its LAPACK mode fails from bond 128 on, and may crash.
     "quimb": ("quimb", "quimb-eig"),
     "TeNPy": ("tenpy", "tenpy-qr"),
 }
@@ -83,7 +83,7 @@ class Run(NamedTuple):
 def time_to_error(method: str, cutoff: float, blocks: Blocks, exact: np.ndarray, most_s: float) -> Run:
     """If a run has taken too long, that run: its error says that the time is only a lower limit."""
     warnings.simplefilter("ignore")
-    PEERS[method](QUBITS, blocks, 8)  # This loads its libraries.
+    PEERS[method](QUBITS, blocks[: 2 * QUBITS], 8)  # This loads its libraries.
     runs: list[Run] = []
     with threadpool_limits(1):
         for step in range(15):

@@ -240,6 +240,7 @@ Release 0.3 added these:
 | [local-readings-and-thresholds.md](testing/local-readings-and-thresholds.md) | Generated cases and kills against both features, and what they found |
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |
 | [defaults-for-clients.md](testing/defaults-for-clients.md) | `accept`, added shots, readout errors and the other short cuts, against exact answers and 0.3 |
+| [fooling-the-climb.md](testing/fooling-the-climb.md) | New circuits against tolerances and weighted sums, and the false claims that they found |
 
 | Sharing a cluster: `sharing/` | |
 |---|---|
