@@ -1368,7 +1368,7 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | `test_members.py` | It replaces the tests of lenders, whose promises were withdrawn | It left out a long pause and a long cut while slices wait, with no reason. **Both are in now,** and pass |
 | `test_backups.py` | "All its runs were deleted" became "all but one". Tests of placeholders and of other signs went with their code | The first hid that such a backup of 0.1 is now refused as another cluster's. **The case is back,** as a strict expected failure. The rest is sound |
 | `test_extensions.py` | The migration was no longer fed a tolerance | **It is again,** with a climb that has only caps |
-| The audit's comparison of checkpoints | It skipped those of a tolerance | Needless, as `digest_at` gives a rung's digest: it did for 6 of 6. **They are compared again.** No whole audit was run with that |
+| The audit's comparison of checkpoints | It skipped those of a tolerance | Needless, as `digest_at` gives a rung's digest: it did for 6 of 6. It now decodes a rung's number itself, since the audit may import nothing that it judges. **They are compared again.** No whole audit was run with that |
 | Two tests of old climbs in `tests/release` | They allowed 1e-4, for 1e-6 | **1e-6 again,** against a plain run at the climb's last cap |
 | `lists.py`, `observer.py`, `results.py` | Only wanted shots are due, added shots may join the end, and a lesser ladder may replace a climb by a rung that is no coarser | Sound. `lists.py` takes the wanted shots from the ledger, so only the comparison of results would catch a job that shrinks unasked |
 | `bundles.py`, `census.py`, `ending.py` | They follow blocks in place of loans. A header of a whole site counts as no try | As strict: its bits are compared all the same |

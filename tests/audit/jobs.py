@@ -13,9 +13,6 @@ from random import Random
 import msgspec
 import numpy as np
 
-from bondchain.mps.gate import Truncation
-from bondchain.results.ladder import Footing, truncation_of_rung
-
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 QASM2, QASM3 = 'OPENQASM 2.0;\ninclude "qelib1.inc";', 'OPENQASM 3.0;\ninclude "stdgates.inc";'
 FLAGS = {"observables": "observe", "spectra": "spectrum", "amplitudes": "amplitude"}
@@ -105,6 +102,14 @@ class Job:
 
 
 WITH_DRIFT = "import bondchain.mps.gate as gate; gate.MOST_DRIFT = {drift!r}; import bondchain.cli.__main__"
+FIRST_RUNG = 2**31  # A lower number of a member is a cap.
+
+
+def settings_of_rung(number: int) -> tuple[int, float, float]:
+    """The cap, threshold and drift that a climb's rung has in its number: see `Footing` in ladder.py."""
+    rest, cap = divmod(number - FIRST_RUNG, 2**20)
+    step, halvings = divmod(rest, 32)
+    return cap + 1, math.ldexp(1.6e-3, -step), math.ldexp(1e-4, -halvings) if halvings < 31 else 0.0
 
 
 def reference(job: Job, *options: str, program: list[str] = BONDCHAIN) -> dict:
@@ -124,10 +129,10 @@ def digest_at(job: Job, member: int | None, gate_index: int) -> str:
         job = replace(job, circuits=(job.circuits[member],))
     elif job.name.endswith("shots"):
         job = replace(job, request=job.request | {"shots": 1, "trajectory": member})
-    elif member and Footing.of(member):  # No option sets a rung's drift, so the command is run with a patch.
-        rung = truncation_of_rung(Truncation(1), member)
-        job = replace(job, caps=(rung.max_bond,), threshold=rung.threshold, tolerance=None, trust=None)
-        program = [sys.executable, "-c", WITH_DRIFT.format(drift=rung.drift)]
+    elif member and member >= FIRST_RUNG:  # No option sets its drift, so the command is run with a patch.
+        cap, threshold, drift = settings_of_rung(member)
+        job = replace(job, caps=(cap,), threshold=threshold, tolerance=None, trust=None)
+        program = [sys.executable, "-c", WITH_DRIFT.format(drift=drift)]
     elif member:
         job = replace(job, caps=(member,), tolerance=None, trust=None)
     if "stop_below_fidelity" in job.request:  # Without the option, the compiler would make another program.
