@@ -168,7 +168,7 @@ def test_the_estimator_gives_them_and_can_trust_them():
     expected = run(quench(14), 128, LOCAL, tolerance=1e-3, trust="estimate", **its_defaults)
     (trusting,) = Estimator(128, trust="estimate").run([pub], precision=1e-3).result()
     assert np.array_equal(trusting.data.stds, expected.estimated_errors)
-    assert trusting.metadata["max_bond"] == expected.max_bond
+    assert trusting.metadata["max_bond"] == expected.rungs[-1].widest
     (guarded,) = Estimator(16, error_bars=True).run([pub]).result()
     assert np.array_equal(
         guarded.data.error_estimates, run(quench(14), 16, LOCAL, exact_readout=True).estimated_errors
