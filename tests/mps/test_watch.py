@@ -40,6 +40,12 @@ def test_the_fraction_rises_to_nearly_one(name, threads):
     assert 0.6 < watch.fraction < 1
 
 
+@pytest.mark.xfail(reason="the fraction nears 1 too soon", strict=True, raises=AssertionError)
+def test_a_gate_that_takes_four_times_its_estimate_is_not_shown_as_done():
+    watch = Watch(term_count=4000, _terms_of_try=1000)
+    assert f"{watch.fraction:.0%}" != "100%"
+
+
 @pytest.mark.parametrize("threads", [1, 3])
 @pytest.mark.parametrize("name", GATES)
 def test_a_gate_that_is_stopped_anywhere_leaves_its_sites_and_the_pool_intact(name, threads):

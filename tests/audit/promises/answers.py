@@ -125,6 +125,10 @@ def _is_beginning(got: object, whole: object) -> bool:
 def partial_results_are_beginnings(trial: Trial) -> Breaches:
     """Of the reference's series, members or shots. A mean of the first shots is that of a smaller job."""
 
+    def rung_of(result: Line) -> tuple[int, float | None]:
+        """The rungs of a climb may have one cap."""
+        return result["settings"]["max_bond"], result["settings"].get("threshold")
+
     def wrong_in(got: Line, right: Line, job: str) -> list[str]:
         if right["members"]:
             whole = [
@@ -146,9 +150,9 @@ def partial_results_are_beginnings(trial: Trial) -> Breaches:
             return [
                 name for name in ("samples", "classical_bits") if not _is_beginning(got[name], right[name])
             ]
-        wrong, rungs = [], {each["settings"]["max_bond"]: each for each in [right, *right["ladder"]]}
+        wrong, rungs = [], {rung_of(each): each for each in [right, *right["ladder"]]}
         for each in [got, *got["ladder"], *got["ahead"]]:
-            if each["series"] and (whole := rungs.get(each["settings"]["max_bond"])):
+            if each["series"] and (whole := rungs.get(rung_of(each))):
                 wrong += [
                     name for name in CURVES if not _is_beginning(each["series"][name], whole["series"][name])
                 ]
