@@ -34,7 +34,7 @@ A run that 0.3 had half done with lenders went on in a group with `--new-arithme
 5. Both checkers took the number of a climb's rung for its cap. Mended.
 6. The campaign did not know that a harmed member pauses its run. Mended.
 7. It compiled a climb's reference without the notes of turns, so estimates differed. Mended, and the five results then agree.
-8. The audit held a partial rung against any rung with its cap. It now goes by the threshold too, and both records then pass that check.
+8. The audit held a partial rung against any rung with its cap. It now goes by the threshold too, and both records then pass that check. The doctor's 75 lies are all caught in the last record, once a forged pause has a reason.
 9. The campaign misses a third copy in another rack, which has no event. The witness saw that copy both times, so status was right to stop warning. Not mended.
 10. The audit's researcher asked for more caps before a run of one cap was done, and counted the documented refusal. Not mended.
 

@@ -548,6 +548,6 @@ def the_drain_of_a_member_ends_an_attempt(lines: Lines) -> None:
     status = marathon(lines)[5]
     retell(lines, event="restart", attempt=2, gate_index=0, reason="no answer from m9-0")
     for event in list(events(lines, "suspended")):
-        event["event"] = "paused"
+        event |= {"event": "paused", "reason": "forged"}
     what = {"victim": "m9-0", "how": "drain", "phase": "in a step"}
     add(lines, "member harmed", run=status["run"], began=status["began"], **what)
