@@ -1380,3 +1380,4 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | `test_accepting.py`, `test_finished_results.py`, `test_ladders.py`, the scene of ladders | Rungs go by numbers, and two workloads are deeper, so that the two trusts still differ | As strict |
 | `test_sick_disks.py`, `test_transcripts.py`, `test_full_store.py`, `test_ledger.py`, `test_local_readings.py`, `test_planted_bugs.py`, `poison.py`, `kept_runs.py` | They follow new names and rules | As strict |
 | `test_stalls.py`, `test_check.py` | A spinning gate's script became a test with the same 30 s. The checker may import `system.strict_json` | As strict. That module is no part of the cluster |
+| The audit's `partial_results_are_beginnings` | A rung is matched by its threshold too | As strict: it had compared different rungs of a climb, which share a cap. Read by another model than the rows above |
