@@ -122,7 +122,6 @@ From the tests of the last fixes:
 
 From the trials of groups and of the climb in the threshold. None of these has a test:
 
-- A list with a tolerance and the default limit is refused from 24 qubits on, as in release 0.3. `are_costs_guessed` in `results/members.py` should probably be true for a tolerance.
 - `Estimator()` with only a `precision` demands a cap. `plan --tolerance` does not say when the tolerance will be missed.
 - After a lack of memory, a looser repeat that is still unmet reports the old tolerance. If the bars finish just after Ctrl-C with `--dir`, the advised repeat is refused.
 - Losses without a trace count as "in a row" until the slowest site has passed the layer that the fastest had reached. In a narrow chain that is 15 layers or more.
