@@ -230,7 +230,7 @@ Release 0.3 added these:
 | [last-checks-of-0.3.md](testing/last-checks-of-0.3.md) | The long checks after the fixes to 7a6028b3, with every failure and what was not run |
 | [release-audit.md](testing/release-audit.md) | The audit of release 0.3, with every kind of fault |
 | [against-release-0.1.md](testing/against-release-0.1.md) | The timed runs on the way to 0.2, beside those of older commits |
-| [against-release-0.2.md](testing/against-release-0.2.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
+| [against-release-0.2.md](testing/against-release-0.2.md), [against release 0.3](testing/against-release-0.3.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
 | [figures-before-0.3.md](testing/figures-before-0.3.md) | Measurements of speed from before release 0.3, also those that were not repeated |
 | [figures-of-0.3.md](testing/figures-of-0.3.md) | The runs behind today's figures, and why short jobs are slower than with 0.2 |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |

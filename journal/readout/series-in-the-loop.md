@@ -43,7 +43,26 @@ Calling back 96 sites in a tick for 256 gained a tenth more in three of four run
 
 **What is in the way.** A point takes 0.17 ms, or 1.1 ms for 1,500 qubits and 2.6 ms with probes, all under one interpreter, and about three times that again until the client has it.
 Points are dictionaries and lists of Python's floats at each of those stages. Arrays would need a new format for saved points.
-The last figures through the command line and a shared cluster, and those of 1,500 × 4,002 layers, have not been taken.
+
+## Whole jobs
+
+These are the seconds of `python -m benchmarks.series --seed 11` at e323e4e1, in three rounds on 32 virtual cores of an AMD EPYC. The shared cluster is two nodes on that host.
+
+| Case | Through | Plain | Series |
+|---|---|---|---|
+| `cap-2` | Python | 1.94, 1.99, 1.68 | 3.45, 3.38, 3.07 |
+| | The command line | 2.18, 2.19, 2.06 | 4.15, 3.97, 3.60 |
+| | A cluster | 2.10, 1.97, 2.06 | 3.20, 3.46, 3.54 |
+| `cap-16` | Python | 2.54, 2.46, 2.13 | 4.06, 3.51, 3.80 |
+| | The command line | 2.51, 2.91, 2.63 | 4.79, 3.95, 3.96 |
+| | A cluster | 2.24, 2.08, 2.47 | 3.56, 4.48, 3.98 |
+| `bars` | Python | 2.09, 2.21, 2.17 | 4.46, 5.21, 4.49 |
+| | The command line | 2.31, 2.49, 2.34 | 5.27, 5.37, 5.23 |
+| | A cluster | 1.58, 1.56, 1.58 | 2.99, 3.17, 3.14 |
+| `disordered` | Python | 31.22, 29.30, 31.46 | 41.67, 39.21, 40.55 |
+
+Of the 9 to 10 s that the long series adds, 5 to 6 are in the gates' phase, and about 4 lie outside compiling, gates and reading. At caps 2 and 16 on one node, 0.8 to 1.2 s pass in the last reading's phase, for 0.1 in the plain run.
+Our limit on a round's time cut off `hop` each time. Only Aer's part of it ended, in 2.07 and 1.98 s, which is less than the 2.5 s that we had seen before.
 
 ## The plain run
 
