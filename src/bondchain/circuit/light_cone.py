@@ -76,6 +76,11 @@ def light_cones(
     return Cones(*_side_by_side(operations, [shared], [all_letters(terms)], qubit_count), ())
 
 
+def rows_in_cone(operations: Operations, letters: ConeLetters, qubit_count: int) -> Array:
+    """The numbers of the rows that matter, ascending. A blank matrix never does."""
+    return _cones_of(_backwards(operations), [letters], qubit_count)(0)
+
+
 def _cone_of_each(backwards: list[Array], terms: list[ConeLetters], qubit_count: int) -> list[Array]:
     """A term's cone is that of all its factors. Empty if there is one term, or if they would be too large."""
     factors, room = sorted({factor for term in terms for factor in term}), MOST_GATES_IN_CONES

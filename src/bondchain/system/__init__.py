@@ -4,6 +4,7 @@
     claims.py      how a computation asks for more memory than it was granted
     reservation.py running a task within the budget, whatever it claims
     shortage.py    keeping libraries from turning a lack of memory into a crash or another error
+    replay.py      going back through the states of a computation, within a limit on memory
     threads.py     a pool that makes do with its threads if there is no memory for another
     files.py       private files, whole writes, locks, and logs of bounded size
     children.py    starting another Python process early, and making sure that it ends

@@ -11,6 +11,7 @@
     turns.py       which gates it may reorder, in whatever bases they are written
     passes.py      the stretches of a circuit that it routes as one
     timetable.py   its search for the swaps of such a stretch
+    lineup.py      all this for operations that are no plain matrices: channels, and gates with slopes
     annealing.py   the inner loops of these searches, whose C is in _annealing.c
 
 See journal/compiler/ordering.md, journal/compiler/routing.md and journal/compiler/weaving.md.

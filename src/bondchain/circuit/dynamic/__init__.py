@@ -2,6 +2,7 @@
 
     events.py      what such a circuit has besides gates
     noise.py       noise models and channels, as checked data
+    transfers.py   gates and channels as the density method takes them
     lowering.py    the passes, in order
     staircases.py  putting gates and events into steps, with those that a draw from the state needs
     canonical.py   checking that a program from elsewhere has those

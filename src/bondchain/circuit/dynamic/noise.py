@@ -32,7 +32,7 @@ NEGLIGIBLE = 1e-15  # An outcome with less weight is left out.
 NOT_GATES = frozenset({"measure", "reset", "delay"})  # A model may have errors for these too.
 FIX_OF_MODELS = "give an Aer NoiseModel, or the JSON of its to_dict(serializable=True)."
 _PAULIS = np.array([np.eye(2), [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
-_PAULI_PAIRS = np.array([np.kron(left, right) for left in _PAULIS for right in _PAULIS])
+PAULI_PAIRS = np.array([np.kron(left, right) for left in _PAULIS for right in _PAULIS])
 
 Weight = Annotated[float, Meta(ge=0)]
 Qubits = tuple[Annotated[int, Meta(ge=0)], ...]
@@ -74,6 +74,7 @@ class _Model(Struct, frozen=True):
 class Channel(NamedTuple):
     matrices: Array  # [outcome, 4, 4], as in events.py.
     chances: tuple[float, ...] = ()  # If the matrices are unitary. Otherwise they are Kraus operators.
+    seats: Qubits = ()  # Which of its error's qubits it acts on, if that has more than two.
 
 
 Readout = tuple[tuple[float, ...], ...]  # For each true value, the chances to record 0 and 1.
@@ -211,6 +212,8 @@ def _normalised(chances: Sequence[Any]) -> tuple[float, ...]:
 
 
 def _channels(error: _Error, qubit_count: int, must_keep: bool) -> list[Channel]:
+    if error.type == "plerror" and qubit_count > 2 and len(error.rates) == len(error.instructions):
+        return _sparse_channels(error, qubit_count)
     _check_width(qubit_count)
     terms = [_operators(circuit, qubit_count, must_keep) for circuit in error.instructions]
     if len(terms) != len(error.rates if error.type == "plerror" else error.probabilities):
@@ -219,9 +222,42 @@ def _channels(error: _Error, qubit_count: int, must_keep: bool) -> list[Channel]
         return _mixed(terms, _normalised(error.probabilities), must_keep)
     flips = [_chance_of_a_flip(rate) for rate in error.rates]  # Each term happens or not by itself.
     each = (
-        _mixed([_PAULI_PAIRS[:1], term], (1 - p, p), must_keep) for term, p in zip(terms, flips, strict=True)
+        _mixed([PAULI_PAIRS[:1], term], (1 - p, p), must_keep) for term, p in zip(terms, flips, strict=True)
     )
     return [channel for channels in each for channel in channels]
+
+
+def _sparse_channels(error: _Error, qubit_count: int) -> list[Channel]:
+    """A Pauli-Lindblad error on a whole layer. Its generators commute, so those on one pair are one mixture."""
+    chances: dict[Qubits, Array] = {}  # Of each of PAULI_PAIRS.
+    for circuit, rate in zip(error.instructions, error.rates, strict=True):
+        if not (letters := _generator(circuit, qubit_count)) or not rate:
+            continue
+        # Up to a phase, the product of two of PAULI_PAIRS is the one whose number is the XOR of theirs.
+        seats, flip = tuple(sorted(letters)), _chance_of_a_flip(rate)
+        number = 4 * letters[seats[0]] + (letters[seats[1]] if seats[1:] else 0)
+        before = chances.get(seats, np.eye(16)[0])
+        chances[seats] = (1 - flip) * before + flip * before[np.arange(16) ^ number]
+    as_brickwork = sorted(chances, key=lambda seats: (len(seats), seats[0] % 2, seats))
+    return [_mixture(PAULI_PAIRS, chances[seats])[0]._replace(seats=seats) for seats in as_brickwork]
+
+
+def _generator(circuit: list[_Instruction], qubit_count: int) -> dict[int, int]:
+    """On some qubits, 1, 2 or 3 for X, Y or Z."""
+    match circuit:
+        case [_Instruction("pauli", qubits, [str(label)])] if sorted(qubits) == list(range(qubit_count)):
+            label = label.lstrip("+-i")
+        case _:
+            label = ""
+    if len(label) != qubit_count or label.strip("IXYZ"):
+        raise Refusal(f"a generator is no Pauli string of {qubit_count} qubits.", FIX_OF_MODELS)
+    found = {qubit: "IXYZ".index(each) for qubit, each in zip(qubits, label[::-1], strict=True) if each != "I"}
+    if len(found) > 2:
+        raise Refusal(
+            f"a generator of a Pauli-Lindblad error acts on {len(found)} qubits.",
+            "keep those on one and two qubits, or put this one on two of them between two rows of `cx`.",
+        )
+    return found
 
 
 def _chance_of_a_flip(rate: float) -> float:
@@ -253,10 +289,10 @@ def _simplest(operators: Array, must_keep: bool, are_arbitrary: bool = False) ->
     operators, weights = operators[weights > NEGLIGIBLE], weights[weights > NEGLIGIBLE]
     if are_unitary(unitaries := operators * (1 / np.sqrt(weights))[:, None, None], 1e-12):
         return _mixture(unitaries, weights)
-    process = _gram(np.sum(operators[:, None] * _PAULI_PAIRS.conj(), axis=(2, 3)) / 4)
+    process = _gram(np.sum(operators[:, None] * PAULI_PAIRS.conj(), axis=(2, 3)) / 4)
     is_pauli_channel = abs(process - np.diag(process.diagonal())).max() < 1e-14
     if is_pauli_channel and (are_arbitrary or are_unitary(unitaries, TOLERANCE)):
-        return _mixture(_PAULI_PAIRS, process.diagonal().real)
+        return _mixture(PAULI_PAIRS, process.diagonal().real)
     return [Channel(operators)]
 
 
@@ -267,7 +303,7 @@ def _gram(vectors: Array) -> Array:
 
 def _fewest(operators: Array, must_keep: bool) -> Array:
     """Operators that are multiples of each other leave the same state, so they can be one outcome."""
-    if len(operators) <= len(_PAULI_PAIRS):  # So few are not worth the search.
+    if len(operators) <= len(PAULI_PAIRS):  # So few are not worth the search.
         return operators
     entries = operators.reshape(-1, 16)
     squares = entries.real**2 + entries.imag**2
@@ -296,7 +332,7 @@ def _sixteen_others(operators: Array) -> Array:
 
 
 def _operators(circuit: list[_Instruction], qubit_count: int, must_keep: bool) -> Array:
-    operators = _PAULI_PAIRS[:1]
+    operators = PAULI_PAIRS[:1]
     for instruction in circuit:
         qubits = instruction.qubits
         if not qubits or len(set(qubits)) < len(qubits) or max(qubits) >= qubit_count:

@@ -377,7 +377,8 @@ class _EventCollector(CallCollector):
         for channel in channels:
             if (key := id(channel)) not in self._channel_numbers:
                 self._channel_numbers[key] = self._matrices.numbers(channel.matrices)
-            self._add_event(Action(self._channel_numbers[key], channel.chances, (), self._guard), qubits)
+            own = [qubits[seat] for seat in channel.seats] or qubits
+            self._add_event(Action(self._channel_numbers[key], channel.chances, (), self._guard), own)
 
     def _call(self, gate: Gate, angles: list[float], qubits: list[int]) -> None:
         if self._guard == 1 or gate is BARRIER:

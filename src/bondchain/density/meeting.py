@@ -1,0 +1,168 @@
+"""The means of Pauli strings at one bond cap: the density matrix ρ goes forwards, and each string backwards.
+
+Uncut, their overlap would be the mean at every time t. Cut, neither can be trusted alone. Forwards, the
+coherence of a cat state is lost unnoticed, and backwards, a condition on many qubits is. So both go all the
+way, and the effect of each cut of the string is measured against ρ and taken off again:
+
+    mean = <O(0)|ρ(0)> + Σ <uncut O(t) − O(t) | ρ(t)>
+
+The error that is left is a sum of products: what ρ has lost at one time, times what the string loses at a
+later one. So early times count on ρ and late ones on the string, and no meeting point has to be chosen.
+
+A string of k letters in ρ is stored times WEIGHT^k. That changes only what a cut prefers: short strings,
+which noise spares and which local observables read. See journal/readout/density-method.md.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.circuit.dynamic.transfers import Layer
+from bondchain.density.chain import Mapper, OperatorChain, across, share_of_long_strings
+from bondchain.mps.tensor import Array
+from bondchain.system.memory import ensure_room
+from bondchain.system.replay import backwards, check_room
+
+WEIGHT = 0.6
+LONG = 18  # Strings of so many letters weigh too little for any cut of ρ to notice them.
+LOOK_EVERY = 4  # Layers. Measuring how long the strings are takes a third of the time of one.
+ENOUGH_BYTES = 2**30  # Keeping more of ρ's past would save little time.
+WORKING_CHAINS = 12  # A layer's uncut pairs, and a few copies of ρ and of a string, take the room of so many.
+ROUNDING = 1e-13  # A site whose letters are smaller than this is the identity.
+_OF_SITE = np.array([1, WEIGHT, WEIGHT, WEIGHT])
+_OF_GATE = np.outer(np.kron(_OF_SITE, _OF_SITE), 1 / np.kron(_OF_SITE, _OF_SITE))
+
+SiteLetters = dict[int, int]  # A Pauli string: on some sites, 1, 2 or 3 for X, Y or Z.
+
+
+class Cutting(NamedTuple):
+    cap: int
+    cutoff: float
+    mapper: Mapper
+    most_bytes: float
+    on_layer: Callable[[float], None]  # It gets the share of the work that is done, and may raise.
+
+
+class Mean(NamedTuple):
+    value: float
+    forwards: float  # What ρ alone gives,
+    backwards: float  # and the string alone.
+    is_density_cut: bool  # By the cap.
+    is_string_cut: bool
+    lost: float  # Of the string's squared norm, which was 1 at first,
+    lost_of_long: float  # and the part of that which was lost while its strings were long.
+
+
+class Means(NamedTuple):
+    of_strings: list[Mean]
+    last_density: OperatorChain
+
+
+class _Traced:
+    """ρ with the trace 1 and no weights, and its trace over either side of each bond."""
+
+    def __init__(self, density: OperatorChain) -> None:
+        self.tensors, self.lefts, self.rights = list[Array](), [np.ones(1)], [np.ones(1)]
+        for tensor in density.tensors:
+            left = self.lefts[-1] @ tensor[:, 0]
+            size = left[abs(left).argmax()]
+            self.tensors.append(tensor / (size * _OF_SITE[:, None]))
+            self.lefts.append(left / size)
+        for tensor in reversed(self.tensors):
+            self.rights.append(tensor[:, 0] @ self.rights[-1])
+        self.rights.reverse()
+
+    def mean_of(self, blocks: Sequence[Array], sites: range) -> float:
+        """Of an operator that is these blocks on these sites, and the identity elsewhere."""
+        carried = across(self.lefts[sites.start][None], blocks, self.tensors[sites.start : sites.stop])
+        return float(carried[0] @ self.rights[sites.stop])
+
+
+class _Backward:
+    """One string on its way back. It is the identity outside `sites`."""
+
+    def __init__(self, letters: SiteLetters, last: _Traced) -> None:
+        self.chain = OperatorChain.product(np.eye(4)[[letters.get(site, 0) for site in range(len(last.tensors))]])
+        self.sites = range(min(letters), max(letters) + 1)
+        self.forwards = self.backwards = self._mean_in(last)
+        self.correction = self.lost = self.lost_of_long = self._lost_at_look = 0.0
+        self._long_share = float(len(letters) >= LONG)
+
+    def undo(self, layer: Layer, before: _Traced, cutting: Cutting) -> None:
+        """`before` is ρ before the layer."""
+        old, start, stop = self.chain, self.sites.start, self.sites.stop
+        if not old.norm:
+            return
+        pairs = {bond: old.pair(bond, matrix.T) for bond, matrix in layer if start - 1 <= bond < stop}
+        self.sites = sites = range(min([start, *pairs]), max([stop, *(bond + 2 for bond in pairs)]))
+        blocks = [pairs.get(site, old.tensors[site]) for site in sites if site - 1 not in pairs]
+        self.chain = old.with_pairs(pairs, cutting.cap, cutting.cutoff, cutting.mapper)
+        self.backwards = self._mean_in(before)
+        self.correction += old.norm * before.mean_of(blocks, sites) - self.backwards
+        self.lost -= old.norm**2 * math.expm1(old.discarded - self.chain.discarded)
+        self._narrow()
+
+    def look_at_lengths(self) -> None:
+        """The losses since the last look count by the share of long strings then or now, whichever is more."""
+        share = share_of_long_strings(self._tensors, LONG) if len(self.sites) >= LONG and self.chain.norm else 0.0
+        self.lost_of_long += (self.lost - self._lost_at_look) * max(share, self._long_share)
+        self._long_share, self._lost_at_look = share, self.lost
+
+    def mean(self, density: OperatorChain) -> Mean:
+        values = self.backwards + self.correction, self.forwards, self.backwards
+        return Mean(*values, bool(density.beyond_cap), bool(self.chain.beyond_cap), self.lost, self.lost_of_long)
+
+    @property
+    def _tensors(self) -> Sequence[Array]:
+        return self.chain.tensors[self.sites.start : self.sites.stop]
+
+    def _mean_in(self, density: _Traced) -> float:
+        return self.chain.norm * density.mean_of(self._tensors, self.sites)
+
+    def _narrow(self) -> None:
+        """Leave out the sites at either end that are the identity again."""
+        tensors, norm = list(self.chain.tensors), self.chain.norm
+        for end, rest in (0, slice(1, None)), (-1, slice(-1)):
+            while len(self.sites) > 1 and (tensor := tensors[self.sites[end]]).size == 4:
+                if abs(tensor[0, 1:]).max() > ROUNDING * abs(tensor[0, 0, 0]):
+                    break
+                norm, tensors[self.sites[end]] = norm * tensor.item(0), np.eye(4)[0].reshape(1, 4, 1)
+                self.sites = self.sites[rest]
+        self.chain = self.chain._replace(tensors=tuple(tensors), norm=norm)
+
+
+def means(layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], cutting: Cutting) -> Means:
+    """`ones` says which sites start in |1>. As many strings go back together as there is room for."""
+    first = OperatorChain.product(np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones]) * _OF_SITE)
+    third = int(min(cutting.most_bytes, ensure_room(0))) // 3
+    bonds = [min(cutting.cap, 4 ** min(bond, len(ones) - bond, 16)) for bond in range(len(ones) + 1)]
+    together = max(1, min(third, ENOUGH_BYTES) // sum(32 * left * right for left, right in pairwise(bonds)))
+    found, last, done, total = list[Mean](), first, 0, max(1, len(layers) * len(strings))
+
+    def check(newest: OperatorChain) -> None:
+        check_room(WORKING_CHAINS * newest.size_bytes, cutting.most_bytes)
+        cutting.on_layer(done / total)
+
+    def step(old: OperatorChain, time: int) -> OperatorChain:
+        check(old)
+        pairs = {bond: old.pair(bond, _OF_GATE * matrix) for bond, matrix in layers[time]}
+        return old.with_pairs(pairs, cutting.cap, cutting.cutoff, cutting.mapper)
+
+    for start in range(0, len(strings), together):
+        densities = backwards(first, step, len(layers), attrgetter("size_bytes"), min(third, ENOUGH_BYTES))
+        traced = _Traced(last := next(densities))
+        ways = [_Backward(letters, traced) for letters in strings[start : start + together]]
+        for time, density in zip(reversed(range(len(layers))), densities, strict=True):
+            traced = _Traced(density)
+            for way in ways:
+                way.undo(layers[time], traced, cutting)
+                if time % LOOK_EVERY == 0:
+                    way.look_at_lengths()
+                done += 1
+                check(way.chain)
+        found += [way.mean(last) for way in ways]
+    return Means(found, last)
