@@ -51,7 +51,7 @@ def xxz(count, steps=16, delta=0.7, damping=0.005, flip=0.005):
 
 
 def cat(count, rate=0.002, inside=None):
-    """A GHZ state is made from the middle outwards, and unmade. The middle qubit's Z then holds its coherence."""
+    """A GHZ state is made from the middle outwards, and unmade. The middle Z then holds its coherence."""
     made, middle, error = QuantumCircuit(count), count // 2, depolarizing_error(rate, 2)
     edges = [(middle, middle + 1)]
     for k in range(1, middle + 1):
@@ -122,7 +122,10 @@ def scrambled(count, rng):
 
 def qaoa(count, rng):
     pairs = list(combinations(range(count), 2))
-    edges, made = [pairs[at] for at in rng.choice(len(pairs), 3 * count // 2, replace=False)], QuantumCircuit(count)
+    edges, made = (
+        [pairs[at] for at in rng.choice(len(pairs), 3 * count // 2, replace=False)],
+        QuantumCircuit(count),
+    )
     made.h(range(count))
     for share in 0.3, 0.6, 0.9:
         made.compose(ising(count, edges, 1, 0.005, zz=share, x=share - 1.2, z=0), inplace=True)

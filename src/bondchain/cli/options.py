@@ -68,6 +68,7 @@ _PANELS = {
     _SPEED: SPEED,
 }
 _CHOICES = {"precision": "auto|double|mixed", "truncation": "plain|compensated"}
+_CHOICES["method"] = "trajectories|density"
 _speed = partial(Option, rich_help_panel=_SPEED)
 _count = partial(_speed, min=1, max=1024)
 _read = partial(Option, rich_help_panel=_READINGS)

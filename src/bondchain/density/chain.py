@@ -118,17 +118,17 @@ def across(left: Array, blocks: Sequence[Array], others: Sequence[Array]) -> Arr
     return left
 
 
-def share_of_long_strings(tensors: Sequence[Array], least_length: int) -> float:
-    """How much of the squared norm lies on strings with at least so many letters."""
-    by_length = np.ones((1, 1, 1))  # [letters so far, bond, bond]. The last counts all longer strings too.
+def shares_by_length(tensors: Sequence[Array], longest: int) -> Array:
+    """How much of the squared norm lies on strings of 0, 1, ... letters. The last has all longer ones too."""
+    by_length = np.ones((1, 1, 1))  # [letters so far, bond, bond]
     for tensor in tensors:
         count, size = len(by_length), tensor.shape[2]
         half = (by_length @ tensor.reshape(len(tensor), -1)).reshape(count, -1, 4, size)
         lettered = tensor[:, 1:].reshape(-1, size).T @ half[:, :, 1:].reshape(count, -1, size)
         by_length = np.concatenate([tensor[:, 0].T @ half[:, :, 0], np.zeros((1, size, size))])
         by_length[1:] += lettered
-        if count > least_length:
+        if count > longest:
             by_length[-2] += by_length[-1]
             by_length = by_length[:-1]
     weights = np.trace(by_length, axis1=1, axis2=2)
-    return float(weights[least_length:].sum() / weights.sum())
+    return np.asarray(weights / weights.sum())

@@ -22,13 +22,12 @@ from typing import NamedTuple
 import numpy as np
 
 from bondchain.circuit.dynamic.transfers import Layer
-from bondchain.density.chain import Mapper, OperatorChain, across, share_of_long_strings
+from bondchain.density.chain import LEAST_CUTOFF, Mapper, OperatorChain, across, shares_by_length
 from bondchain.mps.tensor import Array
 from bondchain.system.memory import ensure_room
 from bondchain.system.replay import backwards, check_room
 
 WEIGHT = 0.6
-LONG = 18  # Strings of so many letters weigh too little for any cut of ρ to notice them.
 LOOK_EVERY = 4  # Layers. Measuring how long the strings are takes a third of the time of one.
 ENOUGH_BYTES = 2**30  # Keeping more of ρ's past would save little time.
 WORKING_CHAINS = 12  # A layer's uncut pairs, and a few copies of ρ and of a string, take the room of so many.
@@ -49,12 +48,9 @@ class Cutting(NamedTuple):
 
 class Mean(NamedTuple):
     value: float
-    forwards: float  # What ρ alone gives,
-    backwards: float  # and the string alone.
-    is_density_cut: bool  # By the cap.
-    is_string_cut: bool
+    spared: tuple[float, ...]  # What ρ and the string give by themselves, of those that the cap has not cut.
     lost: float  # Of the string's squared norm, which was 1 at first,
-    lost_of_long: float  # and the part of that which was lost while its strings were long.
+    doubt: float  # and the part of that which ρ may be blind to.
 
 
 class Means(NamedTuple):
@@ -86,11 +82,13 @@ class _Backward:
     """One string on its way back. It is the identity outside `sites`."""
 
     def __init__(self, letters: SiteLetters, last: _Traced) -> None:
-        self.chain = OperatorChain.product(np.eye(4)[[letters.get(site, 0) for site in range(len(last.tensors))]])
+        self.chain = OperatorChain.product(
+            np.eye(4)[[letters.get(site, 0) for site in range(len(last.tensors))]]
+        )
         self.sites = range(min(letters), max(letters) + 1)
         self.forwards = self.backwards = self._mean_in(last)
-        self.correction = self.lost = self.lost_of_long = self._lost_at_look = 0.0
-        self._long_share = float(len(letters) >= LONG)
+        self.correction = self.lost = self.doubt = self._lost_at_look = 0.0
+        self._shares = np.append(np.zeros(len(letters)), 1)
 
     def undo(self, layer: Layer, before: _Traced, cutting: Cutting) -> None:
         """`before` is ρ before the layer."""
@@ -106,15 +104,22 @@ class _Backward:
         self.lost -= old.norm**2 * math.expm1(old.discarded - self.chain.discarded)
         self._narrow()
 
-    def look_at_lengths(self) -> None:
-        """The losses since the last look count by the share of long strings then or now, whichever is more."""
-        share = share_of_long_strings(self._tensors, LONG) if len(self.sites) >= LONG and self.chain.norm else 0.0
-        self.lost_of_long += (self.lost - self._lost_at_look) * max(share, self._long_share)
-        self._long_share, self._lost_at_look = share, self.lost
+    def look_at_lengths(self, dropped: float) -> None:
+        """Add the losses since the last look to the doubt, as far as ρ may have lost their counterparts.
+
+        Until now ρ has dropped shares up to `dropped`, and a string of k letters has at most WEIGHT^2k.
+        """
+        longest = math.ceil(math.log(min(dropped, 0.5), WEIGHT**2))
+        shares = shares_by_length(self._tensors, longest) if self.chain.norm else np.zeros(1)
+        self.doubt += (self.lost - self._lost_at_look) * max(
+            each @ np.minimum(1, dropped * (WEIGHT**-2) ** np.arange(len(each)))
+            for each in (shares, self._shares)
+        )
+        self._shares, self._lost_at_look = shares, self.lost
 
     def mean(self, density: OperatorChain) -> Mean:
-        values = self.backwards + self.correction, self.forwards, self.backwards
-        return Mean(*values, bool(density.beyond_cap), bool(self.chain.beyond_cap), self.lost, self.lost_of_long)
+        spared = [self.forwards] * (not density.beyond_cap) + [self.backwards] * (not self.chain.beyond_cap)
+        return Mean(self.backwards + self.correction, tuple(spared), self.lost, float(self.doubt))
 
     @property
     def _tensors(self) -> Sequence[Array]:
@@ -135,7 +140,9 @@ class _Backward:
         self.chain = self.chain._replace(tensors=tuple(tensors), norm=norm)
 
 
-def means(layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], cutting: Cutting) -> Means:
+def means(
+    layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], cutting: Cutting
+) -> Means:
     """`ones` says which sites start in |1>. As many strings go back together as there is room for."""
     first = OperatorChain.product(np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones]) * _OF_SITE)
     third = int(min(cutting.most_bytes, ensure_room(0))) // 3
@@ -161,7 +168,7 @@ def means(layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteL
             for way in ways:
                 way.undo(layers[time], traced, cutting)
                 if time % LOOK_EVERY == 0:
-                    way.look_at_lengths()
+                    way.look_at_lengths(max(density.beyond_cap, cutting.cutoff, LEAST_CUTOFF))
                 done += 1
                 check(way.chain)
         found += [way.mean(last) for way in ways]

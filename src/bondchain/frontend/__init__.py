@@ -7,6 +7,7 @@
     circuit_files.py  the circuits in the files that the user names
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one
+    density.py    a job with `--method density`
     own_threads.py  a short job on several threads of this process
     planning.py   `bondchain.plan`
     options.py    the options of a job, each declared once

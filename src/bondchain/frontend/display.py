@@ -2,6 +2,7 @@
 
 import math
 import time
+import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -73,6 +74,13 @@ class Display:
 
     def say(self, line: str, style: str = "") -> None:
         self._console.print(line, style=style)
+
+    def advise(self, line: str) -> None:
+        """Tell of a far quicker way, if there is one. A caller that shows no progress gets a warning."""
+        if line and self._console.quiet:
+            warnings.warn(line, stacklevel=1)
+        elif line:
+            self.say(line, "yellow")
 
     @contextmanager
     def compiling(self) -> Iterator[None]:

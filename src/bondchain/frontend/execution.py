@@ -26,7 +26,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
-from bondchain.frontend.job import JobDescription, compile_job, storable
+from bondchain.frontend.job import Compiled, JobDescription, compile_job, storable
 from bondchain.frontend.own_threads import OwnThreads
 from bondchain.frontend.state import KeptState, SavedState, State
 from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
@@ -284,6 +284,8 @@ class Execution:
 
     def in_this_process(self, until: int | None = None, checkpoint: Path | None = None) -> Result:
         """`checkpoint` is a folder that reference/checkpoint.py has written."""
+        if self._job.method == "density" and until is None and not checkpoint:
+            return self._by_density(HostOptions(threads=1))
         is_seed_given = self._job.request.seed is not None
         with self._compiling():
             if checkpoint:
@@ -292,6 +294,8 @@ class Execution:
 
     def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
+        if self._job.method == "density":
+            return self._by_density(host)
         if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and (self._job.ladder or self._job.request.shots) and not host.new_arithmetic:
@@ -356,6 +360,13 @@ class Execution:
         if reason := why_cores_idled(result, *host.shape(usable_cores())):
             self._display.say(reason, "yellow")
         return result
+
+    def _by_density(self, host: HostOptions) -> Result:
+        from bondchain.frontend.density import run_density  # Other jobs from files never load the compiler.
+
+        found = run_density(self._job, host, self._display, self._check_cancelled)
+        self._compiled = Compiled(Path(), found.gate_count, found.timing.compile_s, self._job.request, True)
+        return self._finished(found)
 
     def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
         """A coordinator that is down is started again. If that does not help, the user must hear of it."""
@@ -425,6 +436,10 @@ class Execution:
             with self._display.compiling():
                 self._compiled = compile_job(self._job, Path(scratch, "program"), identity)
             self._job = self._job.as_compiled(self._compiled)
+            if self._compiled.listed and (self._job.members or (self._job,))[0].request.shots:
+                from bondchain.frontend.density import hint_at_density
+
+                self._display.advise(hint_at_density(self._job, self._compiled))
             yield
 
     def _run_here(self, patience_s: float, until: int | None = None, threads: int | None = None) -> Result:

@@ -50,6 +50,7 @@ if TYPE_CHECKING:
 
 LARGE_FILE_BYTES = 200_000  # Each is about 10,000 two-site gates.
 LARGE_INSTRUCTION_COUNT = 30_000
+ON_ONE_HOST = "the density method runs in one process, with no cluster, no checkpoints and no plan."
 
 
 def storable(name: str) -> str:
@@ -78,6 +79,7 @@ class JobDescription:
     bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
     operator_width: int | None = None  # Of the narrowest of Qiskit's operators among its observables.
+    method: str = "trajectories"  # Or "density": see density.py.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -92,6 +94,7 @@ class JobDescription:
             bra=members[0].bra,
             members=tuple(members),
             lend=members[0].lend,
+            method=members[0].method,
             **shared,
         )
 
@@ -183,6 +186,11 @@ class JobDescription:
             return self.circuit.is_file() and self.circuit.stat().st_size > LARGE_FILE_BYTES
         return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
 
+    def check_has_program(self) -> None:
+        if self.method == "density":
+            fix = "use `bondchain run` or `bondchain.run` with no server, or else trajectories, with --shots."
+            raise BadInput(ON_ONE_HOST, fix)
+
     def seeded(self, identity: str) -> Self:
         """If it wants samples and names no seed, it gets one that follows from the identity."""
         members = tuple(member.seeded(f"{identity} {at}") for at, member in enumerate(self.members))
@@ -201,6 +209,7 @@ class JobDescription:
 
     def send(self, client: Client, path: Path, submission: Submission, members: MemberList | None) -> str:
         """Submit the circuit in this file. A state that the same cluster keeps is only named."""
+        self.check_has_program()
         with ExitStack() as stack:
             folders, folder_of = {}, cache(lambda state: stack.enter_context(state.as_folder()))
             for part, state in ("start", self.start_state), ("bra", self.bra):
@@ -230,6 +239,7 @@ class Compiled:
 
 def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled:
     """Write the job's program to `path`, or else those of its members. Seeds follow from the `identity`."""
+    job.check_has_program()
     began_s, request = time.monotonic(), job.request
     if job.save_state and not job.may_be_stored:  # A repeated command may find the state that it saved.
         check_destination(job.save_state)

@@ -17,7 +17,7 @@ _PARTS = re.compile(
     rf"""(?P<command>`(?:bondchain|resume)\b.*)
     | \ \({_FLAG}\) | \ or\ --key
     | (?<![\w/'"-])(?P<flag>{_FLAG})
-      (?:\ (?:(?P<number>\d(?:[\d.e-]*\d)?|K\b)|(?P<word>estimate|compensated)))?""",
+      (?:\ (?:(?P<number>\d(?:[\d.e-]*\d)?|K\b)|(?P<word>estimate|compensated|density)))?""",
     re.VERBOSE,
 )
 

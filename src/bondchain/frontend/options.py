@@ -48,6 +48,15 @@ ACCURACY = [
     JobOption(
         "noise_model", Path, None, "An Aer NoiseModel, or a file with the JSON of its to_dict(True).", "noise"
     ),
+    # With "density", a mean of a noisy circuit of 60 qubits takes seconds, and not a quarter of an hour. It
+    # is off because it gives nothing but means, and has no guarded bars. Turn it on for those. Journal:
+    # journal/readout/density-method.md.
+    JobOption(
+        "method",
+        str,
+        "trajectories",
+        "density: the means of a noisy circuit, on this host and with no shots.",
+    ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
     # A threshold reaches a given error several times sooner than the best cap, in less memory. It is off
     # because only you know the accuracy that you need, and because the bonds are then not known beforehand.
@@ -195,6 +204,7 @@ def make_job(
         if given.get(option.name) is not None:
             values[option.name] = _convert(option.name, option.kind, given[option.name])
     check_update(values["update"])
+    _check_method(values["method"], values["error_bars"])
     of_gates = values["cutoff"], values["precision"]
     truncation = Truncation(
         MOST_BOND, *of_gates, rule=values["truncation"], threshold=values["threshold"] or 0.0
@@ -215,6 +225,7 @@ def make_job(
     trust: Any = "bars" if values["trust"] is None else values["trust"]
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
+    others["method"] = values["method"]
     is_echo, start = bra is start, None if start is None else state_named(start, connect)
     if start and _must_be_put_in_order(start, request, names_a_shot):
         start = _in_order(start)
@@ -224,6 +235,15 @@ def make_job(
         others |= {"past": past}
         others["earlier_name"] = os.fspath(after) if isinstance(after, str | os.PathLike) else ""
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
+
+
+def _check_method(method: str, wants_bars: bool) -> None:
+    if method not in ("trajectories", "density"):
+        raise BadInput(f"the method cannot be {method[:60]!r}.", "give trajectories or density.")
+    if method == "density" and wants_bars:
+        raise BadInput(
+            "the density method has no error bars.", "leave out --error-bars: it always gives estimates."
+        )
 
 
 def _default_cap(truncation: Truncation, tolerance: float | None) -> int:

@@ -62,7 +62,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     The values of a dynamic or noisy circuit are means over 1 / precision² trajectories, all at `max_bond`,
     and `stds` are their standard errors. That of a Pauli string is then about the precision or less. Here a
-    precision of 0 stands for 1/64. The metadata has the number of `shots`.
+    precision of 0 stands for 1/64. The metadata has the number of `shots`. With `method="density"` there are
+    no trajectories: `stds` are the error estimates, and a precision needs `trust="estimate"`.
 
     A result's metadata has `truncation_error`, `fidelity_estimate` and `fidelity_pessimistic`, each shaped
     like the parameter values.
@@ -115,7 +116,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def _work_for(self, pub: EstimatorPub, launcher: Launcher, rng: np.random.Generator) -> PubWork:
         pub = EstimatorPub(snapshot(pub.circuit), pub.observables, pub.parameter_values, pub.precision, False)
         points = points_of(pub)
-        doubtful, shots = self._may_be_dynamic(points), 0
+        is_density = launcher.template.method == "density"
+        doubtful, shots = () if is_density else self._may_be_dynamic(points), 0
         operators = hermitian_operators(pub.observables)
         # Circuits and operators are broadcast against each other. Each run reads only the operators it meets.
         pairs = list(np.broadcast(_numbered(pub.parameter_values), _numbered(operators)))
@@ -136,7 +138,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             fields = {"evs": shaped([result.observables for result in results]), "stds": shaped(errors)}
             if any(estimates):
                 fields["error_estimates"] = shaped(estimates)
-                fields["stds"] = shaped(estimates if self._trust == "estimate" else errors)
+                fields["stds"] = shaped(estimates if self._trust == "estimate" or is_density else errors)
             data = DataBin(**fields, shape=pub.shape)
             of_a_tolerance = ("tolerance_met",) if any(each.tolerance for each in results) else ()
             metadata = pub_metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}

@@ -76,6 +76,8 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
 
 def launcher_of_shots(max_bond: int | None, **settings: Any) -> Launcher:
     launcher = Launcher(max_bond, **settings)
+    if launcher.template.method == "density":
+        raise BadInput("the density method gives no samples.", "use trajectories, or the Estimator.")
     if launcher.template.ladder:
         raise BadInput("samples have no error bars.", "give one bond cap, or use the Estimator.")
     return launcher

@@ -47,7 +47,8 @@ def command(result: Result) -> list[str]:
             words.append(option.flag)
         elif isinstance(value, tuple):
             words += [word for each in value for word in (option.flag, str(each))]
-        elif value != option.default or option.default:  # A later release may have other defaults.
+        elif value != option.default or (option.default and option.name != "method"):
+            # A later release may have other defaults.
             words += [option.flag, str(value)]
     return words
 

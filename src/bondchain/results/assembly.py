@@ -113,13 +113,20 @@ def _settings(truncation: Truncation, request: Request) -> Settings:
     return Settings(truncation.max_bond, truncation.cutoff, request, *of_gates, *of_threshold)
 
 
+def empty_result(settings: Settings) -> Result:
+    """Of no gates, and with nothing read."""
+    nothing_read = {field: getattr(_NOTHING_READ, name) for field, name in _namesakes(Result, Point)}
+    nothing_read |= {"qubit_count": 0, "gate_count": 0, "swap_count": 0, "depth": 0, "plain_series": None}
+    rest: dict[str, Any] = {"settings": settings, "timing": Timing(), "counts": Counts()}
+    return Result(**nothing_read, **rest, warnings=[], arithmetic="", program_digest="")
+
+
 def result_of_list(members: Sequence[Result]) -> Result:
     """It has the least fidelity of any member, and the warnings of the worst member that has any."""
     worst = _worst(members)
     warned_count = sum(bool(member.warnings) for member in members)
     of_others = f" ({warned_count:,} members have warnings.)" if warned_count > 1 else ""
     least_faithful = min(members, key=lambda each: each.fidelity_pessimistic)
-    nothing_read = {field: getattr(_NOTHING_READ, name) for field, name in _namesakes(Result, Point)}
 
     def total(name: str) -> Any:
         return sum(map(attrgetter(name), members))
@@ -128,23 +135,18 @@ def result_of_list(members: Sequence[Result]) -> Result:
         return blake3(" ".join(map(attrgetter(name), members)).encode()).hexdigest()
 
     timing, counts = totals_of(members)
-    empty = Result(
-        **nothing_read,
+    return replace(
+        empty_result(replace(max(members, key=attrgetter("max_bond")).settings, request=Request())),
         warnings=[f"Member {number}: {text}{of_others}" for number, text in chief_warnings(members)],
         qubit_count=max(member.qubit_count for member in members),
         gate_count=total("gate_count"),
         swap_count=total("swap_count"),
         depth=max(member.depth for member in members),
-        plain_series=None,
         arithmetic=joined(member.arithmetic for member in members),
         program_digest=digest("program_digest"),
-        settings=replace(max(members, key=attrgetter("max_bond")).settings, request=Request()),
         timing=timing,
         counts=counts,
         members=tuple(members),
-    )
-    return replace(
-        empty,
         truncation_error=max(member.truncation_error for member in members),
         log_fidelity_estimate=min(member.log_fidelity_estimate for member in members),
         log_fidelity_pessimistic=least_faithful.log_fidelity_pessimistic,

@@ -192,6 +192,7 @@ class Settings(Struct, frozen=True):
     truncation: str = "plain"  # and, like 0.2, no other truncation.
     threshold: float | None = None
     drift: float | None = None  # The limit on a threshold's single precision, if a tolerance has set it.
+    method: str | UnsetType = UNSET  # "density", whose bits also depend on the machine's BLAS.
 
 
 class Rung(Struct, frozen=True):
@@ -575,7 +576,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     @property
     def fidelity_estimate(self) -> float:
         """The fidelity to the untruncated state. It is an estimate, not a bound: see docs/accuracy.md."""
-        return math.exp(self.log_fidelity_estimate)
+        return math.nan if self.settings.method else math.exp(self.log_fidelity_estimate)
 
     @property
     def fidelity_pessimistic(self) -> float:

@@ -32,6 +32,10 @@ SMALL = 1e-8  # A smaller value gets an exponent, unless its bar is too wide for
 SERIES_COLUMNS = 5
 SERIES_COLUMNS_WITH_BARS = 3
 ESTIMATE = "error estimate"  # The heading of such a column.
+DENSITY_NOTE = (
+    "An error estimate is meant to hold the exact mean 95 times in 100, on ordinary circuits. The density "
+    "method has no guarded bars, and its last digits depend on the machine's BLAS."
+)
 WORTH_COMPENSATING = 1e-3  # With a smaller truncation error, a hint would mostly be noise.
 
 
@@ -206,7 +210,8 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
 
     def row(name: str) -> list[str]:
         if name not in result.error_bars:
-            return [name, *(cell(rung, name) for rung in rungs)]
+            of_density = [_estimate_text(result.error_estimates[name])] if result.settings.method else []
+            return [name, *(cell(rung, name) for rung in rungs), *of_density]
         bar, estimate = result.error_bars[name], result.error_estimates.get(name)
         values = [_down_to_error(rung.observables[name], bar, estimate) for rung in rungs]
         values += [_estimate_text(estimate)] if result.error_estimates else []
@@ -356,17 +361,26 @@ def _totals(result: ResultFields) -> list[TextTable]:
 
 
 def truncation_facts(result: ResultFields) -> dict[str, str]:
-    return {
+    facts = {
         "largest bond": f"{max(result.bond_dimensions, default=1):,}"
         + (f" of {result.max_bond:,}" if result.max_bond < MOST_BOND else ""),
         "truncation error": f"{result.truncation_error:.3e}",
-        "fidelity estimate": f"{result.fidelity_estimate:.6g}",
-        "pessimistic fidelity": format_fidelity(result.log_fidelity_pessimistic),
     }
+    return (
+        facts
+        if result.settings.method
+        else facts
+        | {
+            "fidelity estimate": f"{result.fidelity_estimate:.6g}",
+            "pessimistic fidelity": format_fidelity(result.log_fidelity_pessimistic),
+        }
+    )
 
 
 def gate_facts(result: ResultFields) -> dict[str, str]:
     """What the compiler found, and which shortcuts were taken."""
+    if result.settings.method:
+        return {"swaps for routing": f"{result.swap_count:,}", "method": result.settings.method}
     return {
         "order of qubits": "chosen by the compiler" if result.qubit_order else "as given",
         "swaps for routing": f"{result.swap_count:,}",
@@ -387,7 +401,7 @@ def _thresholds(result: ResultFields) -> str:
 
 def notes(result: ResultFields) -> list[str]:
     """What the error bars mean, and what has none. A table that is cut short may not show that."""
-    found = [_ladder_note(result)] if result.ladder else []
+    found = [DENSITY_NOTE] if result.settings.method else [_ladder_note(result)] if result.ladder else []
     if result.ahead:
         caps = ", ".join(str(rung.max_bond) for rung in result.ahead)
         found.append(f"The caps are compared after {result.gate_index:,} gates. Further on are: {caps}.")
@@ -416,7 +430,9 @@ def notes(result: ResultFields) -> list[str]:
 def _may_gain_by_compensation(result: ResultFields) -> bool:
     is_at_cap = max(result.bond_dimensions, default=1) >= result.max_bond
     has_lost_much = result.truncation_error > WORTH_COMPENSATING and not result.wiped_out
-    return result.settings.truncation == "plain" and is_at_cap and has_lost_much
+    return (
+        result.settings.truncation == "plain" and is_at_cap and has_lost_much and not result.settings.method
+    )
 
 
 def _ladder_note(result: ResultFields) -> str:

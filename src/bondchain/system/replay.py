@@ -15,9 +15,13 @@ State = TypeVar("State")
 
 
 def backwards(
-    first: State, step: Callable[[State, int], State], count: int, size_of: Callable[[State], int], room_bytes: int
+    first: State,
+    step: Callable[[State, int], State],
+    count: int,
+    size_of: Callable[[State], int],
+    room_bytes: int,
 ) -> Iterator[State]:
-    """The states after `count` steps, after one less, and so on to `first`. A step must not change the old one.
+    """The states after `count` steps, after one less, and so on to `first`. No step may change a state.
 
     They take about `room_bytes` at most, or one state for each halving of the count if that is more.
     """
@@ -49,7 +53,7 @@ def backwards(
 def check_room(needed_bytes: int, most_bytes: float) -> None:
     """Raises Outgrown unless so much is free, and is within the caller's own limit."""
     if needed_bytes > most_bytes:
-        problem = f"{Outgrown.OPENING}: it needs {needed_bytes / 2**20:,.0f} MiB, and may take {most_bytes / 2**20:,.0f}."
-        raise Outgrown(problem, "lower the bond cap, or allow more memory.")
+        sizes = f"{needed_bytes / 2**20:,.1f} MiB are needed, and {most_bytes / 2**20:,.1f} allowed"
+        raise Outgrown(f"{Outgrown.OPENING}: {sizes}.", "lower the bond cap, or allow more memory.")
     if needed_bytes > NEGLIGIBLE_BYTES:
         ensure_room(needed_bytes)

@@ -86,7 +86,7 @@ _Run = list[tuple[int, Wires]]
 
 
 def _runs(operations: Iterable[tuple[int, Wires]]) -> tuple[list[tuple[Wires, _Run]], dict[int, _Run]]:
-    """The runs on a pair, each with its two wires ascending; and the operations of wires that meet no other."""
+    """The runs on a pair, each with its wires ascending; and the operations of wires that meet no other."""
     runs, lone, latest = list[tuple[Wires, _Run]](), defaultdict[int, _Run](list), dict[int, _Run]()
     for number, wires in operations:
         if len(wires) == 2 and latest.get(wires[0], []) is not latest.get(wires[1]):

@@ -228,7 +228,7 @@ def _channels(error: _Error, qubit_count: int, must_keep: bool) -> list[Channel]
 
 
 def _sparse_channels(error: _Error, qubit_count: int) -> list[Channel]:
-    """A Pauli-Lindblad error on a whole layer. Its generators commute, so those on one pair are one mixture."""
+    """A Pauli-Lindblad error on a whole layer. Its generators commute, so each pair's are one mixture."""
     chances: dict[Qubits, Array] = {}  # Of each of PAULI_PAIRS.
     for circuit, rate in zip(error.instructions, error.rates, strict=True):
         if not (letters := _generator(circuit, qubit_count)) or not rate:
@@ -251,7 +251,9 @@ def _generator(circuit: list[_Instruction], qubit_count: int) -> dict[int, int]:
             label = ""
     if len(label) != qubit_count or label.strip("IXYZ"):
         raise Refusal(f"a generator is no Pauli string of {qubit_count} qubits.", FIX_OF_MODELS)
-    found = {qubit: "IXYZ".index(each) for qubit, each in zip(qubits, label[::-1], strict=True) if each != "I"}
+    found = {
+        qubit: "IXYZ".index(each) for qubit, each in zip(qubits, label[::-1], strict=True) if each != "I"
+    }
     if len(found) > 2:
         raise Refusal(
             f"a generator of a Pauli-Lindblad error acts on {len(found)} qubits.",

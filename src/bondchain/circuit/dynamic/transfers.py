@@ -30,7 +30,7 @@ if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
 ROUNDING = 1e-15  # A smaller entry of a transfer matrix is zero.
-USE_TRAJECTORIES = 'use trajectories instead: leave out --method, and give --shots.'
+USE_TRAJECTORIES = "use trajectories instead: leave out --method, and give --shots."
 
 Layer = list[tuple[int, Array]]  # The bond and the 16x16 transfer matrix of each gate, from left to right.
 
@@ -44,6 +44,7 @@ class Transfers(Struct, frozen=True):
     gates: list[list[tuple[int, int]]]  # In each layer, their bonds and the numbers of their matrices.
     matrices: bytes  # float64[:, 16, 16]
     swap_count: int
+    is_noisy: bool  # It has channels, measurements or resets before its end.
     wiring: Wiring
     unused_noise: UnusedNoise | None
     compiler_error: float
@@ -60,16 +61,22 @@ def transfers_of(source: "Path | QuantumCircuit", options: CompileOptions, reque
         raise Refusal("a compiled program runs only as trajectories.", "give the circuit itself.")
     parsed = read_circuit(source, data, options)
     if not parsed.qubit_count:
-        raise Refusal("the circuit has no qubits.", "declare a register, and check that the file is complete.")
+        raise Refusal(
+            "the circuit has no qubits.", "declare a register, and check that the file is complete."
+        )
     read = all_letters(terms_read(request, parsed.qubit_count))
     operations = _in_cone(list(_operations(parsed)), dict(read), parsed.qubit_count)
     qubits = sorted({qubit for wires, _ in operations for qubit in wires}.union(dict(read)))
     qubits += [NONE] * (2 - len(qubits))
     number_of = {qubit: number for number, qubit in enumerate(qubits)}
-    lineup = line_up([tuple(map(number_of.__getitem__, each)) for each, _ in operations], len(qubits), options)
+    lineup = line_up(
+        [tuple(map(number_of.__getitem__, each)) for each, _ in operations], len(qubits), options
+    )
 
     # Equal operations share one array, so most gates of a long circuit are products that are known already.
-    transfers = {ROUTING_SWAP: _transfer(library.SWAP[None])} | dict(enumerate(each for _, each in operations))
+    transfers = {ROUTING_SWAP: _transfer(library.SWAP[None])} | dict(
+        enumerate(each for _, each in operations)
+    )
     numbers, matrices = dict[object, int](), list[bytes]()
 
     def number_of_product(factors: tuple[tuple[int, Seat], ...]) -> int:
@@ -81,7 +88,7 @@ def transfers_of(source: "Path | QuantumCircuit", options: CompileOptions, reque
 
     gates = [[(gate.bond, number_of_product(gate.factors)) for gate in layer] for layer in lineup.layers]
     start, end = (tuple(qubits[each] for each in order) for order in (lineup.start_order, lineup.end_order))
-    facts = lineup.swap_count, parsed.wiring, parsed.unused_noise, parsed.synthesis_error
+    facts = lineup.swap_count, bool(parsed.events), parsed.wiring, parsed.unused_noise, parsed.synthesis_error
     return Transfers(parsed.qubit_count, start, end, gates, b"".join(matrices), *facts)
 
 
@@ -131,9 +138,11 @@ def _in_cone(
         if numbers.setdefault(id(transfer), len(matrices)) == len(matrices):
             matrices.append(np.zeros((4, 4), complex))
             if np.count_nonzero(transfer) > np.count_nonzero(transfer.diagonal()):
-                mixed = np.tensordot(library.turn(np.arange(len(kraus)) ** 1.5), kraus, 1)  # With all letters.
+                mixed = np.tensordot(
+                    library.turn(np.arange(len(kraus)) ** 1.5), kraus, 1
+                )  # With all letters.
                 matrices[-1][: len(mixed), : len(mixed)] = mixed
-    rows = np.array([(*wires, NONE)[:2] + (numbers[id(each)],) for wires, each, _ in operations], np.int32)
+    rows = np.array([(*(*wires, NONE)[:2], numbers[id(each)]) for wires, each, _ in operations], np.int32)
     stand_ins = Operations(rows.reshape(-1, 3), np.reshape(matrices, (-1, 4, 4)))
     widening = set(rows_in_cone(stand_ins, tuple(read.items()), qubit_count).tolist() if operations else ())
 

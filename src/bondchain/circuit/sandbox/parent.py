@@ -93,6 +93,13 @@ def write_compiled_file(
     return msgspec.convert(_answer(reply, name, out, limits), Written)
 
 
+def write_transfers(
+    path: Path, out: Path, options: CompileOptions, request: Request, values: Any, limits: CompileLimits
+) -> None:
+    """As dynamic/transfers.py, but in a child. `out` gets the MessagePack of what that gives."""
+    _names_from("transfers", path, limits, out.absolute(), options, request, values)
+
+
 def compile_list(
     sources: Path,
     members: Path,

@@ -20,7 +20,8 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from bondchain.circuit.compiler import compile_circuit, write_compiled
+from bondchain.circuit.compiler import compile_circuit, refusals_named, write_compiled
+from bondchain.circuit.dynamic.transfers import transfers_of
 from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.qpy_lists import split_qpy
 from bondchain.circuit.sandbox.confinement import Unconfined, confine_to
@@ -52,6 +53,15 @@ def _compile(
         with out.open("rb") as file:
             Reader(Program(file), readout)  # This raises BadInput if the two do not suit each other.
     return written
+
+
+def _transfers(
+    path: Path, name: str, out: Path, options: CompileOptions, request: Request, values: Array | None
+) -> list[str]:
+    source = path if values is None else at_point(path, name, values)
+    with refusals_named(name):
+        out.write_bytes(msgspec.msgpack.encode(transfers_of(source, options, request)))
+    return []
 
 
 def _compile_list(
@@ -131,6 +141,7 @@ def _rewrite_series(path: Path, end: End | Path | None, request: Request, header
 
 TASKS: dict[str, Callable[..., object]] = {
     "compile": _compile,
+    "transfers": _transfers,
     "compile_list": _compile_list,
     "parameter_names": parameter_names,
     "split_qpy": split_qpy,
