@@ -51,6 +51,13 @@ def test_qaoa(tmp_path):
     assert 0.75 < on_grid <= refined < best == 1 and sampled == pytest.approx(refined, abs=0.02)
 
 
+def test_zero_noise(tmp_path):
+    *noisy, (extrapolated,), (ideal,) = example("zero_noise", tmp_path, "--qubits", 6, "--kicks", 5)
+    assert ideal - 0.01 > noisy[0][1] > noisy[1][1] > noisy[2][1] and extrapolated == pytest.approx(
+        ideal, abs=1e-3
+    )
+
+
 def test_monitored_chain(tmp_path):
     options = "--qubits", 6, 12, "--rates", 0.03, 0.5, "--circuits", 8, "--shots", 2
     (_, short, _, long, _), (_, measured_short, _, measured_long, _) = example(
@@ -117,7 +124,7 @@ def test_loschmidt_echo(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "name", ["tutorial", "readings", "states", "coming-from-aer-or-quimb", "dynamic-circuits"]
+    "name", ["tutorial", "readings", "states", "coming-from-aer-or-quimb", "dynamic-circuits", "density"]
 )
 def test_the_code_in_the_docs_runs(name, tmp_path):
     text = (ROOT / "docs" / f"{name}.md").read_text()

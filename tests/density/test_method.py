@@ -208,9 +208,8 @@ def swept():
 def test_the_estimator_and_sweeps():
     (circuit, model), angles = swept(), np.array([[0.3], [1.1]])
     exact = 0.9 * np.array([np.cos(angles[:, 0]), np.sin(angles[:, 0])])
-    assert run(circuit, 4, ["Z2", "X0 X2"], parameters=angles, noise_model=model).values.T == pytest.approx(
-        exact
-    )
+    result = run(circuit, 4, ["Z2", "X0 X2"], parameters=angles, noise_model=model)
+    assert result.values == pytest.approx(exact.T)
     for options in {}, {"default_precision": 1e-4, "trust": "estimate"}:
         estimator = Estimator(16, method="density", noise_model=model, **options)
         (found,) = estimator.run([(circuit, [["ZII"], ["XIX"]], angles)]).result()
