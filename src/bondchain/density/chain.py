@@ -20,7 +20,7 @@ SHARED_BOND = 24  # A smaller gate is done before another thread has woken up.
 Mapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]  # `map`, or that of a pool.
 
 
-class Cut(NamedTuple):
+class CutPair(NamedTuple):
     """What one gate has made of two sites."""
 
     left: Array
@@ -37,7 +37,7 @@ class OperatorChain(NamedTuple):
     tensors: tuple[Array, ...]
     schmidts: tuple[Array, ...]  # Of the bond on the left of each site.
     norm: float
-    discarded: float = 0.0  # As in `Cut`: the sum over its gates,
+    discarded: float = 0.0  # As in `CutPair`: the sum over its gates,
     beyond_cap: float = 0.0  # and the largest.
 
     @classmethod
@@ -61,7 +61,7 @@ class OperatorChain(NamedTuple):
         tensors, schmidts, norm, discarded, beyond_cap = list(self.tensors), list(self.schmidts), *self[2:]
         cutoff = max(cutoff, LEAST_CUTOFF, NEGLIGIBLE_SHARE * beyond_cap)
         is_worth_sharing = sum(len(pair) >= SHARED_BOND for pair in pairs.values()) > 1
-        cuts: Iterable[Cut] = (mapper if is_worth_sharing else map)(
+        cuts: Iterable[CutPair] = (mapper if is_worth_sharing else map)(
             lambda bond: _cut(self.schmidts[bond], pairs[bond], cap, cutoff), pairs
         )
         for bond, cut in zip(pairs, cuts, strict=True):
@@ -71,11 +71,11 @@ class OperatorChain(NamedTuple):
         return OperatorChain(tuple(tensors), tuple(schmidts), norm, discarded, beyond_cap)
 
 
-def _cut(schmidt: Array, pair: Array, cap: int, cutoff: float) -> Cut:
+def _cut(schmidt: Array, pair: Array, cap: int, cutoff: float) -> CutPair:
     rows, columns = 4 * len(pair), 4 * pair.shape[2]
     weighted = (schmidt[:, None, None] * pair).reshape(rows, columns)
     if not (total := float(np.vdot(weighted, weighted))):  # A reset, say, has left nothing of an observable.
-        return Cut(np.ones((len(pair), 4, 1)), np.ones((1, 4, pair.shape[2])), np.ones(1), 0.0, 0.0, 0.0)
+        return CutPair(np.ones((len(pair), 4, 1)), np.ones((1, 4, pair.shape[2])), np.ones(1), 0.0, 0.0, 0.0)
     basis = _leading_space(weighted, cap + SPARE + cap // 8)
     small = weighted if basis is None else weighted @ basis
     weights, vectors = np.linalg.eigh(small.T @ small)
@@ -86,7 +86,9 @@ def _cut(schmidt: Array, pair: Array, cap: int, cutoff: float) -> Cut:
     vectors, growth = vectors if basis is None else basis @ vectors, float(np.sqrt(weights.sum()))
     left, right = pair.reshape(rows, columns) @ vectors / growth, np.ascontiguousarray(vectors.T)
     sites = left.reshape(-1, 4, count), right.reshape(count, 4, -1)
-    return Cut(*sites, np.sqrt(weights) / growth, growth, max(0.0, 1 - growth**2 / total), float(beyond_cap))
+    return CutPair(
+        *sites, np.sqrt(weights) / growth, growth, max(0.0, 1 - growth**2 / total), float(beyond_cap)
+    )
 
 
 def _leading_space(matrix: Array, size: int) -> Array | None:

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from bondchain.circuit.dynamic.transfers import USE_TRAJECTORIES, Transfers
 from bondchain.density.chain import LEAST_CUTOFF
-from bondchain.density.meeting import Cutting, Mean, Means, means
+from bondchain.density.meeting import DensitySettings, Mean, Means, means
 from bondchain.errors import BadInput, Outgrown
 from bondchain.mps.wiring import wiring_warnings
 from bondchain.readout.request import PauliString, Quantities, Request, check_bits, parse_observables
@@ -52,8 +52,10 @@ def estimate(at_cap: Callable[[int], Mean], cap: int) -> float:
 class DensityRuns:
     """One circuit and its observables, at any caps. None is run twice."""
 
-    def __init__(self, circuit: Transfers, request: Request, cutting_at: Callable[[int], Cutting]) -> None:
-        self._circuit, self._request, self._cutting_at = circuit, request, cutting_at
+    def __init__(
+        self, circuit: Transfers, request: Request, settings_at: Callable[[int], DensitySettings]
+    ) -> None:
+        self._circuit, self._request, self._settings_at = circuit, request, settings_at
         self._sums = parse_observables(request.observables, circuit.qubit_count)
         self._strings = sorted(Quantities(self._sums).pauli_strings())
         if any(letter not in "XYZ" for string in self._strings for _, letter in string):
@@ -62,7 +64,9 @@ class DensityRuns:
         site_of, layers = {qubit: site for site, qubit in enumerate(circuit.end_order)}, circuit.layers()
         ones = [bits[qubit] == "1" for qubit in circuit.start_order]
         strings = [{site_of[qubit]: "IXYZ".index(letter) for qubit, letter in each} for each in self._strings]
-        self._means: Callable[[int], Means] = cache(lambda cap: means(layers, ones, strings, cutting_at(cap)))
+        self._means: Callable[[int], Means] = cache(
+            lambda cap: means(layers, ones, strings, settings_at(cap))
+        )
 
     def result(self, ladder: Ladder, say: Callable[[str], None]) -> Result:
         rungs = self._climb(ladder, say) if ladder.tolerance else list(map(self._result_at, ladder.caps))
@@ -98,7 +102,7 @@ class DensityRuns:
 
     def _of_strings(self, cap: int) -> dict[PauliString, tuple[float, float]]:
         """Each one's value and estimate."""
-        floor = math.sqrt(max(self._cutting_at(cap).cutoff, LEAST_CUTOFF)) + 2 * self._circuit.compiler_error
+        floor = math.sqrt(max(self._settings_at(cap).cutoff, LEAST_CUTOFF)) + 2 * self._circuit.compiler_error
         found: dict[PauliString, tuple[float, float]] = {(): (1.0, 0.0)}
         for at, (string, own) in enumerate(zip(self._strings, self._means(cap).of_strings, strict=True)):
             value = min(max(own.value, -1.0), 1.0) if math.isfinite(own.value) else 0.0
@@ -121,7 +125,7 @@ class DensityRuns:
             )
         discarded = last.discarded + max((each.lost for each in of_strings), default=0.0)
         return replace(
-            empty_result(Settings(cap, self._cutting_at(cap).cutoff, self._request, method="density")),
+            empty_result(Settings(cap, self._settings_at(cap).cutoff, self._request, method="density")),
             observables={
                 name: math.fsum(weight * found[each][0] for weight, each in own) for name, own in sums
             },

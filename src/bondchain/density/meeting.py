@@ -1,6 +1,6 @@
 """The means of Pauli strings at one bond cap: the density matrix ρ goes forwards, and each string backwards.
 
-Uncut, their overlap would be the mean at every time t. Cut, neither can be trusted alone. Forwards, the
+Uncut, their overlap would be the mean at every time t. CutPair, neither can be trusted alone. Forwards, the
 coherence of a cat state is lost unnoticed, and backwards, a condition on many qubits is. So both go all the
 way, and the effect of each cut of the string is measured against ρ and taken off again:
 
@@ -38,7 +38,7 @@ _OF_GATE = np.outer(np.kron(_OF_SITE, _OF_SITE), 1 / np.kron(_OF_SITE, _OF_SITE)
 SiteLetters = dict[int, int]  # A Pauli string: on some sites, 1, 2 or 3 for X, Y or Z.
 
 
-class Cutting(NamedTuple):
+class DensitySettings(NamedTuple):
     cap: int
     cutoff: float
     mapper: Mapper
@@ -90,7 +90,7 @@ class _Backward:
         self.correction = self.lost = self.doubt = self._lost_at_look = 0.0
         self._shares = np.append(np.zeros(len(letters)), 1)
 
-    def undo(self, layer: Layer, before: _Traced, cutting: Cutting) -> None:
+    def undo(self, layer: Layer, before: _Traced, settings: DensitySettings) -> None:
         """`before` is ρ before the layer."""
         old, start, stop = self.chain, self.sites.start, self.sites.stop
         if not old.norm:
@@ -98,7 +98,7 @@ class _Backward:
         pairs = {bond: old.pair(bond, matrix.T) for bond, matrix in layer if start - 1 <= bond < stop}
         self.sites = sites = range(min([start, *pairs]), max([stop, *(bond + 2 for bond in pairs)]))
         blocks = [pairs.get(site, old.tensors[site]) for site in sites if site - 1 not in pairs]
-        self.chain = old.with_pairs(pairs, cutting.cap, cutting.cutoff, cutting.mapper)
+        self.chain = old.with_pairs(pairs, settings.cap, settings.cutoff, settings.mapper)
         self.backwards = self._mean_in(before)
         self.correction += old.norm * before.mean_of(blocks, sites) - self.backwards
         self.lost -= old.norm**2 * math.expm1(old.discarded - self.chain.discarded)
@@ -112,14 +112,14 @@ class _Backward:
         longest = math.ceil(math.log(min(dropped, 0.5), WEIGHT**2))
         shares = shares_by_length(self._tensors, longest) if self.chain.norm else np.zeros(1)
         self.doubt += (self.lost - self._lost_at_look) * max(
-            each @ np.minimum(1, dropped * (WEIGHT**-2) ** np.arange(len(each)))
+            float(each @ np.minimum(1, dropped * (WEIGHT**-2) ** np.arange(len(each))))
             for each in (shares, self._shares)
         )
         self._shares, self._lost_at_look = shares, self.lost
 
     def mean(self, density: OperatorChain) -> Mean:
         spared = [self.forwards] * (not density.beyond_cap) + [self.backwards] * (not self.chain.beyond_cap)
-        return Mean(self.backwards + self.correction, tuple(spared), self.lost, float(self.doubt))
+        return Mean(self.backwards + self.correction, tuple(spared), self.lost, self.doubt)
 
     @property
     def _tensors(self) -> Sequence[Array]:
@@ -141,23 +141,23 @@ class _Backward:
 
 
 def means(
-    layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], cutting: Cutting
+    layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], settings: DensitySettings
 ) -> Means:
     """`ones` says which sites start in |1>. As many strings go back together as there is room for."""
     first = OperatorChain.product(np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones]) * _OF_SITE)
-    third = int(min(cutting.most_bytes, ensure_room(0))) // 3
-    bonds = [min(cutting.cap, 4 ** min(bond, len(ones) - bond, 16)) for bond in range(len(ones) + 1)]
+    third = int(min(settings.most_bytes, ensure_room(0))) // 3
+    bonds = [min(settings.cap, 4 ** min(bond, len(ones) - bond, 16)) for bond in range(len(ones) + 1)]
     together = max(1, min(third, ENOUGH_BYTES) // sum(32 * left * right for left, right in pairwise(bonds)))
     found, last, done, total = list[Mean](), first, 0, max(1, len(layers) * len(strings))
 
     def check(newest: OperatorChain) -> None:
-        check_room(WORKING_CHAINS * newest.size_bytes, cutting.most_bytes)
-        cutting.on_layer(done / total)
+        check_room(WORKING_CHAINS * newest.size_bytes, settings.most_bytes)
+        settings.on_layer(done / total)
 
     def step(old: OperatorChain, time: int) -> OperatorChain:
         check(old)
         pairs = {bond: old.pair(bond, _OF_GATE * matrix) for bond, matrix in layers[time]}
-        return old.with_pairs(pairs, cutting.cap, cutting.cutoff, cutting.mapper)
+        return old.with_pairs(pairs, settings.cap, settings.cutoff, settings.mapper)
 
     for start in range(0, len(strings), together):
         densities = backwards(first, step, len(layers), attrgetter("size_bytes"), min(third, ENOUGH_BYTES))
@@ -166,9 +166,9 @@ def means(
         for time, density in zip(reversed(range(len(layers))), densities, strict=True):
             traced = _Traced(density)
             for way in ways:
-                way.undo(layers[time], traced, cutting)
+                way.undo(layers[time], traced, settings)
                 if time % LOOK_EVERY == 0:
-                    way.look_at_lengths(max(density.beyond_cap, cutting.cutoff, LEAST_CUTOFF))
+                    way.look_at_lengths(max(density.beyond_cap, settings.cutoff, LEAST_CUTOFF))
                 done += 1
                 check(way.chain)
         found += [way.mean(last) for way in ways]

@@ -21,7 +21,7 @@ from bondchain.circuit.dynamic.transfers import USE_TRAJECTORIES, Transfers, tra
 from bondchain.circuit.options import CompileLimits, CompileOptions
 from bondchain.circuit.sandbox.parent import write_transfers
 from bondchain.density.ladder import DensityRuns
-from bondchain.density.meeting import Cutting
+from bondchain.density.meeting import DensitySettings
 from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import ON_ONE_HOST, Compiled, JobDescription
@@ -85,17 +85,19 @@ def run_density(
                 raise model_misses_all_gates()
             compile_s, gate_count = time.monotonic() - began_s, sum(map(len, circuit.gates))
 
-            def cutting_at(cap: int, gate_count: int = gate_count) -> Cutting:
+            def settings_at(cap: int, gate_count: int = gate_count) -> DensitySettings:
                 def on_layer(share: float) -> None:
                     check()
                     note = f"cap {cap:,}" + f", member {len(results):,}" * bool(job.members)
                     display.update(round(share * gate_count), gate_count, 0, 0.0, note, outlook="")
 
                 mapper = pool.map if threads > 1 else map
-                return Cutting(cap, job.truncation.cutoff, mapper, host.memory_bytes or math.inf, on_layer)
+                return DensitySettings(
+                    cap, job.truncation.cutoff, mapper, host.memory_bytes or math.inf, on_layer
+                )
 
             ladder = member.ladder or Ladder((job.truncation.max_bond,))
-            own = DensityRuns(circuit, member.request, cutting_at).result(ladder, display.say)
+            own = DensityRuns(circuit, member.request, settings_at).result(ladder, display.say)
             timing = Timing(compile_s=compile_s, gates_s=time.monotonic() - began_s - compile_s)
             results.append(replace(own, timing=timing, has_noise_model=bool(job.noise)))
     return result_of_list(results) if job.members else results[0]
