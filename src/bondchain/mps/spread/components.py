@@ -1,10 +1,10 @@
 """A gate's components and parts, and what they cost. Only tables are read here, and no entries."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import pairwise, product
+from itertools import accumulate, pairwise, product
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +17,7 @@ from bondchain.mps.tensor import Array, Pattern, Place
 BY_GRAM, MERGE_ROWS, DIRECT_UNTIL, WIDE_UNTIL = 0, 256, 256, 3 / 4
 VECTOR_TERMS = 2.2  # To find one eigenvector, for each entry of its Gram matrix.
 PIECE_COUNT = 4  # A slice makes its rows in so many pieces, and sends each while it makes the next.
+UNEVEN_SHARE = 0.3  # A slice may merge so much more or less than its share, to keep within a sector.
 # With each of these, slices share that action and all later ones. Each repeats the earlier ones by itself.
 FIRST_SHARED = PartAction.FIND, PartAction.SQUARE, PartAction.MERGE
 
@@ -51,6 +52,8 @@ class PairComponent:
     rows: int = 0
     columns: int = 0
     places: tuple[set[Place], set[Place]] = field(default_factory=lambda: (set(), set()))  # That reach it.
+    # The right site's blocks that reach the rows of each left sector.
+    right_places: dict[int, set[Place]] = field(default_factory=lambda: defaultdict(set))
     # The blocks of each old site that it probes (kernel/reweighting.c), by their strip of the outer bond.
     probed: tuple[dict[Strip, list[Place]], ...] = field(default_factory=lambda: ({}, {}))
     merge_terms: int = 0
@@ -124,6 +127,7 @@ def find_components(attempt: GateTry, matrix: Array, labels: Sequence[int]) -> l
                 own = found[label]
                 own.places[0].add((a, s, m))
                 own.places[1].add((m, t, b))
+                own.right_places[a].add((m, t, b))
                 own.merge_terms += left.left_sizes[a] * right.left_sizes[m] * right.right_sizes[b]
 
     _share_out_probes(found, attempt.patterns)
@@ -211,10 +215,17 @@ class GatePart:
     def wanted(self, side: int) -> dict[Place, range]:
         """The rows that it reads of each block that it needs of the left or the right old site."""
         places = (place for own in self.merging.components for place in own.read_places[side])
-        if side == 0 and self.first_shared == PartAction.MERGE:
-            return {place: self._own_states(place[0]) for place in places}
         sizes = self.attempt.patterns[side].left_sizes
-        return {place: range(sizes[place[0]]) for place in places}
+        if self.first_shared != PartAction.MERGE:
+            return {place: range(sizes[place[0]]) for place in places}
+        if side == 0:
+            return {place: self._own_states(place[0]) for place in places}
+        read = self._right_places_by_part[self.merging.place].union(*self._probed_right_strips.values())
+        return {place: range(sizes[place[0]] * (place in read)) for place in places}
+
+    def right_places_for(self, sectors: Iterable[int]) -> set[Place]:
+        """The right site's blocks that it needs to merge rows of these left sectors."""
+        return set().union(*(own.right_places[a] for a in sectors for own in self.merging.components))
 
     @property
     def probed(self) -> list[int]:
@@ -222,13 +233,11 @@ class GatePart:
         left, right = self.attempt.patterns
         ranges = np.zeros((len(left.left_sizes), 2, 2), int)
         flags = np.zeros((2, len(right.right_sizes)), int)
-        components, place, part_count = self.merging
-        for own in components:
-            for sector, qubit in own.probed[0]:
-                states = self._own_states(sector)
-                ranges[sector, qubit] = states.start, states.stop
-            for sector, qubit in list(own.probed[1])[place::part_count]:
-                flags[qubit, sector] = 1
+        for sector, qubit in (strip for own in self.merging.components for strip in own.probed[0]):
+            states = self._own_states(sector)
+            ranges[sector, qubit] = states.start, states.stop
+        for sector, qubit in self._probed_right_strips:
+            flags[qubit, sector] = 1
         return [*ranges.ravel().tolist(), *flags.ravel().tolist()]
 
     @property
@@ -252,24 +261,52 @@ class GatePart:
             piece[sector] = range(piece[sector].start if sector in piece else top, bottom)
         return list(pieces.values())
 
-    @property
+    @cached_property
+    def _right_places_by_part(self) -> list[set[Place]]:
+        return [self.right_places_for(states) for states in self._states_by_part]
+
+    @cached_property
+    def _probed_right_strips(self) -> dict[Strip, list[Place]]:
+        """A strip goes to a part that reads it anyway. Several take turns."""
+        components, place, part_count = self.merging
+        strips = {strip: places for own in components for strip, places in own.probed[1].items()}
+        if part_count == 1:
+            return strips
+
+        def prober(turn: int, places: list[Place]) -> int:
+            in_turn = ((turn + each) % part_count for each in range(part_count))
+            return max(in_turn, key=lambda each: len(self._right_places_by_part[each].intersection(places)))
+
+        return {strip: own for turn, (strip, own) in enumerate(strips.items()) if prober(turn, own) == place}
+
+    @cached_property
     def _left_sectors(self) -> list[int]:
         return sorted({sector for own in self.merging.components for sector, _ in own.row_strips})
 
+    @cached_property
+    def _states_by_part(self) -> list[dict[int, range]]:
+        """The states whose rows each part of the merge makes, by their left sector. They are whole tiles.
+
+        Each sector needs other blocks of the right site, so parts meet between two sectors if that is near.
+        """
+        sizes, part_count = self.attempt.patterns[0].left_sizes, self.merging.part_count
+        *starts, total = accumulate((sizes[own] for own in self._left_sectors), initial=0)
+        sectors = list(zip(self._left_sectors, starts, strict=True))
+        tops = [start + top for own, start in sectors for top in range(0, sizes[own], MERGE_ROWS)]
+
+        def edge(even: float) -> int:
+            between, within = (min(some, key=lambda top: abs(top - even)) for some in (starts, tops))
+            return between if abs(between - even) <= UNEVEN_SHARE * total / part_count else within
+
+        edges = [0, *(edge(index * total / part_count) for index in range(1, part_count)), total]
+        return [
+            {a: own for a, at in sectors if (own := range(max(0, top - at), min(sizes[a], stop - at)))}
+            for top, stop in pairwise(edges)
+        ]
+
     def _own_states(self, sector: int) -> range:
-        """The states of a left sector whose rows this part merges. They are whole tiles of the merge."""
-        sizes, (_, place, part_count) = self.attempt.patterns[0].left_sizes, self.merging
-        if part_count == 1 or sector not in (sectors := self._left_sectors):
-            return range(sizes[sector] * (place == 0))
-        earlier, total = (
-            sum(sizes[own] for own in sectors if own < sector),
-            sum(sizes[own] for own in sectors),
-        )
-
-        def edge(index: int) -> int:
-            if index in (0, part_count):
-                return sizes[sector] if index else 0
-            even = index * total / part_count - earlier
-            return min([*range(0, sizes[sector], MERGE_ROWS), sizes[sector]], key=lambda top: abs(top - even))
-
-        return range(edge(place), edge(place + 1))
+        """The first part also has those of any sector that is only probed."""
+        _, place, part_count = self.merging
+        if part_count == 1 or sector not in self._left_sectors:
+            return range(self.attempt.patterns[0].left_sizes[sector] * (place == 0))
+        return self._states_by_part[place].get(sector, range(0))

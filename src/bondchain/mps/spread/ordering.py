@@ -120,8 +120,8 @@ def _batches(part: GatePart, wanted: _Wanted) -> Iterator[_Wanted]:
         )
     for states in part.merged_pieces()[:-1] if part.first_shared == PartAction.MERGE else ():
         rows = {place: states[place[0]] for place in left if place[0] in states}
-        yield rows, right
-        left, right = left | {place: range(own.stop, left[place].stop) for place, own in rows.items()}, {}
+        yield rows, {place: right.pop(place) for place in part.right_places_for(states) & right.keys()}
+        left |= {place: range(own.stop, left[place].stop) for place, own in rows.items()}
     yield left, right
 
 

@@ -234,12 +234,13 @@ class _Computation:
 
     def take_blocks(self, given: list[Any]) -> None:
         order = self._order
-        self._old_entries = self._old_entries or [operand.allocate() for operand in order.operands]
-        for site, (operand, entries) in enumerate(
-            zip(order.operands, self._old_entries, strict=True), order.name.bond
-        ):
+        for site, (operand, entries) in enumerate(self._operands(), order.name.bond):
             own = [(excerpt, blocks) for excerpt, blocks in given if excerpt.bundle.site == site]
             place(entries, operand.row_factors, own, self._threads)
+
+    def _operands(self) -> list[tuple[Operand, Array]]:
+        self._old_entries = self._old_entries or [operand.allocate() for operand in self._order.operands]
+        return list(zip(self._order.operands, self._old_entries, strict=True))
 
     def make_rows(
         self, exchange: Exchange, given: bytes, all_ranges: Sequence[RowRanges]
@@ -315,7 +316,7 @@ class _Computation:
     def _act(self, action: PartAction, given: bytes, numbers: Array) -> list[Array]:
         order, threads = self._order, self._threads
         if not self._in_kernel:
-            old_sites = list(zip(order.operands, self._old_entries, order.schmidts, strict=True))
+            old_sites = [(*own, schmidt) for own, schmidt in zip(self._operands(), order.schmidts, strict=True)]
             self._in_kernel, *_ = plan_in_kernel(order.terms, order.matrix, old_sites, threads)
         route, *tensors = kernel.on_a_core(
             threads, kernel.run_part, self._in_kernel[0], action, given, numbers

@@ -1,0 +1,251 @@
+"""Layers of spread gates at the target's size, with no entries and no arithmetic. Prints a Markdown table.
+
+python -m benchmarks.spread_layers u1 two_charges [--gbit 1 2 10] [--machines 5 6] [--slowest 0.7]
+
+The owners plan and deal, and the parts keep their agendas, just as on nodes. But a step only takes the time
+that its cost says, and links carry bytes as a fluid, the most urgent first. Each group has two bonds, and so
+one gate in each layer. This shows what the dealing allows. It knows nothing of checkpoints, TCP or Python.
+"""
+
+import argparse
+import io
+import math
+from collections import Counter, defaultdict, deque
+from functools import partial
+from itertools import count, product
+from random import Random
+from unittest.mock import patch
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.gate import SPREADS, TARGET_BONDS, charge_after, random_gate, sector_sizes
+from bondchain.mps.cost import pair_cost_s, speedup
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.mps.site import Site
+from bondchain.mps.spread import part as part_module
+from bondchain.mps.spread.dealing import Hand
+from bondchain.mps.spread.header import Bundle, BundleName, SiteHeader, Spread
+from bondchain.mps.spread.orders import PartAction, PartWeighed
+from bondchain.mps.spread.part import Part
+from bondchain.mps.spread.plan import Chosen, Finished, plan_gate
+from bondchain.mps.tensor import BlockTensor, Pattern
+from bondchain.mps.writer import write_program
+
+THREADS, TICK_S, OWNER_S = 8, 0.02, 0.1
+USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
+SWAP, SWAPS_SHARE = np.eye(4, dtype=complex)[[0, 2, 1, 3]], 0.8  # That share is the U(1) job's.
+WARMING_LAYERS = 2
+
+
+class NoArithmetic(part_module._Computation):
+    def take_blocks(self, given):
+        pass
+
+    def weigh(self):
+        return PartWeighed(self._order.name, self._times, b"", b"\0", b"")
+
+    def _act(self, action, given, numbers):
+        return [numbers, numbers] * (action == PartAction.WRITE)
+
+
+class Links:
+    """Each sender serves its most urgent stream first. A reader's link is shared evenly by its senders."""
+
+    def __init__(self, bytes_per_s: float) -> None:
+        self.bytes_per_s, self.streams, self.carried_bytes = bytes_per_s, defaultdict(deque), 0
+
+    def send(self, sender: str, reader: str, size_bytes: int, urgency: float, arrive) -> None:
+        if sender == reader:
+            return arrive()
+        self.streams[sender, reader].append([size_bytes, urgency, arrive])
+        self.carried_bytes += size_bytes
+
+    def tick(self) -> None:
+        free = defaultdict(lambda: self.bytes_per_s * TICK_S)
+        while open_streams := [
+            (stream[0][1], sender, reader)
+            for (sender, reader), stream in self.streams.items()
+            if stream and min(free[sender, "out"], free[reader, "in"]) > 1
+        ]:
+            senders = defaultdict(list)
+            for sender, reader in {sender: reader for _, sender, reader in sorted(open_streams)}.items():
+                senders[reader].append(sender)
+            for reader, own in senders.items():
+                share_bytes = free[reader, "in"] / len(own)
+                for sender in own:
+                    cargo = (stream := self.streams[sender, reader])[0]
+                    moved_bytes = min(cargo[0], share_bytes, free[sender, "out"])
+                    cargo[0] -= moved_bytes
+                    free[sender, "out"] -= moved_bytes
+                    free[reader, "in"] -= moved_bytes
+                    if cargo[0] <= 0:
+                        stream.popleft()[2]()
+
+
+class Chain:
+    def __init__(self, kind: str, sizes: list[int], gbit: float, options: argparse.Namespace) -> None:
+        self.kind, self.options, self.random = kind, options, Random(options.seed)
+        self.bond, self.links = options.bond or TARGET_BONDS[kind], Links(gbit * 1e9 / 8)
+        self.groups = [[f"{g}.{i}" for i in range(sizes[g % len(sizes)])] for g in range(options.groups)]
+        speed = float(speedup(np.array(1e3), THREADS)) / options.pace
+        self.speeds = {node: speed * self._drawn_speed() for group in self.groups for node in group}
+        site_count = 2 * options.groups + 1
+        self.offsets = [self.random.random() for _ in range(site_count + 1)]
+        self.charges = [list(self._sector_sizes(place)) for place in range(site_count + 1)]
+        self.idle = {index: self._first_header(index) for index in range(site_count)}
+        self.program = self._program(site_count)
+        self.now_s, self.timers, self.ends_s = 0.0, [], defaultdict(list)
+        self.parts, self.busy, self.spent, self.tries = {}, set(), Counter(), count()
+
+    def _drawn_speed(self) -> float:
+        return self.options.slowest if self.random.random() < 0.1 else self.random.uniform(0.95, 1.05)
+
+    def _sector_sizes(self, place: int) -> dict:
+        """No two bonds have quite the same."""
+        if self.kind not in SPREADS:
+            return sector_sizes(self.kind, self.bond, place)
+        sizes = sector_sizes(self.kind, self.bond, self.offsets[place] - 0.5 + place % 2)
+        return {(charge[0] + place // 2, *charge[1:]): size for charge, size in sizes.items()}
+
+    def _first_header(self, index: int) -> SiteHeader:
+        left, right = self._sector_sizes(index), self._sector_sizes(index + 1)
+        places = tuple(
+            (sector, qubit, list(right).index(after))
+            for (sector, charge), qubit in product(enumerate(left), (0, 1))
+            if (after := charge_after(self.kind, charge, qubit)) in right
+        )
+        pattern = Pattern(tuple(left.values()), tuple(right.values()), places)
+        tensor = BlockTensor((self.bond, 2, self.bond), pattern.table(), np.empty(0, complex))
+        holder = self.groups[max(0, index - 1) // 2][0]
+        bundle = Bundle(BundleName(index, 0), holder, 16 * pattern.entry_count)
+        return SiteHeader(Site(index, tensor, np.full(self.bond, self.bond**-0.5)), Spread((bundle,)))
+
+    def _program(self, site_count: int) -> Program:
+        layers = range(WARMING_LAYERS + self.options.layers)
+        gates = np.array([(layer, b) for layer in layers for b in range(layer % 2, site_count - 1, 2)])
+        slots = np.array([self.kind == "u1" and self.random.random() < SWAPS_SHARE for _ in gates], int)
+        matrices = np.array([random_gate(self.kind, (8, 8, 8), False)[2], SWAP])
+        write_program(file := io.BytesIO(), site_count, *gates.T, slots, matrices, 0, ())
+        return Program(file)
+
+    def after(self, duration_s: float, happen) -> None:
+        self.timers.append((self.now_s + duration_s, happen))
+
+    def run(self) -> float:
+        """Returns the seconds of a layer."""
+        self.begin_gates()
+        while self.timers or self.parts:
+            self.now_s += TICK_S
+            due = [each for each in self.timers if each[0] <= self.now_s]
+            self.timers = [each for each in self.timers if each[0] > self.now_s]
+            for _, happen in due:
+                happen()
+            self.links.tick()
+            for part, gate, scale in sorted(self.parts.values(), key=lambda own: -own[0].order.weighing_s):
+                if (node := part.order.node) not in self.busy and (step := part.next_step()):
+                    self.busy.add(node)
+                    self.spent[gate.layer] += (took_s := scale * step.cost_s / self.speeds[node])
+                    self.after(took_s - TICK_S / 2, partial(self.hand_on, part, gate, step.run(THREADS)))
+        first, last = (np.mean(self.ends_s[each]) for each in (WARMING_LAYERS - 1, max(self.ends_s)))
+        return (last - first) / self.options.layers
+
+    def begin_gates(self) -> None:
+        for bond in sorted(self.idle):
+            if not {bond, bond + 1} <= self.idle.keys():
+                continue
+            left, right = self.idle[bond], self.idle[bond + 1]
+            if not (gate := plan_gate(self.program, left, right, Truncation(self.bond, precision="double"))):
+                continue
+            del self.idle[bond], self.idle[bond + 1]
+            gate.bond, gate.layer = bond, max(left.site.layer, right.site.layer)
+            self.after(OWNER_S, partial(self.deal, gate, pair_cost_s(left.site.tensor, right.site.tensor)))
+
+    def deal(self, gate, cost_s: float) -> None:
+        scale, link = cost_s / gate.cost_s, self.links.bytes_per_s
+        group = self.groups[gate.bond // 2]
+        hands = [Hand(node, self.speeds[node] / scale, THREADS, 0.0, math.inf, link) for node in group]
+        orders = gate.deal(hands, next(self.tries)).orders
+        gate.dealt_s, gate.notes = self.now_s, {order.name: [described(order)] for order in orders}
+        for order in sorted(orders, key=lambda order: -order.weighing_s):
+            self.parts[order.name] = (part := Part(order)), gate, scale
+            for own, waiting_s in zip(order.excerpts, order.waiting_s, strict=True):
+                arrive = partial(part.take_blocks, own.number, ())
+                urgency = waiting_s / (1 + waiting_s) - gate.layer
+                self.links.send(own.holder, order.node, own.size_bytes, urgency, arrive)
+
+    def hand_on(self, part: Part, gate, made) -> None:
+        self.busy.remove(part.order.node)
+        if made.rows or made.report:
+            gate.notes[part.order.name].append(f"{self.now_s - gate.dealt_s:.1f}{'!' * bool(made.report)}")
+        for rows in made.rows:
+            arrive = partial(self.parts[rows.to][0].take_rows, rows)
+            self.links.send(part.order.node, rows.node, rows.numbers.nbytes, 1 - gate.layer, arrive)
+        if (report := made.report) is None:
+            return
+        if isinstance(report, PartWeighed):
+            report = replace(report, weighings=self._weighings(gate, report.name))
+        else:
+            del self.parts[report.name]
+        match gate.take(report):
+            case Chosen(choices):
+                for choice in choices:
+                    self.parts[choice.name][0].take_choice(choice)
+            case Finished(left, right):
+                kept = (own for own in gate._components if gate._chosen.kept[own.number])
+                self.charges[gate.bond + 1] = [self._charge_of(gate, own) for own in kept]
+                self.idle |= {gate.bond: left, gate.bond + 1: right}
+                self.ends_s[gate.layer].append(self.now_s)
+                if self.options.verbose:
+                    print(f"Layer {gate.layer}, bond {gate.bond}, from {gate.dealt_s:.1f} s")
+                    print(*("    " + " ".join(own) for own in gate.notes.values()), sep="\n")
+                self.begin_gates()
+            case outcome:
+                assert outcome is None, outcome
+
+    def _charge_of(self, gate, component):
+        sector, qubit = next(iter(component.row_strips))
+        return charge_after(self.kind, self.charges[gate.bond][sector], qubit)
+
+    def _weighings(self, gate, name) -> bytes:
+        """Weights by which the new bond gets its sectors again."""
+        sizes, found = self._sector_sizes(gate.bond + 1), []
+        for own in gate._parts[name].components:
+            size = sizes.get(self._charge_of(gate, own), 0.25)
+            weights = np.exp(-np.minimum(9, (np.arange(own.most_kept) + 0.5) / size))
+            found += [own.most_kept, 1, weights.sum(), 0, *weights]
+        return np.array(found).tobytes()
+
+
+def described(order) -> str:
+    fetched_bytes = sum(own.size_bytes for own in order.excerpts if own.holder != order.node)
+    shared = "".join(own.action.name[0] for own in order.exchanges)
+    shape = f"{len(order.terms.first_strips)}x{order.shape[1]}/{order.terms.slice_count}{shared}"
+    return f"[{order.node} {shape} {order.weighing_s + order.writing_s:.0f} s {fetched_bytes / 1e9:.1f} GB]"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("kinds", nargs="+", choices=list(TARGET_BONDS))
+    parser.add_argument("--gbit", type=float, nargs="+", default=[1, 2, 10])
+    parser.add_argument("--machines", type=int, nargs="+", help="the groups' sizes, in turn")
+    for name, default in {"bond": 0, "groups": 6, "layers": 8, "seed": 0}.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--pace", type=float, default=0.64, help="CPU seconds for one of mps/cost.py")
+    parser.add_argument("--slowest", type=float, default=1.0, help="the speed of every tenth machine")
+    parser.add_argument("--verbose", action="store_true", help="print each deal")
+    options = parser.parse_args()
+    print("| Gate | Gbit/s | Seconds a layer | Computing, for each machine | GB a gate |")
+    print("|---" * 5 + "|")
+    for kind, gbit in product(options.kinds, options.gbit):
+        chain = Chain(kind, options.machines or USUAL_MACHINES[kind], gbit, options)
+        with patch.object(part_module, "_Computation", NoArithmetic):
+            layer_s = chain.run()
+        computing_s = chain.spent.total() / len(chain.spent) / len(chain.speeds)
+        gate_bytes = chain.links.carried_bytes / sum(map(len, chain.ends_s.values()))
+        print(f"| {kind} | {gbit:g} | {layer_s:.1f} | {computing_s:.1f} | {gate_bytes / 1e9:.1f} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
