@@ -10,6 +10,7 @@ one gate in each layer. This shows what the dealing allows. It knows nothing of 
 import argparse
 import io
 import math
+import time
 from collections import Counter, defaultdict, deque
 from functools import partial
 from itertools import count, product
@@ -25,13 +26,14 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.spread import part as part_module
-from bondchain.mps.spread.dealing import Hand
+from bondchain.mps.spread.timing import Hand
 from bondchain.mps.spread.header import Bundle, BundleName, SiteHeader, Spread
 from bondchain.mps.spread.orders import PartAction, PartWeighed
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import Chosen, Finished, plan_gate
 from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.writer import write_program
+from bondchain.protocol.node.member import urgency
 
 THREADS, TICK_S, OWNER_S = 8, 0.02, 0.1
 USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
@@ -96,7 +98,7 @@ class Chain:
         self.charges = [list(self._sector_sizes(place)) for place in range(site_count + 1)]
         self.idle = {index: self._first_header(index) for index in range(site_count)}
         self.program = self._program(site_count)
-        self.now_s, self.timers, self.ends_s = 0.0, [], defaultdict(list)
+        self.now_s, self.timers, self.ends_s, self.dealing_s = 0.0, [], defaultdict(list), []
         self.parts, self.busy, self.spent, self.tries = {}, set(), Counter(), count()
 
     def _drawn_speed(self) -> float:
@@ -166,14 +168,15 @@ class Chain:
         scale, link = cost_s / gate.cost_s, self.links.bytes_per_s
         group = self.groups[gate.bond // 2]
         hands = [Hand(node, self.speeds[node] / scale, THREADS, 0.0, math.inf, link) for node in group]
-        orders = gate.deal(hands, next(self.tries)).orders
+        began_s = time.thread_time()
+        orders, gate.foreseen_s = gate.deal(hands, next(self.tries))
+        self.dealing_s.append(time.thread_time() - began_s)
         gate.dealt_s, gate.notes = self.now_s, {order.name: [described(order)] for order in orders}
         for order in sorted(orders, key=lambda order: -order.weighing_s):
             self.parts[order.name] = (part := Part(order)), gate, scale
             for own, waiting_s in zip(order.excerpts, order.waiting_s, strict=True):
                 arrive = partial(part.take_blocks, own.number, ())
-                urgency = waiting_s / (1 + waiting_s) - gate.layer
-                self.links.send(own.holder, order.node, own.size_bytes, urgency, arrive)
+                self.links.send(own.holder, order.node, own.size_bytes, urgency(waiting_s, gate.layer), arrive)
 
     def hand_on(self, part: Part, gate, made) -> None:
         self.busy.remove(part.order.node)
@@ -181,7 +184,8 @@ class Chain:
             gate.notes[part.order.name].append(f"{self.now_s - gate.dealt_s:.1f}{'!' * bool(made.report)}")
         for rows in made.rows:
             arrive = partial(self.parts[rows.to][0].take_rows, rows)
-            self.links.send(part.order.node, rows.node, rows.numbers.nbytes, 1 - gate.layer, arrive)
+            rank = urgency(rows.waiting_s, gate.layer)
+            self.links.send(part.order.node, rows.node, rows.numbers.nbytes, rank, arrive)
         if (report := made.report) is None:
             return
         if isinstance(report, PartWeighed):
@@ -198,7 +202,7 @@ class Chain:
                 self.idle |= {gate.bond: left, gate.bond + 1: right}
                 self.ends_s[gate.layer].append(self.now_s)
                 if self.options.verbose:
-                    print(f"Layer {gate.layer}, bond {gate.bond}, from {gate.dealt_s:.1f} s")
+                    print(f"Layer {gate.layer}, bond {gate.bond}, from {gate.dealt_s:.1f} s, foreseen {gate.foreseen_s:.1f} s")
                     print(*("    " + " ".join(own) for own in gate.notes.values()), sep="\n")
                 self.begin_gates()
             case outcome:
@@ -236,15 +240,16 @@ def main() -> None:
     parser.add_argument("--slowest", type=float, default=1.0, help="the speed of every tenth machine")
     parser.add_argument("--verbose", action="store_true", help="print each deal")
     options = parser.parse_args()
-    print("| Gate | Gbit/s | Seconds a layer | Computing, for each machine | GB a gate |")
-    print("|---" * 5 + "|")
+    print("| Gate | Gbit/s | Seconds a layer | Computing, for each machine | GB a gate | Ms to deal it |")
+    print("|---" * 6 + "|")
     for kind, gbit in product(options.kinds, options.gbit):
         chain = Chain(kind, options.machines or USUAL_MACHINES[kind], gbit, options)
         with patch.object(part_module, "_Computation", NoArithmetic):
             layer_s = chain.run()
         computing_s = chain.spent.total() / len(chain.spent) / len(chain.speeds)
         gate_bytes = chain.links.carried_bytes / sum(map(len, chain.ends_s.values()))
-        print(f"| {kind} | {gbit:g} | {layer_s:.1f} | {computing_s:.1f} | {gate_bytes / 1e9:.1f} |", flush=True)
+        figures = layer_s, computing_s, gate_bytes / 1e9, 1000 * np.mean(chain.dealing_s)
+        print("", kind, f"{gbit:g}", *(f"{each:.1f}" for each in figures), "", sep=" | ", flush=True)
 
 
 if __name__ == "__main__":

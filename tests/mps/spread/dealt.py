@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from bondchain.mps.spread import plan
 from bondchain.mps.spread.bundles import Gathering, cut
 from bondchain.mps.spread.components import FIRST_SHARED, GatePart, Merging
-from bondchain.mps.spread.dealing import Hand
+from bondchain.mps.spread.timing import Hand
 from bondchain.mps.spread.header import spread_out
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.spread.part import Part

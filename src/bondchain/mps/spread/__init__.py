@@ -5,6 +5,7 @@
     orders.py      what a gate's owner and its parts tell each other
     plan.py        at the owner: from two headers and the parts' reports to two new headers
     components.py  a gate's components and parts, and what they cost
+    timing.py      how long they would take on some nodes
     dealing.py     which node gets which part
     ordering.py    what each part is told, and the memory that it needs
     part.py        at a member, or at the owner: the steps of one part

@@ -104,13 +104,14 @@ class Catalogue:
         self._blocks = [(own, blocks_in_bundle(self.pattern, own)) for own in header.spread.bundles]
         heights, widths, places = self.pattern
         self._block_bytes = {own: heights[own[0]] * widths[own[2]] * self.entry_bytes for own in places}
-
-    def bytes_lacking_at(self, node: str) -> dict[Place, int]:
-        lacking = dict(self._block_bytes)
-        for blocks in (blocks for bundle, blocks in self._blocks if bundle.holder == node):
+        self._lacking: dict[str, dict[Place, int]] = {}  # By each node that holds any.
+        for bundle, blocks in self._blocks:
+            lacking = self._lacking.setdefault(bundle.holder, dict(self._block_bytes))
             for place, block in blocks.items():
                 lacking[place] -= block.rows * block.columns * self.entry_bytes
-        return lacking
+
+    def bytes_lacking_at(self, node: str) -> Mapping[Place, int]:
+        return self._lacking.get(node, self._block_bytes)
 
     def excerpts(
         self, wanted: Mapping[Place, range], targets: Mapping[Place, Located], first_number: int = 0

@@ -207,6 +207,12 @@ class GatePart:
         }
         return entry_counts[action] * own.columns * self.attempt.entry_bytes
 
+    def taken_bytes(self, action: PartAction) -> float:
+        """Those of them that it is sent. Only the first slice takes the vectors."""
+        maker_count = self.merging.part_count if action == PartAction.MERGE else self.slice_count
+        kept_share = self.components[0].likely_kept / self.components[0].most_kept
+        return self.shared_bytes(action) * (1 - 1 / maker_count) * (kept_share if action == PartAction.FIND else 1)
+
     @property
     def written_bytes(self) -> int:
         entry_count = sum(own.likely_kept * (own.rows + own.columns) for own in self.components)

@@ -1,17 +1,18 @@
 """Which node gets which part of a gate. No bit depends on this file.
 
-A component that is more than a node's fair share is cut into slices, if that shortens the gate although each
-slice repeats the reduction. The costliest then goes first, to the node that lacks the fewest of its bytes,
-for as long as that node stays below the *level* to which the gate would fill them all. So neighbouring
-components, which read the same blocks, stay together, and the small ones even out the loads.
+A component that is more than a node's fair share is cut into slices, if that shortens the gate (timing.py)
+although slices exchange their rows, and each repeats the reduction. The costliest then goes first, to the
+node that lacks the fewest of its bytes, for as long as that node stays below the *level* to which the gate
+would fill them all. So neighbouring components, which read the same blocks, stay together, and the small ones
+even out the loads.
 """
 
-import heapq
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
+from functools import cache
 from itertools import accumulate
 
-from msgspec import Struct
+from msgspec.structs import replace as changed
 
 from bondchain.mps.spread.bundles import Catalogue
 from bondchain.mps.spread.components import (
@@ -23,40 +24,32 @@ from bondchain.mps.spread.components import (
     PairComponent,
 )
 from bondchain.mps.spread.orders import PartAction
-from bondchain.mps.tensor import Place
+from bondchain.mps.spread.timing import (
+    CROWDING,
+    Blocks,
+    Hand,
+    Stint,
+    blocks_of,
+    deal_s,
+    duration_s,
+    lacking_bytes,
+    stint_of,
+)
 
 LUMP_SHARE = 0.003  # Of a gate's cost. Smaller components are dealt together until they have that much.
 MOST_SLICES = 8  # With so many, two thirds of what is left of a component is its reduction.
-LEAST_GAIN = 1.04  # Of each further slice, whose cores and bytes others could use.
-LAGGING = (
-    1.3  # Slices wait for each other, so a node that takes so many times as long may be better left out.
-)
-UNHIDDEN_SHARE = 0.5  # Of the time that a slice's blocks and rows take.
-HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
+LEAST_GAIN = 1.02  # Of each further slice, whose cores and bytes others could use.
+LAGGING = 1.3  # Slices wait for each other, so a node that takes so many times as long may be left out.
+LACKING_SHARE = 0.85  # Of a part's blocks, as a guess before it has a node.
+GATE_S_PER_CUT, MOST_CUTS = 2.0, 6  # Placing takes milliseconds. So the longer a gate, the more are tried.
 LOAD_WEIGHT, FETCHING_WEIGHT = 0.1, 0.3  # What a second of each counts for, beside one above the level.
-WEIGHING_SHARE = 0.6  # Of a component's work.
 WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
 WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
 LONE_SHARE = 0.85  # A component with so much of a node's work is merged in pieces, as its blocks come.
 LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
-
-class Hand(Struct, frozen=True):
-    """A node of the group, as its owner knows it."""
-
-    node: str
-    speed: float  # The cost (mps/cost.py) that all its cores together work off in a second.
-    threads: int
-    load_s: float  # The cost of what it has been dealt, and has yet to do.
-    room_bytes: float
-    link_bytes_per_s: float
-
-    def fetching_s(self, size_bytes: float) -> float:
-        return size_bytes * (1 / self.link_bytes_per_s + HANDLING_S_PER_BYTE / self.threads)
-
-
 Fits = Callable[[Sequence[GatePart], Hand], bool]  # Has the node room for all these parts?
-_Blocks = dict[tuple[int, Place], float]  # Of the left or the right old site, with the share that is read.
+Cut = list[GatePart]  # The slowest first. A first slice stands for all of its component.
 
 
 def deal_parts(
@@ -69,12 +62,20 @@ def deal_parts(
 ) -> list[GatePart] | None:
     """Each slice is a part, and so are all other components of one node. Memory counts if `fits` is given."""
     whole = sorted(_lumped(attempt, components), key=lambda part: -part.all_terms)
-    typical = sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2]
+    typical = changed(sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2], node="", load_s=0.0)
     counts = _node_counts(sum(part.all_terms for part in whole) * attempt.s_per_term, hands, share)
-    deals = [_place(_cut_into_slices(whole, typical, count), catalogues, hands, fits) for count in counts]
-    if not (best := min(filter(None, deals), key=lambda deal: deal[0], default=None)):
-        best = _place(whole, catalogues, hands, fits)
-    return best and (best[1] if fits else _with_kin(best[1], typical))
+    cuts = (cut for count in counts for cut in _likely_cuts(whole, catalogues, typical, count))
+    deals = list(filter(None, (_place(cut, catalogues, hands, fits) for cut in cuts)))
+    if not deals:
+        return _place(whole, catalogues, hands, fits)
+    deals += [] if fits else filter(None, list(map(_with_kin, deals)))
+    if len(deals) == 1:
+        return deals[0]
+    return min(deals, key=lambda parts: deal_s(parts, catalogues, hands) * _slices_price(parts))
+
+
+def _slices_price(parts: Sequence[GatePart]) -> float:
+    return float(LEAST_GAIN ** sum(part.slice_index > 0 for part in parts))
 
 
 def _node_counts(cost_s: float, hands: Sequence[Hand], share: float) -> list[int]:
@@ -84,18 +85,15 @@ def _node_counts(cost_s: float, hands: Sequence[Hand], share: float) -> list[int
     return sorted({count, sum(end_s <= LAGGING * ends_s[0] for end_s in ends_s)}, reverse=True)
 
 
-def _with_kin(parts: list[GatePart], hand: Hand) -> list[GatePart]:
+def _with_kin(parts: list[GatePart]) -> list[GatePart] | None:
     """Each of the two components of Z2 needs all products of the merge. Their parts can make those once."""
     components = list(dict.fromkeys(own for part in parts for own in part.components))
     if len(components) != 2 or len(parts) < 2 or components[0].places != components[1].places:
-        return parts
-    if any(part.slice_count > 1 and part.first_shared != PartAction.MERGE for part in parts):
-        return parts
-    together = [
+        return None
+    return [
         replace(part, first_shared=PartAction.MERGE, waves=(), kin=Merging(components, place, len(parts)))
         for place, part in enumerate(parts)
     ]
-    return min(parts, together, key=lambda some: max(_time_s(part, hand) for part in some))
 
 
 def _lumped(attempt: GateTry, components: Sequence[PairComponent]) -> list[GatePart]:
@@ -115,80 +113,83 @@ def _lumped(attempt: GateTry, components: Sequence[PairComponent]) -> list[GateP
 
 def _time_s(part: GatePart, hand: Hand) -> float:
     """With the rows that it exchanges, but not the blocks that it fetches."""
-    if part.merging.part_count == 1:
+    if part.slice_count == 1:
         return part.all_terms * part.attempt.s_per_term / hand.speed
-    taken_bytes = part.shared_bytes(PartAction.MERGE) * (1 - 1 / part.merging.part_count)
-    taken_bytes += part.shared_bytes(PartAction.SQUARE) * (1 - 1 / part.slice_count)
-    exchanging_s = UNHIDDEN_SHARE * hand.fetching_s(taken_bytes)
-    return (part.weighing_s + part.writing_s) / hand.speed + exchanging_s
+    return stint_of(part, hand, 0.0).alone_s
 
 
-def _cut_into_slices(whole: list[GatePart], hand: Hand, node_count: int) -> list[GatePart]:
-    """Cut the slowest component further and further, and keep the best. A first slice stands for all."""
+def _likely_cuts(whole: Cut, catalogues: Sequence[Catalogue], hand: Hand, node_count: int) -> list[Cut]:
+    """The best, if all nodes were like this one."""
 
-    def time_s(part: GatePart) -> float:
-        own = part.components[0]
-        rows = own.rows / (part.slice_count if part.first_shared == PartAction.MERGE else 1)
-        read_count = own.merge_terms / (own.rows * own.columns) * (rows + own.columns)
-        return _time_s(part, hand) + UNHIDDEN_SHARE * hand.fetching_s(read_count * part.attempt.entry_bytes)
+    @cache
+    def stint(part: GatePart) -> Stint:
+        """The middle slice reads the most."""
+        is_lone = len(part.components) == 1 == part.slice_count and part.all_terms > whole[0].all_terms / 2
+        own = replace(part, slice_index=part.slice_count // 2)
+        own.first_shared = PartAction.MERGE if is_lone else part.first_shared
+        return stint_of(own, hand, LACKING_SHARE * lacking_bytes(blocks_of(own), {}, catalogues, hand.node))
 
-    def duration_s() -> float:
-        loads = [0.0] * node_count
-        for part in sorted(times, key=lambda part: -times[part]):
-            for load_s in [heapq.heappop(loads) for _ in range(part.slice_count)]:
-                heapq.heappush(loads, load_s + times[part])
-        return max(loads)
+    def cut_s(cut: Cut) -> float:
+        nodes = [(0.0, list[Stint]()) for _ in range(node_count)]
+        for part in cut:
+            nodes.sort(key=lambda node: node[0])
+            own = stint(part)
+            for index, (load_s, stints) in enumerate(nodes[: part.slice_count]):
+                nodes[index] = load_s + own.alone_s, [*stints, own]
+        slices_price = LEAST_GAIN ** sum(part.slice_count - 1 for part in cut)
+        return float(duration_s(((hand, stints) for _, stints in nodes), node_count) * slices_price)
 
-    times = {part: time_s(part) for part in whole}
-    best, best_s = whole, duration_s()
-    for _ in range(2 * node_count):
-        slowest = max(times, key=times.__getitem__)
+    if whole[0].all_terms * node_count <= sum(part.all_terms for part in whole):
+        return [whole]
+    ranked = sorted(((cut_s(cut), cut) for cut in _finer_cuts(whole, stint, node_count)), key=lambda own: own[0])
+    return [cut for _, cut in ranked[: min(MOST_CUTS, 1 + int(ranked[0][0] / GATE_S_PER_CUT))]]
+
+
+def _finer_cuts(cut: Cut, stint: Callable[[GatePart], Stint], node_count: int) -> Iterator[Cut]:
+    """The slowest component gets one slice more, again and again."""
+
+    def price_s(part: GatePart) -> float:
+        return stint(part).alone_s + CROWDING * stint(part).crossing_s * part.slice_count / node_count
+
+    for _ in range(node_count + 1):
+        yield cut
+        slowest, *others = cut
         count, route = slowest.slice_count + 1, slowest.attempt.route
         can_be_sliced = len(slowest.components) == 1 and slowest.components[0].can_be_sliced(route)
         if count > min(MOST_SLICES, node_count) or not can_be_sliced:
-            break
-        finer = min(
-            (replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=time_s
-        )
-        del times[slowest]
-        times[finer], best_s = time_s(finer), best_s / LEAST_GAIN
-        if (found_s := duration_s()) < best_s:
-            best, best_s = sorted(times, key=lambda part: -times[part]), found_s
-    return best
+            return
+        finer = min((replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=price_s)
+        cut = sorted([finer, *others], key=lambda part: -stint(part).alone_s)
 
 
 class _Workload:
     """What one node has been dealt."""
 
     def __init__(self, hand: Hand, catalogues: Sequence[Catalogue]) -> None:
-        self.hand, self._lacking = hand, [own.bytes_lacking_at(hand.node) for own in catalogues]
+        self.hand, self._catalogues = hand, catalogues
         self._end_s = hand.load_s / hand.speed
         self.fetched_s = 0.0
         self.slices: list[GatePart] = []
-        self._whole: dict[GatePart, _Blocks] = {}
-        self._fetched: _Blocks = {}  # For its whole components, which share their blocks.
+        self._whole: dict[GatePart, Blocks] = {}
+        self._fetched: Blocks = {}  # For its whole components, which share their blocks.
 
-    @property
-    def done_s(self) -> float:
-        return self._end_s + UNHIDDEN_SHARE * self.fetched_s if self.slices or self._whole else 0.0
-
-    def price_s(self, part: GatePart, blocks: _Blocks, level_s: float) -> float:
+    def price_s(self, part: GatePart, blocks: Blocks, level_s: float) -> float:
         fetching_s = self._fetching_s(part, blocks)
         end_s = self._end_s + _time_s(part, self.hand)
         late_s = max(0.0, end_s + self.fetched_s + fetching_s - level_s)
         return late_s + LOAD_WEIGHT * end_s + FETCHING_WEIGHT * fetching_s
 
-    def _fetching_s(self, part: GatePart, blocks: _Blocks) -> float:
+    def _fetching_s(self, part: GatePart, blocks: Blocks) -> float:
         return self.hand.fetching_s(
             self._lacking_bytes(blocks, self._fetched if part.slice_count == 1 else {})
         )
 
-    def parts_with(self, part: GatePart, blocks: _Blocks) -> list[GatePart]:
+    def parts_with(self, part: GatePart, blocks: Blocks) -> list[GatePart]:
         if part.slice_count > 1:
             return [*self.slices, part, *self.rest(part.attempt, {})]
         return [*self.slices, *self.rest(part.attempt, {part: blocks})]
 
-    def add(self, part: GatePart, blocks: _Blocks) -> None:
+    def add(self, part: GatePart, blocks: Blocks) -> None:
         self._end_s += _time_s(part, self.hand)
         self.fetched_s += self._fetching_s(part, blocks)
         if part.slice_count > 1:
@@ -197,35 +198,35 @@ class _Workload:
             self._whole[part] = blocks
             self._fetched |= blocks
 
-    def rest(self, attempt: GateTry, more: dict[GatePart, _Blocks]) -> list[GatePart]:
+    def rest(self, attempt: GateTry, more: dict[GatePart, Blocks]) -> list[GatePart]:
         """Its whole components. One that is nearly all its work has no others to hide its fetching behind."""
         whole, hand, parts = self._whole | more, self.hand, []
         for part, blocks in list(whole.items())[:1]:
-            lacking_bytes = self._lacking_bytes({key: own for key, own in blocks.items() if key[0] == 0}, {})
-            is_slow = hand.fetching_s(lacking_bytes) > WAVES_FROM * _time_s(part, hand)
+            fetched_bytes = self._lacking_bytes(blocks, {})
+            is_slow = hand.fetching_s(fetched_bytes) > WAVES_FROM * _time_s(part, hand)
             is_lone = len(part.components) == 1 and part.all_terms > LONE_SHARE * sum(
                 own.all_terms for own in whole
             )
-            if is_lone and is_slow and lacking_bytes > PIECE_COUNT * LEAST_WAVE_BYTES:
+            if is_lone and is_slow and fetched_bytes > PIECE_COUNT * LEAST_WAVE_BYTES:
                 parts.append(replace(part, node=hand.node, first_shared=PartAction.MERGE))
                 del whole[part]
         components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
         return parts + [GatePart(attempt, components, hand.node, waves=self._waves(whole))] * bool(whole)
 
-    def _waves(self, whole: dict[GatePart, _Blocks]) -> list[list[PairComponent]]:
+    def _waves(self, whole: dict[GatePart, Blocks]) -> list[list[PairComponent]]:
         """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.
 
         A wave ends where its next component would not have come by the time that the node is free.
         """
         hand = self.hand
-        weighing_s = {part: WEIGHING_SHARE * _time_s(part, hand) for part in whole}
+        weighing_s = {part: part.weighing_s / hand.speed for part in whole}
         alone_s = {part: hand.fetching_s(self._lacking_bytes(blocks, {})) for part, blocks in whole.items()}
         if sum(alone_s.values()) <= WAVES_FROM * sum(weighing_s.values()):
             return []
         least_s = max(hand.fetching_s(LEAST_WAVE_BYTES), WAVE_SHARE * sum(alone_s.values()))
         ratios = {part: alone_s[part] / weighing_s[part] for part in whole}
         ranks = {part: (max(LINK_MARGIN, ratios[part]), alone_s[part]) for part in whole}
-        waves, fetched = list[list[PairComponent]]([[]]), _Blocks()
+        waves, fetched = list[list[PairComponent]]([[]]), Blocks()
         come_s = wave_began_s = free_s = wave_s = 0.0
         for part in sorted(whole, key=ranks.__getitem__):
             fetching_s = hand.fetching_s(self._lacking_bytes(whole[part], fetched))
@@ -236,9 +237,8 @@ class _Workload:
             fetched |= whole[part]
         return waves[:-1]
 
-    def _lacking_bytes(self, blocks: _Blocks, fetched: _Blocks) -> float:
-        lacking = self._lacking
-        return sum(share * lacking[key[0]][key[1]] for key, share in blocks.items() if key not in fetched)
+    def _lacking_bytes(self, blocks: Blocks, fetched: Blocks) -> float:
+        return lacking_bytes(blocks, fetched, self._catalogues, self.hand.node)
 
 
 def _level_s(firsts: Sequence[GatePart], hands: Sequence[Hand]) -> float:
@@ -252,19 +252,14 @@ def _level_s(firsts: Sequence[GatePart], hands: Sequence[Hand]) -> float:
 
 def _place(
     firsts: list[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand], fits: Fits | None
-) -> tuple[float, list[GatePart]] | None:
-    """Gives about when the gate would end, and its parts."""
+) -> list[GatePart] | None:
     workloads, slices = [_Workload(hand, catalogues) for hand in hands], []
     computed_s = _level_s(firsts, hands)
     for first in firsts:
         free = list(workloads)
         for index in range(first.slice_count):
             part = replace(first, slice_index=index) if index else first
-            blocks = {
-                (side, place): len(rows) / pattern.left_sizes[place[0]]
-                for side, pattern in enumerate(part.attempt.patterns)
-                for place, rows in part.wanted(side).items()
-            }
+            blocks = blocks_of(part)
             level_s = computed_s + max(own.fetched_s for own in workloads)  # Nodes fetch side by side.
             ranked = sorted(free, key=lambda own: own.price_s(part, blocks, level_s))
             able = (own for own in ranked if not fits or fits(own.parts_with(part, blocks), own.hand))
@@ -274,4 +269,4 @@ def _place(
             free.remove(chosen)
             slices += chosen.slices[-1:] * (part.slice_count > 1)
     rest = (part for own in workloads for part in own.rest(firsts[0].attempt, {}))
-    return max(own.done_s for own in workloads), [*slices, *rest]
+    return [*slices, *rest]

@@ -1,7 +1,6 @@
 """What a gate's owner and its parts tell each other. Only `SharedRows` holds an array."""
 
 from enum import IntEnum
-from itertools import accumulate
 
 from msgspec import Struct
 
@@ -78,6 +77,7 @@ class Exchange(Struct, frozen=True, array_like=True):
     pieces: tuple[tuple[bytes, tuple[RowRanges, ...]], ...]
     piece_s: float  # The cost of each.
     taken_count: int  # How many pieces it gets from the others.
+    waiting_s: float  # As for an excerpt.
 
 
 class Wave(Struct, frozen=True, array_like=True):
@@ -108,15 +108,8 @@ class PartOrder(Struct, frozen=True, array_like=True):
     exchanges: tuple[Exchange, ...]
     waves: tuple[Wave, ...]  # All but the last.
     batch_sizes: tuple[int, ...]  # How many more of the excerpts each of its first actions needs.
-
-    @property
-    def waiting_s(self) -> list[float]:
-        """For each excerpt, the cost of the weighing that cannot be done without it."""
-        costs_s = [own.cost_s for own in self.waves] or [
-            own.piece_s for own in self.exchanges for _ in own.pieces
-        ]
-        batches = zip(self.batch_sizes, accumulate(costs_s, initial=0.0), strict=False)
-        return [max(0.0, self.weighing_s - done_s) for size, done_s in batches for _ in range(size)]
+    # For each excerpt: how long the part will yet take to be weighed, once that excerpt begins to come.
+    waiting_s: tuple[float, ...]
 
 
 class SharedRows(Struct, frozen=True, eq=False, array_like=True):
@@ -128,6 +121,7 @@ class SharedRows(Struct, frozen=True, eq=False, array_like=True):
     action: PartAction
     ranges: RowRanges  # Vectors have none.
     slice_index: int  # Of the maker of vectors.
+    waiting_s: float = 0.0  # As for an excerpt.
 
 
 class PartChoice(Struct, frozen=True, array_like=True):

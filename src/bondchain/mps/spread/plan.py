@@ -19,7 +19,7 @@ from bondchain.mps.native import kernel
 from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.program import Program
 from bondchain.mps.spread.components import GatePart, GateTry, PairComponent, find_components
-from bondchain.mps.spread.dealing import Hand, deal_parts
+from bondchain.mps.spread.dealing import deal_parts
 from bondchain.mps.spread.header import Bundle, BundleKind, SiteHeader, Spread, count_in_slice
 from bondchain.mps.spread.ordering import OrderWriter
 from bondchain.mps.spread.orders import (
@@ -33,6 +33,7 @@ from bondchain.mps.spread.orders import (
     Tally,
 )
 from bondchain.mps.spread.part import IMAGE_DOUBLES
+from bondchain.mps.spread.timing import Hand, deal_s
 from bondchain.mps.tensor import Array, sector_slices
 
 PAUSED = 6  # Of kernel/kernel.h's Route.
@@ -133,7 +134,7 @@ class SpreadGate:
             if parts and all(size_bytes <= by_node[node].room_bytes for node, size_bytes in needs.items()):
                 self._parts = {order.name: part for order, part in zip(orders, parts, strict=True)}
                 self._weighed, self._written = {}, {}
-                return Deal(orders, _duration_s(orders, by_node))
+                return Deal(orders, deal_s(parts, ordering.catalogues, hands))
         return None
 
     def take(self, report: Report) -> Chosen | Finished | Setback | None:
@@ -226,15 +227,3 @@ class SpreadGate:
                     size_bytes = size * self._try.entry_bytes
                     found[kind].append(Bundle(bundle, part.node, size_bytes, kind, own_sectors, *slicing))
         return [tuple(found[BundleKind.LEFT]), tuple(found[BundleKind.RIGHT])]
-
-
-def _duration_s(orders: Sequence[PartOrder], hands: dict[str, Hand]) -> float:
-    """All parts are weighed before any is written."""
-    weighing_s, writing_s = defaultdict[str, float](float), defaultdict[str, float](float)
-    for order in orders:
-        hand = hands[order.node]
-        fetching_s = hand.fetching_s(sum(own.size_bytes for own in order.excerpts if own.holder != hand.node))
-        waiting_s = 0.0 if hand.node in weighing_s else max(fetching_s, hand.load_s / hand.speed)
-        weighing_s[hand.node] += waiting_s + order.weighing_s / hand.speed
-        writing_s[hand.node] += order.writing_s / hand.speed
-    return max(weighing_s.values()) + max(writing_s.values())

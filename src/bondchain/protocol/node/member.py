@@ -73,9 +73,8 @@ class Parts:
                 begun.part.take_rows(rows)
             begun.total_s = compute.scale * (order.weighing_s + order.writing_s)
             begun.lacking_count = len(order.excerpts)
-            begun.token = self._fetching.fetch(
-                order.excerpts, _urgencies(order, compute.layer), partial(self._take_blocks, begun)
-            )
+            urgencies = [urgency(each_s, compute.layer) for each_s in order.waiting_s]
+            begun.token = self._fetching.fetch(order.excerpts, urgencies, partial(self._take_blocks, begun))
             self._go_on(begun)
         self._forget_rows_up_to(name)
 
@@ -121,10 +120,8 @@ class Parts:
         for name, entries in made.bundles.items():
             self._bundles.hold(name, entries, TryName.of(task.name))
         for rows in made.rows:
-            message = SliceRows(
-                replace(rows, numbers=_NO_NUMBERS), Cargo([rows.numbers], 1 - begun.compute.layer)
-            )
-            self._links.send(rows.node, message, "blocks")
+            cargo = Cargo([rows.numbers], urgency(rows.waiting_s, begun.compute.layer))
+            self._links.send(rows.node, SliceRows(replace(rows, numbers=_NO_NUMBERS), cargo), "blocks")
         if made.report:
             self._links.send(begun.owner, PartReport(made.report))
             begun.is_weighed = True
@@ -179,6 +176,6 @@ class Parts:
             del self._early_rows[name]
 
 
-def _urgencies(order: PartOrder, layer: int) -> list[float]:
-    """For each excerpt. The lowest layer goes first, and in it whatever the most work waits for."""
-    return [each_s / (1 + each_s) - layer for each_s in order.waiting_s]
+def urgency(waiting_s: float, layer: int) -> float:
+    """Of a cargo. The lowest layer goes first, and in it whatever has the longest way ahead."""
+    return (1 + waiting_s) / (2 + waiting_s) - layer

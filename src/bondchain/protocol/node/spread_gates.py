@@ -19,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
-from bondchain.mps.spread.dealing import Hand
+from bondchain.mps.spread.timing import Hand
 from bondchain.mps.spread.header import SiteHeader, spread_out
 from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, PartWritten, Report
 from bondchain.mps.spread.plan import Chosen, Deal, Finished, Setback, SpreadGate, plan_gate
