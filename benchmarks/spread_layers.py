@@ -3,8 +3,8 @@
 python -m benchmarks.spread_layers u1 two_charges [--gbit 1 2 10] [--machines 5 6] [--slowest 0.7]
 
 The owners plan and deal, and the parts keep their agendas, just as on nodes. But a step only takes the time
-that its cost says, and links carry bytes as a fluid, the most urgent first. Each group has two bonds, and so
-one gate in each layer. This shows what the dealing allows. It knows nothing of checkpoints, TCP or Python.
+that its cost says, and links carry bytes as a fluid, the most urgent first. Each group has `--width`
+gates in each layer. This shows what the dealing allows. It knows nothing of checkpoints, TCP or Python.
 """
 
 import argparse
@@ -39,6 +39,7 @@ THREADS, TICK_S, OWNER_S = 8, 0.02, 0.1
 USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
 SWAP, SWAPS_SHARE = np.eye(4, dtype=complex)[[0, 2, 1, 3]], 0.8  # That share is the U(1) job's.
 WARMING_LAYERS = 2
+SPREADS["u1"] = (1.85,)  # As in the U(1) job.
 
 
 class NoArithmetic(part_module._Computation):
@@ -93,7 +94,7 @@ class Chain:
         self.groups = [[f"{g}.{i}" for i in range(sizes[g % len(sizes)])] for g in range(options.groups)]
         speed = float(speedup(np.array(1e3), THREADS)) / options.pace
         self.speeds = {node: speed * self._drawn_speed() for group in self.groups for node in group}
-        site_count = 2 * options.groups + 1
+        site_count = 2 * options.width * options.groups + 1
         self.offsets = [self.random.random() for _ in range(site_count + 1)]
         self.charges = [list(self._sector_sizes(place)) for place in range(site_count + 1)]
         self.idle = {index: self._first_header(index) for index in range(site_count)}
@@ -102,7 +103,7 @@ class Chain:
         self.parts, self.busy, self.spent, self.tries = {}, set(), Counter(), count()
 
     def _drawn_speed(self) -> float:
-        return self.options.slowest if self.random.random() < 0.1 else self.random.uniform(0.95, 1.05)
+        return self.random.triangular(self.options.slowest, 1.0, 1.0)
 
     def _sector_sizes(self, place: int) -> dict:
         """No two bonds have quite the same."""
@@ -120,7 +121,7 @@ class Chain:
         )
         pattern = Pattern(tuple(left.values()), tuple(right.values()), places)
         tensor = BlockTensor((self.bond, 2, self.bond), pattern.table(), np.empty(0, complex))
-        holder = self.groups[max(0, index - 1) // 2][0]
+        holder = self.groups[max(0, index - 1) // 2 // self.options.width][0]
         bundle = Bundle(BundleName(index, 0), holder, 16 * pattern.entry_count)
         return SiteHeader(Site(index, tensor, np.full(self.bond, self.bond**-0.5)), Spread((bundle,)))
 
@@ -148,6 +149,7 @@ class Chain:
             for part, gate, scale in sorted(self.parts.values(), key=lambda own: -own[0].order.weighing_s):
                 if (node := part.order.node) not in self.busy and (step := part.next_step()):
                     self.busy.add(node)
+                    part.left_s -= scale * step.cost_s
                     self.spent[gate.layer] += (took_s := scale * step.cost_s / self.speeds[node])
                     self.after(took_s - TICK_S / 2, partial(self.hand_on, part, gate, step.run(THREADS)))
         first, last = (np.mean(self.ends_s[each]) for each in (WARMING_LAYERS - 1, max(self.ends_s)))
@@ -166,17 +168,23 @@ class Chain:
 
     def deal(self, gate, cost_s: float) -> None:
         scale, link = cost_s / gate.cost_s, self.links.bytes_per_s
-        group = self.groups[gate.bond // 2]
-        hands = [Hand(node, self.speeds[node] / scale, THREADS, 0.0, math.inf, link) for node in group]
+        hands = [
+            Hand(node, self.speeds[node] / scale, THREADS, self._load_s(node) / scale, math.inf, link)
+            for node in self.groups[gate.bond // 2 // self.options.width]
+        ]
         began_s = time.thread_time()
-        orders, gate.foreseen_s = gate.deal(hands, next(self.tries))
+        orders, gate.foreseen_s = gate.deal(hands, next(self.tries), 1 / self.options.width)
         self.dealing_s.append(time.thread_time() - began_s)
         gate.dealt_s, gate.notes = self.now_s, {order.name: [described(order)] for order in orders}
         for order in sorted(orders, key=lambda order: -order.weighing_s):
             self.parts[order.name] = (part := Part(order)), gate, scale
+            part.left_s = scale * (order.weighing_s + order.writing_s)
             for own, waiting_s in zip(order.excerpts, order.waiting_s, strict=True):
                 arrive = partial(part.take_blocks, own.number, ())
                 self.links.send(own.holder, order.node, own.size_bytes, urgency(waiting_s, gate.layer), arrive)
+
+    def _load_s(self, node: str) -> float:
+        return sum(max(0.0, part.left_s) for part, *_ in self.parts.values() if part.order.node == node)
 
     def hand_on(self, part: Part, gate, made) -> None:
         self.busy.remove(part.order.node)
@@ -234,10 +242,10 @@ def main() -> None:
     parser.add_argument("kinds", nargs="+", choices=list(TARGET_BONDS))
     parser.add_argument("--gbit", type=float, nargs="+", default=[1, 2, 10])
     parser.add_argument("--machines", type=int, nargs="+", help="the groups' sizes, in turn")
-    for name, default in {"bond": 0, "groups": 6, "layers": 8, "seed": 0}.items():
+    for name, default in {"bond": 0, "groups": 6, "width": 1, "layers": 8, "seed": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--pace", type=float, default=0.64, help="CPU seconds for one of mps/cost.py")
-    parser.add_argument("--slowest", type=float, default=1.0, help="the speed of every tenth machine")
+    parser.add_argument("--slowest", type=float, default=1.0, help="speeds are drawn from this up to 1")
     parser.add_argument("--verbose", action="store_true", help="print each deal")
     options = parser.parse_args()
     print("| Gate | Gbit/s | Seconds a layer | Computing, for each machine | GB a gate | Ms to deal it |")

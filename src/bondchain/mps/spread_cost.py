@@ -23,6 +23,7 @@ from bondchain.mps.tensor import Array
 FILLS = (0.06, 0.22, 0.5, 1.0)
 LARGEST_SHARES, SECOND_SHARES = (0.21, 0.37, 0.5, 1.0), (0.18, 0.3, 0.5, 0.0)
 READ_SITES, MATRIX_SITES = (0.36, 0.85, 2.0, 2.0), (0.24, 0.56, 1.0, 2.0)
+LEAST_RIGHT_SHARES = 0.5, 0.6, 1.0, 1.0  # What a slice reads, of its component's blocks of the right site.
 REPEATED_SHARE = 0.3  # Of a component's work: the reduction, which each of its slices does.
 EXCHANGED_MATRICES = 1.5  # Slices send each other the rows of the matrix, and of half its Gram matrix.
 READ_TWICE_SHARE = 0.8  # Most blocks are read by two components.
@@ -98,10 +99,11 @@ def _component_s(load: Load, fill: float, nodes: Nodes, share: float) -> Array:
     computing_s = cost_s / speedup(cost_s, nodes.threads) / nodes.speed
     site_s = load.largest_bytes / nodes.bytes_per_s * share / np.interp(fill, FILLS, LARGEST_SHARES)
     read_s, matrix_s = (site_s * np.interp(fill, FILLS, sites) for sites in (READ_SITES, MATRIX_SITES))
-    own_share = 1 / np.maximum(1, np.floor(nodes.size * cost_s / (load.work_s + 1e-12) + 0.25))
+    own_share = 1 / np.maximum(1, nodes.size * cost_s / (load.work_s + 1e-12))
+    right_share = np.maximum(own_share, np.interp(fill, FILLS, LEAST_RIGHT_SHARES))
     sliced_s = (
         computing_s * (REPEATED_SHARE + (1 - REPEATED_SHARE) * own_share)
-        + read_s * (1 + own_share) / 2
+        + read_s * (right_share + own_share) / 2
         + EXCHANGED_MATRICES * matrix_s * (1 - own_share)
     )
     return np.asarray(np.minimum(computing_s + read_s, sliced_s))

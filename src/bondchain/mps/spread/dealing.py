@@ -38,7 +38,8 @@ from bondchain.mps.spread.timing import (
 
 LUMP_SHARE = 0.003  # Of a gate's cost. Smaller components are dealt together until they have that much.
 MOST_SLICES = 8  # With so many, two thirds of what is left of a component is its reduction.
-LEAST_GAIN = 1.02  # Of each further slice, whose cores and bytes others could use.
+LEAST_GAIN = 1.01  # Of each further slice, whose cores and bytes others could use.
+LEAST_OWN_HANDS = 3  # With fewer for each of a group's gates, those would be too uneven.
 LAGGING = 1.3  # Slices wait for each other, so a node that takes so many times as long may be left out.
 LACKING_SHARE = 0.85  # Of a part's blocks, as a guess before it has a node.
 GATE_S_PER_CUT, MOST_CUTS = 2.0, 6  # Placing takes milliseconds. So the longer a gate, the more are tried.
@@ -62,6 +63,8 @@ def deal_parts(
 ) -> list[GatePart] | None:
     """Each slice is a part, and so are all other components of one node. Memory counts if `fits` is given."""
     whole = sorted(_lumped(attempt, components), key=lambda part: -part.all_terms)
+    if not fits and LEAST_OWN_HANDS <= (count := round(share * len(hands))) < len(hands):
+        hands, share = _own_hands(GatePart(attempt, list(components)), catalogues, hands, count), 1.0
     typical = changed(sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2], node="", load_s=0.0)
     counts = _node_counts(sum(part.all_terms for part in whole) * attempt.s_per_term, hands, share)
     cuts = (cut for count in counts for cut in _likely_cuts(whole, catalogues, typical, count))
@@ -76,6 +79,17 @@ def deal_parts(
 
 def _slices_price(parts: Sequence[GatePart]) -> float:
     return float(LEAST_GAIN ** sum(part.slice_index > 0 for part in parts))
+
+
+def _own_hands(gate: GatePart, catalogues: Sequence[Catalogue], hands: Sequence[Hand], count: int) -> list[Hand]:
+    """The gates of a large group take different nodes, since each waits for all of its parts."""
+    blocks = blocks_of(gate)
+
+    def end_s(hand: Hand) -> float:
+        fetching_s = hand.fetching_s(lacking_bytes(blocks, {}, catalogues, hand.node))
+        return (hand.load_s + gate.all_terms * gate.attempt.s_per_term / count) / hand.speed + fetching_s
+
+    return sorted(hands, key=end_s)[:count]
 
 
 def _node_counts(cost_s: float, hands: Sequence[Hand], share: float) -> list[int]:

@@ -253,11 +253,9 @@ class SpreadGates:
 
     def _share_of(self, gate: _GroupGate) -> float:
         """Of the group's large gates in this layer. Those that have yet to come are like those two below."""
-        layer = gate.pair.left.layer
-        return gate.pair.cost_s / max(
-            gate.pair.cost_s,
-            sum(cost_s for last, cost_s in self._last_gates.values() if layer - last in (0, 2)),
-        )
+        layer, sites = gate.pair.left.layer, self._attempt.plan.layout.by_node.get(self._node.name, ())
+        own = (last for bond, last in self._last_gates.items() if bond in sites)
+        return gate.pair.cost_s / max(gate.pair.cost_s, sum(cost_s for last, cost_s in own if layer - last in (0, 2)))
 
     def _send(self, gate: _GroupGate, deal: Deal) -> None:
         (left, right, cost_s), orders = gate.pair, sorted(deal.orders, key=lambda order: -order.weighing_s)
