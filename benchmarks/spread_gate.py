@@ -23,10 +23,10 @@ from benchmarks.gate import random_gate
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
 from bondchain.mps.spread.bundles import Gathering, cut
-from bondchain.mps.spread.timing import Hand
 from bondchain.mps.spread.header import spread_out
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import Chosen, Finished, Setback, plan_gate
+from bondchain.mps.spread.timing import Hand
 from bondchain.mps.writer import write_program
 
 

@@ -26,11 +26,11 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.spread import part as part_module
-from bondchain.mps.spread.timing import Hand
 from bondchain.mps.spread.header import Bundle, BundleName, SiteHeader, Spread
 from bondchain.mps.spread.orders import PartAction, PartWeighed
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import Chosen, Finished, plan_gate
+from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.writer import write_program
 from bondchain.protocol.node.member import urgency
@@ -61,7 +61,8 @@ class Links:
 
     def send(self, sender: str, reader: str, size_bytes: int, urgency: float, arrive) -> None:
         if sender == reader:
-            return arrive()
+            arrive()
+            return
         self.streams[sender, reader].append([size_bytes, urgency, arrive])
         self.carried_bytes += size_bytes
 
@@ -181,7 +182,9 @@ class Chain:
             part.left_s = scale * (order.weighing_s + order.writing_s)
             for own, waiting_s in zip(order.excerpts, order.waiting_s, strict=True):
                 arrive = partial(part.take_blocks, own.number, ())
-                self.links.send(own.holder, order.node, own.size_bytes, urgency(waiting_s, gate.layer), arrive)
+                self.links.send(
+                    own.holder, order.node, own.size_bytes, urgency(waiting_s, gate.layer), arrive
+                )
 
     def _load_s(self, node: str) -> float:
         return sum(max(0.0, part.left_s) for part, *_ in self.parts.values() if part.order.node == node)
@@ -210,7 +213,7 @@ class Chain:
                 self.idle |= {gate.bond: left, gate.bond + 1: right}
                 self.ends_s[gate.layer].append(self.now_s)
                 if self.options.verbose:
-                    print(f"Layer {gate.layer}, bond {gate.bond}, from {gate.dealt_s:.1f} s, foreseen {gate.foreseen_s:.1f} s")
+                    print(f"Layer {gate.layer}, bond {gate.bond}: foreseen {gate.foreseen_s:.1f} s")
                     print(*("    " + " ".join(own) for own in gate.notes.values()), sep="\n")
                 self.begin_gates()
             case outcome:

@@ -19,14 +19,15 @@ from bondchain.mps.cost import speedup
 from bondchain.mps.tensor import Array
 
 # By fill, of real gates with two charges, U(1), Z2 and no symmetry: the share of the work that the largest
-# component has, and the second. Then how many sites' worth of bytes the largest reads, and its matrix has.
+# component has, and the second. Then how many sites' worth of bytes the largest lacks, and its matrix has.
+# These and the next few are fitted to benchmarks/spread_layers.py.
 FILLS = (0.06, 0.22, 0.5, 1.0)
 LARGEST_SHARES, SECOND_SHARES = (0.21, 0.37, 0.5, 1.0), (0.18, 0.3, 0.5, 0.0)
-READ_SITES, MATRIX_SITES = (0.36, 0.85, 2.0, 2.0), (0.24, 0.56, 1.0, 2.0)
+READ_SITES, MATRIX_SITES = (0.6, 1.3, 1.0, 1.0), (0.35, 0.7, 1.0, 2.0)
 LEAST_RIGHT_SHARES = 0.5, 0.6, 1.0, 1.0  # What a slice reads, of its component's blocks of the right site.
-REPEATED_SHARE = 0.3  # Of a component's work: the reduction, which each of its slices does.
-EXCHANGED_MATRICES = 1.5  # Slices send each other the rows of the matrix, and of half its Gram matrix.
-READ_TWICE_SHARE = 0.8  # Most blocks are read by two components.
+REPEATED_SHARE = 0.27  # Of a component's work: the reduction, which each of its slices does.
+EXCHANGED_MATRICES = 2.8  # Slices exchange the matrix, half its Gram matrix and the vectors, on busy links.
+READ_TWICE_SHARE = 0.9  # Most blocks are read by two components.
 AFFINITY_POWER = 0.6  # Parts follow their blocks, so n nodes find n ** -0.6 of the group's own at hand.
 APART_COST = 1.15  # Components take so many times as long apart as together.
 CORE_WORTH = 0.885  # What each further core adds to a node that has several components.

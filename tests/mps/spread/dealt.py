@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from bondchain.mps.spread import plan
 from bondchain.mps.spread.bundles import Gathering, cut
 from bondchain.mps.spread.components import FIRST_SHARED, GatePart, Merging
-from bondchain.mps.spread.timing import Hand
 from bondchain.mps.spread.header import spread_out
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import Chosen, Finished, Setback, plan_gate
+from bondchain.mps.spread.timing import Hand
 from tests.mps.oracles import program_of
 
 

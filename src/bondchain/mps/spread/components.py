@@ -210,8 +210,10 @@ class GatePart:
     def taken_bytes(self, action: PartAction) -> float:
         """Those of them that it is sent. Only the first slice takes the vectors."""
         maker_count = self.merging.part_count if action == PartAction.MERGE else self.slice_count
-        kept_share = self.components[0].likely_kept / self.components[0].most_kept
-        return self.shared_bytes(action) * (1 - 1 / maker_count) * (kept_share if action == PartAction.FIND else 1)
+        size_bytes = self.shared_bytes(action) * (1 - 1 / maker_count)
+        if size_bytes and action == PartAction.FIND:
+            return size_bytes * self.components[0].likely_kept / self.components[0].most_kept
+        return size_bytes
 
     @property
     def written_bytes(self) -> int:

@@ -81,7 +81,9 @@ def _slices_price(parts: Sequence[GatePart]) -> float:
     return float(LEAST_GAIN ** sum(part.slice_index > 0 for part in parts))
 
 
-def _own_hands(gate: GatePart, catalogues: Sequence[Catalogue], hands: Sequence[Hand], count: int) -> list[Hand]:
+def _own_hands(
+    gate: GatePart, catalogues: Sequence[Catalogue], hands: Sequence[Hand], count: int
+) -> list[Hand]:
     """The gates of a large group take different nodes, since each waits for all of its parts."""
     blocks = blocks_of(gate)
 
@@ -155,7 +157,9 @@ def _likely_cuts(whole: Cut, catalogues: Sequence[Catalogue], hand: Hand, node_c
 
     if whole[0].all_terms * node_count <= sum(part.all_terms for part in whole):
         return [whole]
-    ranked = sorted(((cut_s(cut), cut) for cut in _finer_cuts(whole, stint, node_count)), key=lambda own: own[0])
+    ranked = sorted(
+        ((cut_s(cut), cut) for cut in _finer_cuts(whole, stint, node_count)), key=lambda own: own[0]
+    )
     return [cut for _, cut in ranked[: min(MOST_CUTS, 1 + int(ranked[0][0] / GATE_S_PER_CUT))]]
 
 
@@ -172,7 +176,9 @@ def _finer_cuts(cut: Cut, stint: Callable[[GatePart], Stint], node_count: int) -
         can_be_sliced = len(slowest.components) == 1 and slowest.components[0].can_be_sliced(route)
         if count > min(MOST_SLICES, node_count) or not can_be_sliced:
             return
-        finer = min((replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=price_s)
+        finer = min(
+            (replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=price_s
+        )
         cut = sorted([finer, *others], key=lambda part: -stint(part).alone_s)
 
 

@@ -174,7 +174,9 @@ def _exchanges(part: GatePart, parts: Sequence[GatePart], hand: Hand) -> Iterato
             pieces.append((given, tuple(each.rows_of(states) for each in merged)))
         count = sum(bool(own.rows_of(states)) for other in others for states in other.merged_pieces())
         audiences, piece_s = tuple(_audience(each, parts) for each in merged), part.cost_s(PartAction.MERGE)
-        yield Exchange(PartAction.MERGE, audiences, tuple(pieces), piece_s / len(pieces), count, squared_s + weigh_s)
+        yield Exchange(
+            PartAction.MERGE, audiences, tuple(pieces), piece_s / len(pieces), count, squared_s + weigh_s
+        )
     if part.shared_bytes(PartAction.SQUARE):
         count = sum(
             len(other.squared_pieces()) for other in parts if other.components[0] is own and other is not part

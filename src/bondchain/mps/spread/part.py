@@ -316,7 +316,9 @@ class _Computation:
     def _act(self, action: PartAction, given: bytes, numbers: Array) -> list[Array]:
         order, threads = self._order, self._threads
         if not self._in_kernel:
-            old_sites = [(*own, schmidt) for own, schmidt in zip(self._operands(), order.schmidts, strict=True)]
+            old_sites = [
+                (*own, schmidt) for own, schmidt in zip(self._operands(), order.schmidts, strict=True)
+            ]
             self._in_kernel, *_ = plan_in_kernel(order.terms, order.matrix, old_sites, threads)
         route, *tensors = kernel.on_a_core(
             threads, kernel.run_part, self._in_kernel[0], action, given, numbers

@@ -76,7 +76,10 @@ def stint_of(part: GatePart, hand: Hand, fetched_bytes: float) -> Stint:
     if part.first_shared == PartAction.MERGE:
         begun_s = FIRST_PIECE_SHARE * blocks_s
         ready_s = max(blocks_s + merged_s + merge_s / PIECE_COUNT, begun_s + in_pieces(merge_s, merged_s))
-    weighed_s, crossing_s = ready_s + in_pieces(square_s, squared_s) + weigh_s, blocks_s + merged_s + squared_s
+    weighed_s, crossing_s = (
+        ready_s + in_pieces(square_s, squared_s) + weigh_s,
+        blocks_s + merged_s + squared_s,
+    )
     writing_s = find_s + max(write_s, vectors_s)
     return Stint(crossing_s, merge_s + square_s + weigh_s, weighed_s - crossing_s, writing_s)
 

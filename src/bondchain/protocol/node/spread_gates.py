@@ -19,10 +19,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
-from bondchain.mps.spread.timing import Hand
 from bondchain.mps.spread.header import SiteHeader, spread_out
 from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, PartWritten, Report
 from bondchain.mps.spread.plan import Chosen, Deal, Finished, Setback, SpreadGate, plan_gate
+from bondchain.mps.spread.timing import Hand
 from bondchain.protocol.groups import Compute, Drop, Standing, TryName, WriteParts
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.bundles import Bundles
@@ -255,7 +255,9 @@ class SpreadGates:
         """Of the group's large gates in this layer. Those that have yet to come are like those two below."""
         layer, sites = gate.pair.left.layer, self._attempt.plan.layout.by_node.get(self._node.name, ())
         own = (last for bond, last in self._last_gates.items() if bond in sites)
-        return gate.pair.cost_s / max(gate.pair.cost_s, sum(cost_s for last, cost_s in own if layer - last in (0, 2)))
+        return gate.pair.cost_s / max(
+            gate.pair.cost_s, sum(cost_s for last, cost_s in own if layer - last in (0, 2))
+        )
 
     def _send(self, gate: _GroupGate, deal: Deal) -> None:
         (left, right, cost_s), orders = gate.pair, sorted(deal.orders, key=lambda order: -order.weighing_s)

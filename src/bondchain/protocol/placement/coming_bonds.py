@@ -4,8 +4,9 @@ Small gates do best on few nodes, and large ones on many. A run that followed it
 just when each site needs many seconds to cross a link. So if the bonds' growth shows that such sites are
 near, the balancer plans as if they had come. That goes by the growth alone: the cap may never be reached.
 
-Groups are sized bond by bond. But while bonds grow fast, a layer's lag halves a gate's cost, so that their
-differences mean nothing. `Levelling` then takes all that grow for alike.
+Groups are sized bond by bond. But a gate's cost is the cube of its bonds, which jitter from layer to layer,
+and lag by a layer or two while they grow. A group that is sized too small holds up the whole chain, and one
+too large gains little. So `Levelling` takes bonds for alike unless they clearly differ.
 """
 
 import math
@@ -25,29 +26,49 @@ FAST_GROWTH, FAST_LAYERS = 1.5, 4  # The largest bond grows fast if it does so m
 SETTLING_LAYERS = 6  # So long after that, the others are taken to have caught up.
 GROWING_BITS_SHARE = 0.6  # A bond keeps up with the largest if it has this share of its logarithm.
 CAP_IN_REACH, GROWTH_AHEAD = 64, 4  # They head for a cap that is within the first factor, or else the second.
+SLOW_GROWTH, SLOW_LAYERS = 1.2, 12  # Likewise. Then each bond is taken to be the next factor larger.
+SLOW_GROWTH_AHEAD = 2
+ALIKE_SHARE = 0.7  # A bond with this share of the largest is taken for as large.
+
+
+class _Spurt:
+    """Whether the largest bond has lately grown by a factor within so many layers."""
+
+    def __init__(self, factor: float, within_layers: int, lasts_layers: int) -> None:
+        self._factor, self._within_layers, self._lasts_layers = factor, within_layers, lasts_layers
+        self._bond, self._layer = 0, 0  # The largest bond when it last had grown, and its layer.
+        self.until_layer = -1
+
+    def see(self, widest: int, layer: int) -> None:
+        if widest >= self._factor * self._bond:
+            step_count = math.log(widest / self._bond, self._factor) if self._bond else -math.inf
+            if layer - self._layer <= self._within_layers * step_count:  # The leader may have missed some.
+                self.until_layer = layer + self._lasts_layers
+            self._bond, self._layer = widest, layer
 
 
 class Levelling:
     def __init__(self, max_bond: int) -> None:
         self._max_bond = max_bond
-        self._bond, self._layer = 0, 0  # The largest bond when it last had grown, and its layer.
-        self._until_layer = -1
+        self._fast = _Spurt(FAST_GROWTH, FAST_LAYERS, SETTLING_LAYERS)
+        self._slow = _Spurt(SLOW_GROWTH, SLOW_LAYERS, SLOW_LAYERS)
 
     def dimensions(self, chain: ChainState) -> Array:
         """Those to size groups for."""
-        bonds, widest = chain.bonds, int(chain.bonds.max())
-        if widest >= FAST_GROWTH * self._bond:
-            layer = int(chain.bond_layers[bonds[1:-1].argmax()])
-            # The leader may have missed several such steps.
-            if self._bond and layer - self._layer <= FAST_LAYERS * math.log(widest / self._bond, FAST_GROWTH):
-                self._until_layer = layer + SETTLING_LAYERS
-            self._bond, self._layer = widest, layer
-        bits, is_open = np.log2(bonds), np.pad(chain.bond_layers <= self._until_layer, 1)
+        bonds, widest, layers = chain.bonds, int(chain.bonds.max()), np.pad(chain.bond_layers, 1, "edge")
+        for spurt in self._fast, self._slow:
+            spurt.see(widest, int(layers[bonds.argmax()]))
+        bits = np.log2(bonds)
         is_growing = bits >= GROWING_BITS_SHARE * bits.max()
-        if not (is_growing & is_open).any():
-            return bonds
-        level = self._max_bond if CAP_IN_REACH * widest >= self._max_bond else GROWTH_AHEAD * widest
-        levelled = np.exp2(within_neighbours(np.where(is_growing, math.log2(level), bits)))
+        lowest_layer, level, is_alike = layers[is_growing].min(), widest, bonds >= ALIKE_SHARE * widest
+        if lowest_layer <= self._fast.until_layer:
+            level = self._max_bond if CAP_IN_REACH * widest >= self._max_bond else GROWTH_AHEAD * widest
+            is_alike = is_growing
+        elif lowest_layer <= self._slow.until_layer:
+            level = min(self._max_bond, SLOW_GROWTH_AHEAD * widest)
+            bits = bits + math.log2(SLOW_GROWTH_AHEAD) * is_growing
+            is_alike = bits >= math.log2(ALIKE_SHARE * level)
+        levelled = np.exp2(within_neighbours(np.where(is_alike, math.log2(level), bits)))
         return np.asarray(np.maximum(bonds, levelled))
 
 
