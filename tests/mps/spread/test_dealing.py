@@ -2,11 +2,14 @@
 
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
+from bondchain.mps.spread.components import GatePart
 from bondchain.mps.spread.header import SiteHeader
+from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.spread.plan import plan_gate
 from tests.mps.pairs import random_gate
 from tests.mps.spread.dealt import Group, as_program, hands_of
@@ -80,13 +83,38 @@ def test_a_part_that_must_fetch_much_begins_before_it_has_all(holder, has_waves)
     assert (sum(sizes[: order.batch_sizes[0]]) < sum(sizes) / 2) == has_waves
 
 
-@pytest.mark.parametrize(("link_bytes_per_s", "audience_counts"), [(1e10, [2, 2]), (3e7, [1, 1])])
-def test_the_two_components_of_z2_share_their_merge_unless_the_link_is_slow(
-    link_bytes_per_s, audience_counts
+@pytest.mark.parametrize(("holder", "link_bytes_per_s", "are_kin"), [("far", 1e10, True), ("n0", 3e7, False)])
+def test_the_two_components_of_z2_share_their_merge_unless_its_rows_cost_more(
+    holder, link_bytes_per_s, are_kin
 ):
-    orders = planned(Z2, "far").deal(hands_of(2, link_bytes_per_s), 0).orders
-    assert len(orders) == 2
-    assert [len(exchange.audiences) for order in orders for exchange in order.exchanges] == audience_counts
+    orders = planned(Z2, holder).deal(hands_of(2, link_bytes_per_s), 0).orders
+    assert [any(len(own.audiences) == 2 for own in order.exchanges) for order in orders] == [are_kin] * len(
+        orders
+    )
+
+
+def test_two_slices_of_a_swap_fetch_no_block_twice():
+    program, *sites = as_program((*charged_gate((300, 300, 300))[:2], np.eye(4, dtype=complex)[[0, 2, 1, 3]]))
+    gate = plan_gate(program, *map(Group(1).spread, sites), Truncation(900, precision="double"))
+    largest = max(gate._components, key=lambda own: own.all_terms)
+    halves = [GatePart(gate._try, [largest], "", index, 2, PartAction.MERGE) for index in (0, 1)]
+    for side in 0, 1:
+        first, second = ({place for place, rows in half.wanted(side).items() if rows} for half in halves)
+        assert largest.places[side] <= first | second and not first & second & largest.places[side]
+
+
+def test_two_gates_of_a_large_group_take_different_nodes():
+    gate, hands = planned(MANY_COMPONENTS, "far"), hands_of(8)
+    first = {order.node for order in gate.deal(hands, 0, share=0.5).orders}
+    hands = [replace(hand, load_s=gate.cost_s / 4 * (hand.node in first)) for hand in hands]
+    second = {order.node for order in gate.deal(hands, 1, share=0.5).orders}
+    assert len(first) == len(second) == 4 and not first & second
+
+
+def test_the_blocks_that_a_slice_needs_first_are_the_most_urgent_and_its_rows_the_least():
+    for order in planned(DENSE, "far").deal(hands_of(2, 1e9), 0).orders:
+        waiting_s = [*order.waiting_s, *(own.waiting_s for own in order.exchanges)]
+        assert order.exchanges and waiting_s == sorted(waiting_s, reverse=True) and waiting_s[-1] > 0
 
 
 @pytest.mark.parametrize("handicap", [{"speed": 0.3}, {"load_s": 10.0}])

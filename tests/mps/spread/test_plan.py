@@ -19,12 +19,14 @@ from tests.mps.symmetries import KINDS, charged_gate, graded_gate, start_bits, s
 U1 = partial(charged_gate, (1, 9, 60, 131, 90, 20, 2))
 Z2 = partial(charged_gate, (180, 177), modulus=2)
 DENSE = partial(random_gate, 290, 200, 270)
+SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # A gate, its cap and cutoff, and the machines.
 GATES = {
     "tiny blocks": (partial(charged_gate, (1, 2, 3, 1)), 7, 1e-14, 3),
     "U(1)": (U1, 300, 1e-14, 4),
     "U(1), at the cutoff": (partial(charged_gate, (4, 30, 41, 9), decay=0.3), 300, 1e-9, 4),
     "U(1), with slices": (partial(charged_gate, (9, 60, 170, 150, 20)), 400, 1e-14, 12),
+    "a swap with U(1), with slices": (lambda: (*charged_gate((9, 270, 130))[:2], SWAP), 400, 1e-14, 4),
     "Z2, with slices": (Z2, 357, 1e-14, 6),
     "dense": (DENSE, 277, 1e-14, 3),
     "dense, with slices that keep nothing": (DENSE, 40, 1e-14, 8),

@@ -124,6 +124,20 @@ def test_bonds_that_grow_fast_and_out_of_step_get_their_last_layout_at_once() ->
     assert group_sizes(driver).count(2) >= 40 and len(layouts) == 1
 
 
+def test_bonds_that_grow_slowly_and_jitter_keep_one_even_layout() -> None:
+    workers = [replace(each, threads=8) for each in crew(96, LinkSpeed(1e-3, 2e8))]
+    driver, widest = Driver(brickwork(64, 400), workers, cap=16384), peak(64, 16384, 34, 0.15).bonds
+    driver.balancer.may_spread, rng = True, np.random.default_rng(0)
+    layouts = set()
+    for layer in range(30, 80):
+        bonds = np.minimum(widest, 2000 * 1.07 ** (layer - 30) * rng.uniform(0.85, 1.15, 65)).astype(int)
+        driver.run(ChainState(np.full(64, layer), bonds, layer + 6, fills=np.full(64, 0.15)), for_s=2)
+        if layer > 40:
+            layouts.add(driver.layout)
+    in_middle = (each for each in driver.layout.ranges if each.start >= 18 and each.stop <= 46)
+    assert len(layouts) <= 2 and min(len(each.group) / (each.stop - each.start) for each in in_middle) >= 2
+
+
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("seed", range(40))
 def test_any_chain_on_any_nodes_gets_a_layout_that_names_only_those_nodes(seed: int) -> None:
