@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from bondchain.frontend.planning import plan
     from bondchain.frontend.run import load, run
     from bondchain.frontend.state import State
+    from bondchain.gradients.gradient import gradient
     from bondchain.results.result import Result, Series
     from bondchain.results.weighted_sums import WeightedSum, weighted_sum
 
@@ -27,16 +28,21 @@ __all__ = [
     "State",
     "Unreachable",
     "WeightedSum",
+    "gradient",
     "load",
     "overlap",
     "plan",
     "run",
     "weighted_sum",
 ]
-_MODULES = {"overlap": "overlap", "plan": "planning"}  # In frontend/. All other names are in its run.py.
+_MODULES = {  # All other names are in frontend/run.py.
+    "gradient": "gradients.gradient",
+    "overlap": "frontend.overlap",
+    "plan": "frontend.planning",
+}
 
 
 def __getattr__(name: str) -> object:
     if name not in __all__:
         raise AttributeError(f"module 'bondchain' has no attribute {name!r}")
-    return getattr(import_module(f"bondchain.frontend.{_MODULES.get(name, 'run')}"), name)
+    return getattr(import_module(f"bondchain.{_MODULES.get(name, 'frontend.run')}"), name)

@@ -25,11 +25,10 @@ from bondchain.circuit.dynamic.transfers import Layer
 from bondchain.density.chain import LEAST_CUTOFF, Mapper, OperatorChain, across, shares_by_length
 from bondchain.mps.tensor import Array
 from bondchain.system.memory import ensure_room
-from bondchain.system.replay import backwards, check_room
+from bondchain.system.replay import ENOUGH_BYTES, backwards, check_room
 
 WEIGHT = 0.6
 LOOK_EVERY = 4  # Layers. Measuring how long the strings are takes a third of the time of one.
-ENOUGH_BYTES = 2**30  # Keeping more of ρ's past would save little time.
 WORKING_CHAINS = 12  # A layer's uncut pairs, and a few copies of ρ and of a string, take the room of so many.
 ROUNDING = 1e-13  # A site whose letters are smaller than this is the identity.
 _OF_SITE = np.array([1, WEIGHT, WEIGHT, WEIGHT])

@@ -8,6 +8,7 @@ One call is one job, with a member for each circuit or set of parameter values. 
 
     jobs.py       what all three share: the settings, starting a job, and the handle that Qiskit expects
     estimator.py  expectation values
+    gradient.py   their slopes, for qiskit-algorithms
     small_weights.py  keeps the terms of observables that Qiskit would drop
     sampler.py    shots, by classical register
     backend.py    shots as counts, and what Qiskit's transpiler is told of us
@@ -17,6 +18,7 @@ May import: Qiskit, bondchain.frontend, and all that lies below it.
 
 from bondchain.primitives.backend import Backend
 from bondchain.primitives.estimator import Estimator
+from bondchain.primitives.gradient import EstimatorGradient
 from bondchain.primitives.sampler import Sampler
 
-__all__ = ["Backend", "Estimator", "Sampler"]
+__all__ = ["Backend", "Estimator", "EstimatorGradient", "Sampler"]

@@ -11,6 +11,8 @@ from bondchain.errors import Outgrown
 from bondchain.system.claims import NEGLIGIBLE_BYTES
 from bondchain.system.memory import ensure_room
 
+ENOUGH_BYTES = 2**30  # To keep more states would save little time.
+
 State = TypeVar("State")
 
 

@@ -15,6 +15,7 @@
     classical.py    classical bits and expressions on them, for dynamic.py
     implication.py  whether a condition implies others, for classical.py
     sweep.py        reads a parametrised circuit for all its points at once
+    slopes.py       reads one at a single point, with the slopes of its gates
     bulk.py         a shortcut for large files with plain syntax
     text_loops.py   writes out the loops of OpenQASM 3 for it
     expressions.py  the angles of many gate calls at once
