@@ -3,9 +3,9 @@
     python -m benchmarks.gradients cost [--only NAME ...]
     python -m benchmarks.gradients ours|aqc shallow|deep [--iterations 60] [--within SECONDS]
 
-The optimisation compresses 30 Trotter steps of a Heisenberg chain of 50 spins into 3 or 6. `aqc` needs a Python
-with `qiskit-addon-aqc-tensor[quimb-jax]`, and no bondchain. If it is stopped by `--within`, it says how far it got.
-Give each command one core.
+The optimisation compresses 30 Trotter steps of a Heisenberg chain of 50 spins into 3 or 6. `aqc` needs a
+Python with `qiskit-addon-aqc-tensor[quimb-jax]`, and no bondchain. If `--within` stops it, it says how far it
+got. Give each command one core.
 """
 
 import argparse
@@ -67,7 +67,11 @@ def cases():
         circuit = efficient_su2(COUNT, reps=reps)
         return circuit, np.random.default_rng(2).normal(0, 0.5, circuit.num_parameters), cap, energy
 
-    return found | {"su2-3": partial(hardware, 3, 32), "su2-6": partial(hardware, 6, 64), "su2-40": partial(hardware, 40, 32)}
+    return found | {
+        "su2-3": partial(hardware, 3, 32),
+        "su2-6": partial(hardware, 6, 64),
+        "su2-40": partial(hardware, 40, 32),
+    }
 
 
 def least_time(work, repeats=3):
@@ -88,7 +92,7 @@ def cost(names):
         reading = {"observables": goal} if is_mean else {"observables": "Z0", "bra": goal}
         run_s = least_time(partial(bondchain.run, circuit, cap, **reading, **options))
         own_s = least_time(partial(bondchain.gradient, circuit, cap, *[None][is_mean:], goal, **options))
-        print(f"{name}: {len(point)} parameters, run {run_s:.3f} s, gradient {own_s:.3f} s, {own_s / run_s:.1f} runs")
+        print(f"{name}: run {run_s:.3f} s, {len(point)} slopes {own_s:.3f} s, {own_s / run_s:.1f} runs")
 
 
 def our_loss(circuit, end, cap):
@@ -110,7 +114,9 @@ def aqc_loss(circuit, end, cap):
     from quimb.tensor import CircuitMPS
 
     settings = QuimbSimulator(partial(CircuitMPS, max_bond=cap, cutoff=1e-12), autodiff_backend="jax")
-    return MaximizeStateFidelity(tensornetwork_from_circuit(evolution(end), settings), circuit, settings).loss_function
+    return MaximizeStateFidelity(
+        tensornetwork_from_circuit(evolution(end), settings), circuit, settings
+    ).loss_function
 
 
 def optimise(who, depth, iterations, within_s):
@@ -128,7 +134,9 @@ def optimise(who, depth, iterations, within_s):
         return found
 
     found = minimize(timed, start, jac=True, method="L-BFGS-B", options={"maxiter": iterations})
-    print(f"{who} {depth}: F = {1 - found.fun:.6f} after {len(ends)} gradients in {ends[-1]:.1f} s, set-up {ready_s:.1f}")
+    print(
+        f"{who} {depth}: F = {1 - found.fun:.6f}, {len(ends)} gradients, {ends[-1]:.1f} s, set-up {ready_s:.1f}"
+    )
 
 
 if __name__ == "__main__":

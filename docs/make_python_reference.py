@@ -31,6 +31,7 @@ FIRST = [
     "plan",
     "load",
     "overlap",
+    "gradient",
     "weighted_sum",
     "Result",
     "Series",
@@ -38,6 +39,7 @@ FIRST = [
     "State",
     "Plan",
     "Estimator",
+    "EstimatorGradient",
     "Sampler",
     "Backend",
 ]

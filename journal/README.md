@@ -95,6 +95,7 @@ Release 0.3 added these:
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [shots.md](readout/shots.md) | The shots of a dynamic circuit are the members of a job, and are averaged in a fixed tree |
 | [density-method.md](readout/density-method.md) | Means of noisy circuits from the density matrix, with no point at which to meet |
+| [gradients.md](readout/gradients.md) | All slopes by the adjoint method, on the kernel's gates and contractions |
 | [shared-shots.md](readout/shared-shots.md) | Shots that draw the same outcomes are run once, and idle qubits are left out |
 | [series.md](readout/series.md) | What a point of a time series means, and what it costs |
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |

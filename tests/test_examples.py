@@ -58,6 +58,11 @@ def test_zero_noise(tmp_path):
     )
 
 
+def test_compression(tmp_path):
+    (trotter,), (optimised,), (checked,) = example("compression", tmp_path, "--qubits", 8, "--iterations", 20)
+    assert 1 - optimised < (1 - trotter) / 3 and checked == pytest.approx(optimised, abs=1e-5)
+
+
 def test_monitored_chain(tmp_path):
     options = "--qubits", 6, 12, "--rates", 0.03, 0.5, "--circuits", 8, "--shots", 2
     (_, short, _, long, _), (_, measured_short, _, measured_long, _) = example(
@@ -124,7 +129,16 @@ def test_loschmidt_echo(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "name", ["tutorial", "readings", "states", "coming-from-aer-or-quimb", "dynamic-circuits", "density"]
+    "name",
+    [
+        "tutorial",
+        "readings",
+        "states",
+        "coming-from-aer-or-quimb",
+        "dynamic-circuits",
+        "density",
+        "gradients",
+    ],
 )
 def test_the_code_in_the_docs_runs(name, tmp_path):
     text = (ROOT / "docs" / f"{name}.md").read_text()

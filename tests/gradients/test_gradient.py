@@ -116,7 +116,9 @@ def test_generated_circuits_have_the_slopes_of_their_state_vectors(seed):
 
 
 def heisenberg(count):
-    return SparsePauliOp.from_sparse_list([(2 * p, [i, i + 1], 1) for i in range(count - 1) for p in "XYZ"], count)
+    return SparsePauliOp.from_sparse_list(
+        [(2 * p, [i, i + 1], 1) for i in range(count - 1) for p in "XYZ"], count
+    )
 
 
 def conserving(count, steps):
@@ -129,7 +131,9 @@ def conserving(count, steps):
     return circuit
 
 
-@pytest.mark.parametrize("observable", [heisenberg(6), "X0 Y3 - 2 X2", "c+0 c4 + c+4 c0 + n1", "3 I", "0 Z1"], ids=str)
+@pytest.mark.parametrize(
+    "observable", [heisenberg(6), "X0 Y3 - 2 X2", "c+0 c4 + c+4 c0 + n1", "3 I", "0 Z1"], ids=str
+)
 def test_a_conserved_charge_with_observables_that_keep_or_break_it(observable):
     circuit = conserving(6, 2)
     point = np.random.default_rng(0).normal(size=circuit.num_parameters)
@@ -198,7 +202,9 @@ def test_scipy_and_qiskit_algorithms_find_a_ground_state():
     start, lowest = np.random.default_rng(0).normal(size=16), np.linalg.eigvalsh(energy.to_matrix())[0]
     found = minimize(lambda point: gradient(circuit, 4, energy, parameters=point), start, jac=True)
     vqe = VQE(Estimator(4), circuit, L_BFGS_B(), gradient=EstimatorGradient(4), initial_point=start)
-    assert [found.fun, vqe.compute_minimum_eigenvalue(energy).eigenvalue] == pytest.approx([lowest] * 2, abs=1e-5)
+    assert [found.fun, vqe.compute_minimum_eigenvalue(energy).eigenvalue] == pytest.approx(
+        [lowest] * 2, abs=1e-5
+    )
     some = EstimatorGradient(4).run(circuit, energy, [start], [circuit.parameters[:2][::-1]]).result()
     assert some.gradients[0] == pytest.approx(gradient(circuit, 4, energy, parameters=start)[1][1::-1])
 
@@ -245,4 +251,6 @@ def test_other_refusals():
         ({"circuit": "a.qasm"}, "needs a QuantumCircuit"),
     ]:
         with pytest.raises(BadInput, match=message):
-            gradient(**{"circuit": circuit, "max_bond": 2, "observable": "Z0", "parameters": [1, 2]} | options)
+            gradient(
+                **{"circuit": circuit, "max_bond": 2, "observable": "Z0", "parameters": [1, 2]} | options
+            )

@@ -24,7 +24,6 @@ import numpy as np
 from bondchain.circuit.dynamic.transfers import Layer
 from bondchain.density.chain import LEAST_CUTOFF, Mapper, OperatorChain, across, shares_by_length
 from bondchain.mps.tensor import Array
-from bondchain.system.memory import ensure_room
 from bondchain.system.replay import ENOUGH_BYTES, backwards, check_room
 
 WEIGHT = 0.6
@@ -41,7 +40,7 @@ class DensitySettings(NamedTuple):
     cap: int
     cutoff: float
     mapper: Mapper
-    most_bytes: float
+    most_bytes: int
     on_layer: Callable[[float], None]  # It gets the share of the work that is done, and may raise.
 
 
@@ -144,7 +143,7 @@ def means(
 ) -> Means:
     """`ones` says which sites start in |1>. As many strings go back together as there is room for."""
     first = OperatorChain.product(np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones]) * _OF_SITE)
-    third = int(min(settings.most_bytes, ensure_room(0))) // 3
+    third = settings.most_bytes // 3
     bonds = [min(settings.cap, 4 ** min(bond, len(ones) - bond, 16)) for bond in range(len(ones) + 1)]
     together = max(1, min(third, ENOUGH_BYTES) // sum(32 * left * right for left, right in pairwise(bonds)))
     found, last, done, total = list[Mean](), first, 0, max(1, len(layers) * len(strings))

@@ -36,6 +36,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result, Timing
 from bondchain.results.unused_noise import model_misses_all_gates
 from bondchain.system.children import usable_cores
+from bondchain.system.replay import allowed_bytes
 
 MOST_THREADS = 8  # Python's part of a layer would leave more of them idle.
 # A job of shots gets the hint if it is expected to take so long, and so many times as long as this method.
@@ -77,6 +78,7 @@ def run_density(
     members, results = job.members or (job,), list[Result]()
     for member in members:
         check_suits_density(member)
+    most_bytes = allowed_bytes(host.memory_bytes)
     threads = host.threads or min(usable_cores(), MOST_THREADS)
     with ThreadPoolExecutor(threads, "bondchain") as pool, single_threaded(), np.errstate(all="ignore"):
         for member in members:
@@ -92,9 +94,7 @@ def run_density(
                     display.update(round(share * gate_count), gate_count, 0, 0.0, note, outlook="")
 
                 mapper = pool.map if threads > 1 else map
-                return DensitySettings(
-                    cap, job.truncation.cutoff, mapper, host.memory_bytes or math.inf, on_layer
-                )
+                return DensitySettings(cap, job.truncation.cutoff, mapper, most_bytes, on_layer)
 
             ladder = member.ladder or Ladder((job.truncation.max_bond,))
             own = DensityRuns(circuit, member.request, settings_at).result(ladder, display.say)

@@ -81,7 +81,7 @@ class WayBack:
         truncation: Truncation,
         on_layer: Callable[[Chain, int], None],
     ) -> Array:
-        """For each gate, or 0 if no slope needs it. `kets` are those before each layer, the last one first."""
+        """For each gate, or 0 if it has no slope. `kets` are those before each layer, the last one first."""
         found = np.zeros((sum(map(len, layers)), 4, 4), complex)
         for layer, ket in zip(reversed(_from_first_slopes(layers)), kets, strict=False):
             undoing = [gate._replace(matrix=gate.matrix.conj().T) for gate in layer]
@@ -91,7 +91,7 @@ class WayBack:
         return np.einsum("psa,qtb,gab->gpqst", _ENTRIES, _ENTRIES, found, optimize=True).reshape(-1, 4, 4)
 
     def _contract(self, layer: Sequence[SlopedGate], ket: Chain) -> Array:
-        """Renew the environments of these gates' bonds. Each sloped gate gets the means of all pairs of operators."""
+        """Renew the environments of these gates' bonds. A sloped gate gets a number for any two operators."""
         work, made, joins = Contractions(), list[tuple[int, int, int]](), list[int]()
         for bond, _, _, is_sloped in layer:
             count, first, second = 4 if is_sloped else 1, self.bra[bond].tensor, self.bra[bond + 1].tensor

@@ -1,22 +1,20 @@
 """An observable times a state, as a state: (H − <H>)|ψ>. Without its mean, all its weight serves the slopes.
 
 H is a chain of operators W[left, right, out, in]. On each bond, the index says how far a term has got: it has
-not begun, it is done, or it is one of the fewest *open* ones that the terms across that bond need. The product
-is cut site by site, by its exact density matrix (McCulloch 2007). Zeros of a conserved charge stay exact.
+not begun, it is done, or it is one of the fewest *open* ones that the terms across that bond need. The
+product is cut site by site, by its exact density matrix (McCulloch 2007). A charge's zeros stay exact.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
-from functools import reduce
 
 import numpy as np
 from scipy.linalg import qr, solve_triangular
-from scipy.sparse.csgraph import connected_components
 
 from bondchain.gradients.adjoint import Chain
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, Block, BlockTensor, sector_slices
+from bondchain.readout.request import PauliString, PauliSum
 from bondchain.system.replay import backwards, check_room
 
 ROUNDING = 1e-14
@@ -26,26 +24,27 @@ _UNBEGUN, _DONE, _OPEN = range(3)
 _OPERATORS = np.array([np.eye(2), np.diag([1, -1]), [[0, 1], [0, 0]], [[0, 0], [1, 0]]])
 _LETTERS = {"I": [1, 0, 0, 0], "Z": [0, 1, 0, 0], "X": [0, 0, 1, 1], "Y": [0, 0, -1j, 1j]}
 
-SiteString = tuple[tuple[int, str], ...]  # Sites, ascending, each with X, Y or Z.
 
-
-def operator_chain(terms: Sequence[tuple[float, SiteString]], site_count: int) -> list[Array]:
-    beginning, chain = defaultdict[int, list[tuple[float, SiteString]]](list), []
-    for weight, string in terms:
+def operator_chain(terms: PauliSum, order: Sequence[int]) -> list[Array]:
+    """`order` has the qubit on each site."""
+    site_of, beginning, chain = np.argsort(order).tolist(), [PauliSum() for _ in order], []
+    for weight, factors in terms:
+        string = tuple(sorted((site_of[qubit], letter) for qubit, letter in factors))
         beginning[string[0][0] if string else 0].append((weight, string))
-    rests, size = dict[SiteString, Array](), _OPEN  # What is left of the open terms, with a weight for each index.
-    for site in range(site_count):
-        later = defaultdict[SiteString, Array](lambda size=size: np.zeros((size, 4), complex))  # type: ignore[misc]
-        begun = [(weight * np.eye(size)[_UNBEGUN], string) for weight, string in beginning[site]]
-        for weights, string in begun + [(weights, string) for string, weights in rests.items()]:
+    rests, size = dict[PauliString, Array](), _OPEN  # What is left of open terms, weighted by index.
+    for site, own in enumerate(beginning):
+        later = {PauliString(): np.zeros((size, 4), complex)}
+        begun = [(string, weight * np.eye(1, size, _UNBEGUN)) for weight, string in own]
+        for string, weights in [*begun, *rests.items()]:
             letter, rest = (string[0][1], string[1:]) if string and string[0][0] == site else ("I", string)
-            later[rest] += np.outer(weights, _LETTERS[letter])
-        ending = later.pop((), np.zeros((size, 4)))
+            later[rest] = later.get(rest, 0) + np.outer(weights, np.array(_LETTERS[letter]))
+        ending = later.pop(())
         opening, kept = _independent_rows(np.reshape(list(later.values()), (-1, 4 * size)).T)
-        factors = np.concatenate([np.zeros((size, 4, 1)), ending[..., None], opening.reshape(size, 4, -1)], axis=2)
-        factors[_UNBEGUN, 0, _UNBEGUN] = factors[_DONE, 0, _DONE] = 1
-        chain.append(np.tensordot(factors, _OPERATORS, (1, 0)))
-        rests, size = dict(zip(later, np.vstack([np.zeros((_OPEN, len(later))), kept]).T, strict=True)), _OPEN + len(kept)
+        block = np.hstack([np.zeros((4 * size, 1)), ending.reshape(-1, 1), opening]).reshape(size, 4, -1)
+        block[_UNBEGUN, 0, _UNBEGUN] = block[_DONE, 0, _DONE] = 1
+        chain.append(np.tensordot(block, _OPERATORS, (1, 0)))
+        size = _OPEN + len(kept)
+        rests = dict(zip(later, np.vstack([np.zeros((_OPEN, len(later))), kept]).T, strict=True))
     chain[0], chain[-1] = chain[0][:1], chain[-1][:, _DONE:_OPEN]
     return chain
 
@@ -60,7 +59,9 @@ def _independent_rows(matrix: Array) -> tuple[Array, Array]:
         return matrix[:, :0], matrix[:0]
     triangle, order = qr(matrix.T, mode="r", pivoting=True, check_finite=False)
     rank = int(np.sum(abs(triangle.diagonal()) > ROUNDING * abs(triangle[0, 0])))
-    sums = solve_triangular(triangle[:rank, :rank], triangle[:rank], check_finite=False)[:, np.argsort(order)].T
+    sums = solve_triangular(triangle[:rank, :rank], triangle[:rank], check_finite=False)[
+        :, np.argsort(order)
+    ].T
     return np.where(abs(sums) > ROUNDING, sums, 0), matrix[order[:rank]]
 
 
@@ -68,7 +69,8 @@ def _carried(left: Array, operator: Array, site: Site) -> Array:
     """left[row, (index, bond)] times the operator times the site, as [(row, qubit), (index, bond)]."""
     tensor, (size, next_size, *_) = site.tensor.dense(), operator.shape
     half = (left.reshape(-1, len(tensor)) @ tensor.reshape(len(tensor), -1)).reshape(len(left), 2 * size, -1)
-    return (operator.transpose(2, 1, 0, 3).reshape(2 * next_size, 2 * size) @ half).reshape(2 * len(left), -1)
+    turned = operator.transpose(2, 1, 0, 3).reshape(2 * next_size, 2 * size) @ half
+    return np.asarray(turned.reshape(2 * len(left), -1))
 
 
 def mean_of(operators: Sequence[Array], ket: Chain) -> float:
@@ -79,7 +81,9 @@ def mean_of(operators: Sequence[Array], ket: Chain) -> float:
     return float(left.item().real)
 
 
-def applied(operators: Sequence[Array], ket: Chain, truncation: Truncation, room_bytes: int) -> tuple[Chain, float]:
+def applied(
+    operators: Sequence[Array], ket: Chain, truncation: Truncation, room_bytes: int
+) -> tuple[Chain, float]:
     """The product with the norm 1, and its true norm. Its first site has all that was discarded."""
 
     def step(left: Array, at: int) -> Array:
@@ -101,7 +105,9 @@ def applied(operators: Sequence[Array], ket: Chain, truncation: Truncation, room
         density = rows.conj().T @ (left @ rows)
         if not (total := density.trace().real) > 0:
             return ket, 0.0
-        weights, vectors, sizes = _leading(density, truncation) if at else ([total], rows.conj().T / total**0.5, [1])
+        weights, vectors, sizes = (
+            _leading(density, truncation) if at else ([total], rows.conj().T / total**0.5, [1])
+        )
         right, discarded = rows @ vectors, discarded + max(0.0, 1 - np.sum(weights) / total)
         made = _in_blocks(vectors.conj().T.reshape(len(weights), 2, -1), sizes, right_sizes)
         schmidt, right_sizes = np.sqrt(weights / np.sum(weights)), sizes
@@ -112,8 +118,10 @@ def applied(operators: Sequence[Array], ket: Chain, truncation: Truncation, room
 def _leading(density: Array, truncation: Truncation) -> tuple[Array, Array, list[int]]:
     """The eigenvalues and vectors that are kept, by sectors; and the sectors' sizes."""
     used = np.flatnonzero(density.diagonal())
-    count, labels = connected_components(density[np.ix_(used, used)] != 0)
-    sectors = [used[labels == label] for label in range(count)]
+    is_joined, labels, before = (density != 0)[np.ix_(used, used)], used, used[:0]
+    while not np.array_equal(labels, before):  # Each state takes the least label of those joined to it.
+        labels, before = np.where(is_joined | is_joined.T, labels, len(density)).min(axis=1), labels
+    sectors = [used[labels == label] for label in np.unique(labels)]
     solved = [np.linalg.eigh(density[np.ix_(own, own)]) for own in sectors]
     all_weights = np.concatenate([weights[::-1] for weights, _ in solved])
     order = np.argsort(-all_weights, kind="stable")[: truncation.max_bond]
@@ -121,7 +129,11 @@ def _leading(density: Array, truncation: Truncation) -> tuple[Array, Array, list
     vectors, parts = np.zeros((len(density), len(used)), complex), sector_slices(list(map(len, sectors)))
     for own, part, (_, columns) in zip(sectors, parts, solved, strict=True):
         vectors[own, part] = columns[:, ::-1]
-    return all_weights[kept], vectors[:, kept], np.unique(np.sort(labels)[kept], return_counts=True)[1].tolist()
+    return (
+        all_weights[kept],
+        vectors[:, kept],
+        np.unique(np.sort(labels)[kept], return_counts=True)[1].tolist(),
+    )
 
 
 def _in_blocks(tensor: Array, left_sizes: list[int], right_sizes: list[int]) -> BlockTensor:

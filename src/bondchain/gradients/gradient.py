@@ -1,11 +1,10 @@
 """`bondchain.gradient`."""
 
-import math
 import warnings
-from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.circuit.compiler import refusals_named
 from bondchain.circuit.options import CompileOptions
@@ -21,20 +20,19 @@ from bondchain.frontend.state import State
 from bondchain.gradients.adjoint import Chain, WayBack, overlap, size_of, with_gates
 from bondchain.gradients.applying import applied, mean_of, operator_chain, subtract
 from bondchain.gradients.layers import SlopedLayers
+from bondchain.mps.gate import Truncation
 from bondchain.mps.native import single_threaded
 from bondchain.mps.site import zero_site
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import wiring_warnings
 from bondchain.readout.request import PauliSum, check_bits, parse_observables
-from bondchain.system.memory import ensure_room
-from bondchain.system.replay import ENOUGH_BYTES, backwards, check_room
+from bondchain.system.replay import ENOUGH_BYTES, allowed_bytes, backwards, check_room
 
 WORKING_CHAINS = 12  # The bra, the environments and what a layer contracts take the room of so many states.
-MOST_DISCARDED = 1e-3
-UNRELIABLE = (
-    "Truncation has discarded enough to make these slopes unreliable. Raise max_bond, and compare. A gradient "
-    "needs a larger cap than a run does."
-)
+BRA_CUTOFF = 1e-12  # At least. What the bra loses so is nearly orthogonal to every slope.
+MOST_DISCARDED = 3e-3  # The slopes are off by about the same share: see journal/readout/gradients.md.
+ROUNDING = 1e-7  # Of an observable's weights. A smaller bra is only that, and its losses do not count.
+UNRELIABLE = "Truncation has discarded enough to make these slopes unreliable. Raise max_bond, and compare."
 
 
 @keywords_in_errors()
@@ -72,70 +70,77 @@ def gradient(
     if noise_model is not None:
         raise BadInput("a gradient needs a unitary circuit, and so takes no noise model.", NOT_UNITARY_FIX)
     if not getattr(circuit, "qubits", None):
-        raise BadInput("a gradient needs a QuantumCircuit that has qubits.", "load any file with Qiskit first.")
+        raise BadInput(
+            "a gradient needs a QuantumCircuit that has qubits.", "load any file with Qiskit first."
+        )
     if (observable is None) == (target is None):
-        raise BadInput("a gradient is that of an observable, or of the fidelity with a target.", "give one of them.")
+        raise BadInput(
+            "a gradient is that of an observable, or of the fidelity with a target.", "give one of them."
+        )
     job = make_job(circuit, max_bond, (), start_bits=start_bits, start_state=start_state, cutoff=cutoff)
     if job.ladder:
         raise BadInput("a gradient has one bond cap.", "to compare two, call it twice.")
     terms, count = _terms(observable, circuit.num_qubits), circuit.num_qubits
-    bra, start = (each and _loaded(each, count) for each in (target is not None and State.of(target), job.start_state))
+    bra, start = _loaded(target, count), _loaded(job.start_state, count)
     check_bits(bits := job.request.start_bits or "0" * count, count)
     given = bra or start  # Swaps would make its bonds grow, so the circuit begins and ends in its order.
-    order = [*((given and given.order) or range(count)), *range(count, 2)]
-    options = CompileOptions(as_written=True, keep_order=bool(given), has_start_ones=bool(start) or "1" in bits)
+    order = [*((given and given.order) or range(count)), *range(count, 2)]  # A lone qubit gets a spare one.
+    is_not_zeros = bool(start) or "1" in bits
+    options = CompileOptions(as_written=True, keep_order=bool(given), has_start_ones=is_not_zeros)
     with refusals_named(job.name):
         read = read_slopes(circuit, _point(job, parameters), options)
-        gates = SlopedLayers(read, np.argsort(order).tolist(), options)
-    starts, ends = ([order[each] for each in own] for own in (gates.lineup.start_order, gates.lineup.end_order))
-    ones = "".join((bits + "0")[qubit] for qubit in starts)
-    first = start.in_order(starts[:count]).sites if start else [zero_site(at, ones) for at in range(len(order))]
-    site_of = {qubit: site for site, qubit in enumerate(ends)}
-    terms = [(weight, tuple(sorted((site_of[at], letter) for at, letter in each))) for weight, each in terms]
-    most_bytes = describe_host(None, None, memory).memory_bytes or math.inf
+        gates = SlopedLayers(read, order, options)
+    ones = "".join((bits + "0")[qubit] for qubit in gates.start_order)
+    first: Chain = [zero_site(site, ones) for site in range(len(order))]
+    first = start.in_order(gates.start_order[:count]).sites if start else first
+    most_bytes = allowed_bytes(describe_host(None, None, memory).memory_bytes)
     with Display(quiet=not progress) as display, single_threaded():
-        value, between, discarded = _both_ways(job, gates, first, bra.sites if bra else terms, most_bytes, display)
+        passes = _Passes(gates, first, job.truncation, most_bytes, display)
+        value, between = passes.for_fidelity(bra.sites) if bra else passes.for_mean(terms)
         display.finish()
-    for warning in wiring_warnings(read.wiring, 0) + [UNRELIABLE] * (discarded > MOST_DISCARDED):
+    for warning in wiring_warnings(read.wiring, 0) + [UNRELIABLE] * (passes.discarded > MOST_DISCARDED):
         warnings.warn(warning, stacklevel=3)  # One frame is the decorator's.
-    global LAST; LAST = discarded
     return value, gates.slopes(between, circuit.num_parameters)
 
 
-def _both_ways(
-    job: JobDescription, gates: SlopedLayers, first: Chain, goal: Any, most_bytes: float, display: Display
-) -> tuple[float, Array, float]:
-    """The value, its dependence on each gate, and the weight that both states have lost on their way.
+class _Passes:
+    """Making one runs the circuit. Either method goes back, for the value and how it depends on each gate."""
 
-    The goal is a target's sites, or a list of terms.
-    """
-    layers, truncation, done = gates.layers, job.truncation, 0
-    room_bytes = int(min(most_bytes, ensure_room(0))) // 3
+    def __init__(
+        self, gates: SlopedLayers, first: Chain, truncation: Truncation, most_bytes: int, display: Display
+    ) -> None:
+        self._gates, self._most_bytes, self._display, self._done = gates, most_bytes, display, 0
+        self._of_bra = replace(truncation, cutoff=max(truncation.cutoff, BRA_CUTOFF))
 
-    def on_layer(chain: Chain, gate_count: int) -> None:
-        nonlocal done
-        check_room(WORKING_CHAINS * size_of(chain), most_bytes)
-        display.update(done := done + gate_count, 2 * gates.gate_count, 0, 0.0)
+        def step(ket: Chain, time: int) -> Chain:
+            is_replayed = self._done >= gates.gate_count
+            self._on_layer(ket, 0 if is_replayed else len(gates.layers[time]))
+            return with_gates(ket, gates.layers[time], truncation)
 
-    def step(ket: Chain, time: int) -> Chain:
-        nonlocal reached
-        on_layer(ket, len(layers[time]) * (time >= reached))
-        reached = max(reached, time + 1)
-        return with_gates(ket, layers[time], truncation)
+        self._kets = backwards(first, step, len(gates.layers), size_of, min(most_bytes // 3, ENOUGH_BYTES))
+        self._ket = next(self._kets)
+        self._weight = overlap(self._ket, self._ket).real  # Truncation lets it drift from 1.
+        self.discarded = _discarded(self._ket) - _discarded(first)  # By both states, in these passes.
 
-    reached = 0  # Layers below this are only replayed.
-    kets = backwards(first, step, len(layers), size_of, min(room_bytes, ENOUGH_BYTES))
-    weight = overlap(ket := next(kets), ket).real
-    if isinstance(goal, list):
-        value = mean_of(operators := operator_chain(goal, len(ket)), ket) / weight
-        subtract(operators, value)
-        bra, norm = applied(operators, ket, truncation, room_bytes)
-        way, factor, inherited = WayBack(bra, ket), complex(2 * norm / weight), _discarded(first)
-    else:
-        way, weight, inherited = WayBack(goal, ket), weight * overlap(goal, goal).real, _discarded([*first, *goal])
-        value, factor = abs(way.overlap) ** 2 / weight, 2 * way.overlap.conjugate() / weight
-    between = factor * way.between(layers, kets, truncation, on_layer)
-    return value, between, _discarded([*ket, *way.bra]) - inherited
+    def for_fidelity(self, target: Chain) -> tuple[float, Array]:
+        way, weight = WayBack(target, self._ket), self._weight * overlap(target, target).real
+        between = way.between(self._gates.layers, self._kets, self._of_bra, self._on_layer)
+        self.discarded += _discarded(way.bra) - _discarded(target)
+        return abs(way.overlap) ** 2 / weight, 2 * way.overlap.conjugate() / weight * between
+
+    def for_mean(self, terms: PauliSum) -> tuple[float, Array]:
+        operators = operator_chain(terms, self._gates.end_order)
+        subtract(operators, mean := mean_of(operators, self._ket) / self._weight)
+        bra, norm = applied(operators, self._ket, self._of_bra, self._most_bytes // 3)
+        way = WayBack(bra, self._ket)
+        between = way.between(self._gates.layers, self._kets, self._of_bra, self._on_layer)
+        self.discarded += _discarded(way.bra) * (norm > ROUNDING * sum(abs(weight) for weight, _ in terms))
+        return mean, 2 * norm / self._weight * between
+
+    def _on_layer(self, chain: Chain, gate_count: int) -> None:
+        check_room(WORKING_CHAINS * size_of(chain), self._most_bytes)
+        self._done += gate_count
+        self._display.update(self._done, 2 * self._gates.gate_count, 0, 0.0)
 
 
 def _discarded(chain: Chain) -> float:
@@ -150,13 +155,19 @@ def _terms(observable: Any, qubit_count: int) -> PauliSum:
         raise BadInput("a gradient is that of one Hermitian observable.", "add them up, or call it for each.")
     (terms,) = sums.values()
     if any(letter not in "XYZ" for _, string in terms for _, letter in string):
-        raise BadInput("the observable's products stand for too many Pauli strings.", "for a projector, give a target.")
+        raise BadInput(
+            "the observable's products stand for too many Pauli strings.", "for a projector, give a target."
+        )
     return terms
 
 
-def _loaded(state: State, qubit_count: int) -> State:
-    if state.qubit_count != qubit_count:
-        raise BadInput(f"a state has {state.qubit_count} qubits, and the circuit {qubit_count}.", "give both the same.")
+def _loaded(given: Any, qubit_count: int) -> State | None:
+    if given is None:
+        return None
+    if (state := State.of(given)).qubit_count != qubit_count:
+        raise BadInput(
+            f"a state has {state.qubit_count} qubits, and the circuit {qubit_count}.", "give both the same."
+        )
     return State(state.sites, state.label)
 
 

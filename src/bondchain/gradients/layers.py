@@ -1,4 +1,4 @@
-"""A parametrised circuit as gates on neighbouring sites, and the chain rule from those gates to the parameters."""
+"""A parametrised circuit as gates on neighbouring sites, and the chain rule from those to the parameters."""
 
 from collections.abc import Sequence
 
@@ -16,14 +16,16 @@ ROUNDING = 1e-15  # A smaller entry of a gate is zero. It would hide a conserved
 
 
 class SlopedLayers:
-    """A gate G is a product of *factors*, the circuit's own gates. Each turn changes it by G K, for some K."""
+    """A gate G is a product of *factors*, the circuit's own gates. A turn's slope of it is G K."""
 
-    def __init__(self, circuit: SlopedCircuit, site_of: Sequence[int], options: CompileOptions) -> None:
-        """`site_of` has a place for each qubit. Unless the options keep that order, the router may choose one."""
+    def __init__(self, circuit: SlopedCircuit, order: Sequence[int], options: CompileOptions) -> None:
+        """`order` has the qubit on each site. Unless the options keep it, the router may choose another."""
         rows, matrices = circuit.operations.rows, circuit.operations.matrices
+        site_of = np.argsort(order).tolist()
         wires = [(site_of[a],) if b == NONE else (site_of[a], site_of[b]) for a, b, _ in rows.tolist()]
-        self.lineup = line_up(wires, len(site_of), options)
-        gates = [gate for layer in self.lineup.layers for gate in layer]
+        layers, start, end, _ = line_up(wires, len(order), options)
+        self.start_order, self.end_order = [order[each] for each in start], [order[each] for each in end]
+        gates = [gate for layer in layers for gate in layer]
         numbers, seats = np.array([each for gate in gates for each in gate.factors], int).reshape(-1, 2).T
         lengths = np.array([len(gate.factors) for gate in gates], int)
         owners, starts = np.repeat(np.arange(len(gates)), lengths), np.cumsum(lengths) - lengths
@@ -39,12 +41,17 @@ class SlopedLayers:
         products[abs(products) < ROUNDING] = 0
 
         at = np.argsort(numbers)[np.sum(numbers < 0) :][circuit.rows]  # The factor of each turn.
-        self._generators = adjoint(factors[at] @ before[at]) @ _on_pairs(circuit.slopes, seats[at]) @ before[at]
+        self._generators = (
+            adjoint(factors[at] @ before[at]) @ _on_pairs(circuit.slopes, seats[at]) @ before[at]
+        )
         self._owners, self._columns, self.gate_count = owners[at], circuit.columns, len(gates)
         is_sloped, made = np.isin(np.arange(len(gates)), self._owners).tolist(), iter(range(len(gates)))
         self.layers = [
-            [SlopedGate(gate.bond, products[k], k, is_sloped[k]) for gate, k in zip(layer, made, strict=False)]
-            for layer in self.lineup.layers
+            [
+                SlopedGate(gate.bond, products[k], k, is_sloped[k])
+                for gate, k in zip(layer, made, strict=False)
+            ]
+            for layer in layers
         ]
 
     def slopes(self, between: Array, parameter_count: int) -> Array:

@@ -2,7 +2,6 @@
 
 import threading
 import uuid
-from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from qiskit import QuantumCircuit
@@ -23,17 +22,25 @@ class EstimatorGradient:
     """For the `gradient` of qiskit-algorithms' VQE. The arguments are those of `bondchain.gradient`."""
 
     def __init__(self, max_bond: int, **options: Any) -> None:
-        self._options = {"max_bond": max_bond, "progress": False} | options
+        self._options: dict[str, Any] = {"max_bond": max_bond, "progress": False} | options
 
     def run(
-        self, circuits: Any, observables: Any, parameter_values: Any, parameters: Any = None, *, precision: Any = None
+        self,
+        circuits: Any,
+        observables: Any,
+        parameter_values: Any,
+        parameters: Any = None,
+        *,
+        precision: Any = None,
     ) -> QiskitJob:
-        """Each circuit has an observable and a point, and may name the `parameters` whose slopes are wanted."""
+        """Each circuit has an observable and a point, and may name the `parameters` that are wanted."""
         circuits = list(map(snapshot, [circuits] if isinstance(circuits, QuantumCircuit) else circuits))
         observables = list(observables) if isinstance(observables, list | tuple) else [observables]
         points, wanted = list(map(list, parameter_values)), parameters or [None] * len(circuits)
         if not len(circuits) == len(observables) == len(points) == len(wanted):
-            raise BadInput("the numbers of circuits, observables and points differ.", "give one of each for each.")
+            raise BadInput(
+                "the numbers of circuits, observables and points differ.", "give one of each for each."
+            )
 
         def work() -> GradientResult:
             found = GradientResult([], [])

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from bondchain.errors import Outgrown
-from bondchain.system.claims import NEGLIGIBLE_BYTES
 from bondchain.system.memory import ensure_room
 
 ENOUGH_BYTES = 2**30  # To keep more states would save little time.
@@ -52,10 +51,12 @@ def backwards(
     return between(first, 0, count, room_bytes)
 
 
-def check_room(needed_bytes: int, most_bytes: float) -> None:
-    """Raises Outgrown unless so much is free, and is within the caller's own limit."""
+def allowed_bytes(limit_bytes: int | None) -> int:
+    """What is free now, within any limit of the caller's."""
+    return min(free_bytes := ensure_room(0), limit_bytes or free_bytes)
+
+
+def check_room(needed_bytes: int, most_bytes: int) -> None:
     if needed_bytes > most_bytes:
-        sizes = f"{needed_bytes / 2**20:,.1f} MiB are needed, and {most_bytes / 2**20:,.1f} allowed"
+        sizes = f"{needed_bytes / 2**20:,.1f} MiB are needed, and {most_bytes / 2**20:,.1f} can be had"
         raise Outgrown(f"{Outgrown.OPENING}: {sizes}.", "lower the bond cap, or allow more memory.")
-    if needed_bytes > NEGLIGIBLE_BYTES:
-        ensure_room(needed_bytes)

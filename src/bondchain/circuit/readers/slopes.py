@@ -12,11 +12,11 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import NO_MATRICES, NONE, Gate, Operations, place, weave
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.calls import CallCollector, GateConverter, wiring_of
+from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.formulas import worked_out
 from bondchain.circuit.readers.gates.kinds import circuit_of, one_thread_at_a_time
 from bondchain.circuit.readers.gates.modifiers import flattened, is_root
-from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.shared import with_own_parameters
 from bondchain.circuit.readers.sweep import check_count
 from bondchain.circuit.refusals import NotUnitary, Refusal
@@ -52,7 +52,9 @@ def read_slopes(circuit: QuantumCircuit, values: Array, options: CompileOptions)
     try:
         calls = read_with_draws(circuit, collect)
     except NotUnitary:
-        problem = "a gradient needs a unitary circuit, and this one measures, resets or has noise before its end."
+        problem = (
+            "a gradient needs a unitary circuit, and this one measures, resets or has noise before its end."
+        )
         raise Refusal(problem, NOT_UNITARY_FIX) from None
     point = _Point(dict(zip(circuit.parameters, values.tolist(), strict=True)))
     return SlopedCircuit(*calls.at(point), wiring_of(circuit, calls, options))
@@ -75,7 +77,9 @@ class _Point:
             return self._number(given), sorted(slopes)
         except (ArithmeticError, TypeError, ValueError, RuntimeError):
             problem = f"the angle `{str(given)[:60]}` has no finite real value and slope at this point."
-            raise Refusal(problem, "choose another point, or give the angle a parameter of its own.") from None
+            raise Refusal(
+                problem, "choose another point, or give the angle a parameter of its own."
+            ) from None
 
     def _number(self, given: Any) -> float:
         if _is_free(given):
@@ -96,7 +100,11 @@ class _SlopeCollector(CallCollector):
     def _add_item(
         self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
     ) -> None:
-        if self._converter.from_library(item) or item.is_control_flow() or not any(map(_is_free, item.params)):
+        if (
+            self._converter.from_library(item)
+            or item.is_control_flow()
+            or not any(map(_is_free, item.params))
+        ):
             super()._add_item(item, qubits, bit_of, repeats)
         else:
             self.add(_opened(item.operation), qubits, [bit_of[bit] for bit in item.clbits], repeats)
@@ -116,7 +124,9 @@ class _SlopeCollector(CallCollector):
             found = list(map(point.angle, given))
             angles = np.reshape([value for value, _ in found], (len(calls), -1))
             placed.append((np.array(calls), place(gate, angles, np.reshape(qubits, (len(calls), -1)))))
-            if turns := [(*divmod(at, gate.angle_count), *each) for at, (_, own) in enumerate(found) for each in own]:
+            if turns := [
+                (*divmod(at, gate.angle_count), *each) for at, (_, own) in enumerate(found) for each in own
+            ]:
                 which, slots, own_columns, factors = map(list, zip(*turns, strict=True))
                 shifted = angles[which] + _SHIFTS[:, None, None] * np.eye(gate.angle_count)[slots]
                 matrices = gate.unfold(shifted.reshape(-1, gate.angle_count)).matrices.reshape(4, -1, 4, 4)
@@ -126,7 +136,12 @@ class _SlopeCollector(CallCollector):
         whole, ends = weave(placed, self._call_count)
         is_gate = whole.rows[:, 0] != NONE
         rows = np.cumsum(is_gate)[ends[positions] - 1] - 1
-        return Operations(whole.rows[is_gate], whole.matrices), rows, np.array(columns, int), np.concatenate(slopes)
+        return (
+            Operations(whole.rows[is_gate], whole.matrices),
+            rows,
+            np.array(columns, int),
+            np.concatenate(slopes),
+        )
 
 
 def _opened(operation: Any) -> QuantumCircuit:
