@@ -35,7 +35,7 @@ from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.writer import write_program
 from bondchain.protocol.node.member import urgency
 
-THREADS, TICK_S, OWNER_S = 8, 0.02, 0.1
+THREADS, TICK_S, OWNER_S, STEADY_S = 8, 0.02, 0.1, 10.0
 USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
 SWAP, SWAPS_SHARE = np.eye(4, dtype=complex)[[0, 2, 1, 3]], 0.8  # That share is the U(1) job's.
 WARMING_LAYERS = 2
@@ -106,6 +106,11 @@ class Chain:
     def _drawn_speed(self) -> float:
         return self.random.triangular(self.options.slowest, 1.0, 1.0)
 
+    def _speed_now(self, node: str) -> float:
+        """Nobody can foresee this."""
+        random = Random(f"{node} {self.now_s // STEADY_S}")
+        return self.speeds[node] * random.lognormvariate(0, self.options.noise)
+
     def _sector_sizes(self, place: int) -> dict:
         """No two bonds have quite the same."""
         if self.kind not in SPREADS:
@@ -151,7 +156,7 @@ class Chain:
                 if (node := part.order.node) not in self.busy and (step := part.next_step()):
                     self.busy.add(node)
                     part.left_s -= scale * step.cost_s
-                    self.spent[gate.layer] += (took_s := scale * step.cost_s / self.speeds[node])
+                    self.spent[gate.layer] += (took_s := scale * step.cost_s / self._speed_now(node))
                     self.after(took_s - TICK_S / 2, partial(self.hand_on, part, gate, step.run(THREADS)))
         first, last = (np.mean(self.ends_s[each]) for each in (WARMING_LAYERS - 1, max(self.ends_s)))
         return (last - first) / self.options.layers
@@ -249,6 +254,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--pace", type=float, default=0.64, help="CPU seconds for one of mps/cost.py")
     parser.add_argument("--slowest", type=float, default=1.0, help="speeds are drawn from this up to 1")
+    parser.add_argument("--noise", type=float, default=0.0, help="of speeds; virtual machines had 0.17")
     parser.add_argument("--verbose", action="store_true", help="print each deal")
     options = parser.parse_args()
     print("| Gate | Gbit/s | Seconds a layer | Computing, for each machine | GB a gate | Ms to deal it |")
