@@ -145,7 +145,7 @@ class PartTimes(Struct, frozen=True, array_like=True):
 class PartWeighed(Struct, frozen=True, array_like=True, tag=True):
     name: PartName
     times: PartTimes
-    weighings: bytes
+    weighings: bytes  # Only the first of a component's slices sends them.
     image_flags: (
         bytes  # A bit for each entry of the images (kernel/reweighting.c). Most of a part's are zero,
     )

@@ -274,7 +274,7 @@ class _Computation:
         order = self._order
         numbers = np.empty(order.weighing_length + 2 * IMAGE_DOUBLES * (len(order.schmidts[1]) // 8))
         self._act(PartAction.WEIGH, b"", numbers)
-        weighings = numbers[: order.weighing_length].tobytes()
+        weighings = numbers[: order.weighing_length].tobytes() * (order.terms.slice_index == 0)
         images = numbers[order.weighing_length :].reshape(-1, IMAGE_DOUBLES)
         flags = images.any(axis=1)
         return PartWeighed(

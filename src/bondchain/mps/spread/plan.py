@@ -105,11 +105,9 @@ class SpreadGate:
         self._parts: dict[PartName, GatePart] = {}
         self._weighed: dict[PartName, PartWeighed] = {}
         self._written: dict[PartName, PartWritten] = {}
-        self._weights_of: dict[PairComponent, Array] = {}
 
     def begin_try(self, failed_count: int) -> Setback:
-        self._end_try()
-        self._paused = paused = self._replay(failed_count)
+        self._parts, self._paused = {}, (paused := self._replay(failed_count))
         if paused.failure != PAUSED or max(paused.labels) < 0:
             return Setback.RUN_WHOLE
         compensates, max_bond = self._truncation.rule == "compensated", min(self._truncation.max_bond, 2**31)
@@ -134,8 +132,8 @@ class SpreadGate:
                 orders.append(ordering.order(name, part, parts, by_node[part.node]))
                 needs[part.node] += orders[-1].memory_bytes
             if parts and all(size_bytes <= by_node[node].room_bytes for node, size_bytes in needs.items()):
-                self._end_try()
                 self._parts = {order.name: part for order, part in zip(orders, parts, strict=True)}
+                self._weighed, self._written = {}, {}
                 return Deal(orders, deal_s(parts, ordering.catalogues, hands))
         return None
 
@@ -146,22 +144,12 @@ class SpreadGate:
         if isinstance(report, PartFailed):
             self._path_s += report.times.path_s
             return self.begin_try(self._paused.failed_count + 1)
-        if isinstance(report, PartWritten):
-            self._written[report.name] = report
-        else:
-            self._weighed[report.name], part = report, self._parts[report.name]
-            if part.components[0] not in self._weights_of:
-                numbers, places = np.frombuffer(report.weighings), sector_slices(part.weighing_lengths)
-                self._weights_of |= {
-                    own: numbers[at] for own, at in zip(part.components, places, strict=True)
-                }
-                return self._choose() if len(self._weights_of) == len(self._components) else None
-        return self._finish() if len(self._weighed) == len(self._written) == len(self._parts) else None
-
-    def _end_try(self) -> None:
-        for reports in self._weighed, self._written:
-            self._path_s += max((own.times.path_s for own in reports.values()), default=0.0)
-        self._parts, self._weighed, self._written, self._weights_of = {}, {}, {}, {}
+        reports: dict[PartName, Any] = self._weighed if isinstance(report, PartWeighed) else self._written
+        reports[report.name] = report
+        if len(reports) < len(self._parts):
+            return None
+        self._path_s += max(own.times.path_s for own in reports.values())
+        return self._choose() if isinstance(report, PartWeighed) else self._finish()
 
     def _replay(self, failed_count: int, *arrays: Array) -> _Replayed:
         """The arrays are the script's: its weights, and then its tallies, images and room for factors."""
@@ -173,8 +161,12 @@ class SpreadGate:
         return _Replayed._make((*found, labels.tolist(), kept.tolist()))
 
     def _choose(self) -> Chosen | Setback:
-        """The slices of a component all find the same weights, so only the quickest is waited for."""
-        self._weights = np.concatenate([self._weights_of[own] for own in self._components])
+        of_components: dict[PairComponent, Array] = {}
+        for name, part in self._parts.items():
+            if numbers := self._weighed[name].weighings:
+                places = zip(part.components, sector_slices(part.weighing_lengths), strict=True)
+                of_components |= {own: np.frombuffer(numbers)[where] for own, where in places}
+        self._weights = np.concatenate([of_components[own] for own in self._components])
         self._chosen = chosen = self._replay(self._paused.failed_count, self._weights)
         if chosen.failure != PAUSED or chosen.failed_count > self._paused.failed_count:
             return self.begin_try(self._paused.failed_count + 1)
@@ -211,10 +203,9 @@ class SpreadGate:
         left, right = (
             site_from_kernel(old, *new) for old, new in zip(self._sites, replayed[:2], strict=True)
         )
-        bundles = self._bundles()
-        self._end_try()
         left = replace(left, path_s=left.path_s + self._path_s)
         right = replace(right, path_s=right.path_s + self._path_s, cpu_s=right.cpu_s + self._cpu_s)
+        bundles, self._parts = self._bundles(), {}
         row_factors = factors.tobytes() * (self._chosen.tally == Tally.KEPT_WEIGHTS)
         return Finished(
             SiteHeader(left, Spread(bundles[0], row_factors)), SiteHeader(right, Spread(bundles[1]))

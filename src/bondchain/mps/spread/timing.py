@@ -3,7 +3,7 @@
     a slice's link    | right blocks | left blocks, merged rows | Gram rows |              | vectors |
     its cores                        |= merge =|= merge =|  |== square ==|  |== weigh ==|= find =|= write =|
 
-A node's link and its cores each do one thing at a time, and all components are weighed before any is written.
+A node's link and its cores each do one thing at a time, and all parts are weighed before any is written.
 """
 
 from collections import defaultdict
