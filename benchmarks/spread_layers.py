@@ -20,7 +20,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.gate import SPREADS, TARGET_BONDS, charge_after, random_gate, sector_sizes
+from benchmarks.gate import TARGET_BONDS, random_gate, sector_sizes
 from bondchain.mps.cost import pair_cost_s, speedup
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -39,7 +39,7 @@ THREADS, TICK_S, OWNER_S, STEADY_S = 8, 0.02, 0.1, 10.0
 USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
 SWAP, SWAPS_SHARE = np.eye(4, dtype=complex)[[0, 2, 1, 3]], 0.8  # That share is the U(1) job's.
 WARMING_LAYERS = 2
-SPREADS["u1"] = (1.85,)  # As in the U(1) job.
+SPREADS = {"u1": (1.85,), "two_charges": (1.35, 1.35)}  # The standard deviation of each charge on a bond.
 
 
 class NoArithmetic(part_module._Computation):
@@ -96,7 +96,9 @@ class Chain:
         speed = float(speedup(np.array(1e3), THREADS)) / options.pace
         self.speeds = {node: speed * self._drawn_speed() for group in self.groups for node in group}
         site_count = 2 * options.width * options.groups + 1
-        self.offsets = [self.random.random() for _ in range(site_count + 1)]
+        # Which charge each site carries. As in Hubbard's chain, like ones hop and unlike ones are swapped.
+        self.spins = [(index + 1) // 2 % 2 * (kind == "two_charges") for index in range(site_count)]
+        self.offsets = np.random.default_rng(options.seed).uniform(-0.25, 0.25, (site_count + 1, 2))
         self.charges = [list(self._sector_sizes(place)) for place in range(site_count + 1)]
         self.idle = {index: self._first_header(index) for index in range(site_count)}
         self.program = self._program(site_count)
@@ -115,15 +117,24 @@ class Chain:
         """No two bonds have quite the same."""
         if self.kind not in SPREADS:
             return sector_sizes(self.kind, self.bond, place)
-        sizes = sector_sizes(self.kind, self.bond, self.offsets[place] - 0.5 + place % 2)
-        return {(charge[0] + place // 2, *charge[1:]): size for charge, size in sizes.items()}
+        spreads = SPREADS[self.kind]
+        means = (np.bincount(self.spins[:place], minlength=2) / 2 + self.offsets[place])[: len(spreads)]
+        charges = list(product(*(range(int(mean) - 8, int(mean) + 10) for mean in means)))
+        shares = np.exp(-(((charges - means) / spreads) ** 2).sum(axis=1) / 2)
+        sizes = np.diff(np.round(self.bond * shares.cumsum() / shares.sum()), prepend=0)
+        return {charge: int(size) for charge, size in zip(charges, sizes, strict=True) if size}
+
+    def _charge_after(self, charge: tuple, qubit: int, site: int) -> tuple:
+        if self.kind not in SPREADS:
+            return charge if self.kind == "dense" else (charge[0] ^ qubit,)
+        return tuple(own + qubit * (spin == self.spins[site]) for spin, own in enumerate(charge))
 
     def _first_header(self, index: int) -> SiteHeader:
         left, right = self._sector_sizes(index), self._sector_sizes(index + 1)
         places = tuple(
             (sector, qubit, list(right).index(after))
             for (sector, charge), qubit in product(enumerate(left), (0, 1))
-            if (after := charge_after(self.kind, charge, qubit)) in right
+            if (after := self._charge_after(charge, qubit, index)) in right
         )
         pattern = Pattern(tuple(left.values()), tuple(right.values()), places)
         tensor = BlockTensor((self.bond, 2, self.bond), pattern.table(), np.empty(0, complex))
@@ -134,7 +145,11 @@ class Chain:
     def _program(self, site_count: int) -> Program:
         layers = range(WARMING_LAYERS + self.options.layers)
         gates = np.array([(layer, b) for layer in layers for b in range(layer % 2, site_count - 1, 2)])
-        slots = np.array([self.kind == "u1" and self.random.random() < SWAPS_SHARE for _ in gates], int)
+        spins, slots = list(self.spins), np.zeros(len(gates), int)
+        for number, (_, bond) in enumerate(gates):
+            is_drawn = self.kind == "u1" and self.random.random() < SWAPS_SHARE
+            slots[number] = is_drawn or spins[bond] != spins[bond + 1]
+            spins[bond], spins[bond + 1] = spins[bond + 1], spins[bond]
         matrices = np.array([random_gate(self.kind, (8, 8, 8), False)[2], SWAP])
         write_program(file := io.BytesIO(), site_count, *gates.T, slots, matrices, 0, ())
         return Program(file)
@@ -169,6 +184,7 @@ class Chain:
             if not (gate := plan_gate(self.program, left, right, Truncation(self.bond, precision="double"))):
                 continue
             del self.idle[bond], self.idle[bond + 1]
+            self.spins[bond], self.spins[bond + 1] = self.spins[bond + 1], self.spins[bond]
             gate.bond, gate.layer = bond, max(left.site.layer, right.site.layer)
             self.after(OWNER_S, partial(self.deal, gate, pair_cost_s(left.site.tensor, right.site.tensor)))
 
@@ -226,7 +242,7 @@ class Chain:
 
     def _charge_of(self, gate, component):
         sector, qubit = next(iter(component.row_strips))
-        return charge_after(self.kind, self.charges[gate.bond][sector], qubit)
+        return self._charge_after(self.charges[gate.bond][sector], qubit, gate.bond)
 
     def _weighings(self, gate, name) -> bytes:
         """Weights by which the new bond gets its sectors again."""
