@@ -34,6 +34,8 @@ from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.writer import write_program
 from bondchain.protocol.node.member import urgency
+from bondchain.runtime.net.encoding import PORTION_BYTES
+from bondchain.runtime.net.precedence import ALIKE_URGENCY, CARGOES_ABREAST, STUCK_AFTER_S
 
 THREADS, TICK_S, OWNER_S, STEADY_S = 8, 0.02, 0.1, 10.0
 USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
@@ -54,10 +56,11 @@ class NoArithmetic(part_module._Computation):
 
 
 class Links:
-    """Each sender serves its most urgent stream first. A reader's link is shared evenly by its senders."""
+    """Streams take turns as in runtime/net/precedence.py. Those that move share each link evenly."""
 
-    def __init__(self, bytes_per_s: float) -> None:
-        self.bytes_per_s, self.streams, self.carried_bytes = bytes_per_s, defaultdict(deque), 0
+    def __init__(self, bytes_per_s: float, stream_share: float) -> None:
+        self.bytes_per_s, self.stream_share, self.carried_bytes = bytes_per_s, stream_share, 0
+        self.streams, self.stuck = defaultdict(deque), set()
 
     def send(self, sender: str, reader: str, size_bytes: int, urgency: float, arrive) -> None:
         if sender == reader:
@@ -66,32 +69,43 @@ class Links:
         self.streams[sender, reader].append([size_bytes, urgency, arrive])
         self.carried_bytes += size_bytes
 
+    def _moving(self) -> list[tuple[str, str]]:
+        moving, ahead = [], defaultdict(list)
+        for rank, ends in sorted(
+            ((own[0][1], ends) for ends, own in self.streams.items() if own), reverse=True
+        ):
+            others = ahead[ends[0]]
+            if len(others) < CARGOES_ABREAST and not (others and others[0] >= rank + ALIKE_URGENCY):
+                moving.append(ends)
+                others += [rank] * (ends not in self.stuck)
+        return moving
+
     def tick(self) -> None:
-        free = defaultdict(lambda: self.bytes_per_s * TICK_S)
-        while open_streams := [
-            (stream[0][1], sender, reader)
-            for (sender, reader), stream in self.streams.items()
-            if stream and min(free[sender, "out"], free[reader, "in"]) > 1
-        ]:
-            senders = defaultdict(list)
-            for sender, reader in {sender: reader for _, sender, reader in sorted(open_streams)}.items():
-                senders[reader].append(sender)
-            for reader, own in senders.items():
-                share_bytes = free[reader, "in"] / len(own)
-                for sender in own:
-                    cargo = (stream := self.streams[sender, reader])[0]
-                    moved_bytes = min(cargo[0], share_bytes, free[sender, "out"])
-                    cargo[0] -= moved_bytes
-                    free[sender, "out"] -= moved_bytes
-                    free[reader, "in"] -= moved_bytes
-                    if cargo[0] <= 0:
-                        stream.popleft()[2]()
+        link_bytes, moved = self.bytes_per_s * TICK_S, dict.fromkeys(self._moving(), 0.0)
+        free = defaultdict(lambda: link_bytes, dict.fromkeys(moved, self.stream_share * link_bytes))
+        ways = {ends: (ends, (ends[0], "out"), (ends[1], "in")) for ends in moved}
+        for _ in range(4):
+            ways = {ends: own for ends, own in ways.items() if min(map(free.__getitem__, own)) > 1}
+            counts = Counter(way for own in ways.values() for way in own)
+            shares = {ends: min(free[way] / counts[way] for way in own) for ends, own in ways.items()}
+            for ends, size_bytes in shares.items():
+                moved[ends] += size_bytes
+                for way in ways[ends]:
+                    free[way] -= size_bytes
+        self.stuck = {ends for ends, own in moved.items() if own / TICK_S * STUCK_AFTER_S < PORTION_BYTES}
+        for ends, size_bytes in moved.items():
+            stream = self.streams[ends]
+            while stream and stream[0][0] <= size_bytes:
+                size_bytes -= stream[0][0]
+                stream.popleft()[2]()
+            if stream:
+                stream[0][0] -= size_bytes
 
 
 class Chain:
     def __init__(self, kind: str, sizes: list[int], gbit: float, options: argparse.Namespace) -> None:
         self.kind, self.options, self.random = kind, options, Random(options.seed)
-        self.bond, self.links = options.bond or TARGET_BONDS[kind], Links(gbit * 1e9 / 8)
+        self.bond, self.links = options.bond or TARGET_BONDS[kind], Links(gbit * 1e9 / 8, options.stream)
         self.groups = [[f"{g}.{i}" for i in range(sizes[g % len(sizes)])] for g in range(options.groups)]
         speed = float(speedup(np.array(1e3), THREADS)) / options.pace
         self.speeds = {node: speed * self._drawn_speed() for group in self.groups for node in group}
@@ -271,6 +285,7 @@ def main() -> None:
     parser.add_argument("--pace", type=float, default=0.64, help="CPU seconds for one of mps/cost.py")
     parser.add_argument("--slowest", type=float, default=1.0, help="speeds are drawn from this up to 1")
     parser.add_argument("--noise", type=float, default=0.0, help="of speeds; virtual machines had 0.17")
+    parser.add_argument("--stream", type=float, default=1.0, help="the share of a link that one can fill")
     parser.add_argument("--verbose", action="store_true", help="print each deal")
     options = parser.parse_args()
     print("| Gate | Gbit/s | Seconds a layer | Computing, for each machine | GB a gate | Ms to deal it |")
