@@ -3,7 +3,7 @@
 python -m benchmarks.spread_layers u1 two_charges [--gbit 1 2 10] [--machines 5 6] [--slowest 0.7]
 
 The owners plan and deal, and the parts keep their agendas, just as on nodes. But a step only takes the time
-that its cost says, and links carry bytes as a fluid, the most urgent first. Each group has `--width`
+that its cost says, and links carry bytes as a fluid. Each group has `--width`
 gates in each layer. This shows what the dealing allows. It knows nothing of checkpoints, TCP or Python.
 """
 
@@ -33,9 +33,8 @@ from bondchain.mps.spread.plan import Chosen, Finished, plan_gate
 from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.writer import write_program
-from bondchain.protocol.node.member import urgency
 from bondchain.runtime.net.encoding import PORTION_BYTES
-from bondchain.runtime.net.precedence import ALIKE_URGENCY, CARGOES_ABREAST, STUCK_AFTER_S
+from bondchain.runtime.net.precedence import STUCK_AFTER_S
 
 THREADS, TICK_S, OWNER_S, STEADY_S = 8, 0.02, 0.1, 10.0
 USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
@@ -70,15 +69,10 @@ class Links:
         self.carried_bytes += size_bytes
 
     def _moving(self) -> list[tuple[str, str]]:
-        moving, ahead = [], defaultdict(list)
-        for rank, ends in sorted(
-            ((own[0][1], ends) for ends, own in self.streams.items() if own), reverse=True
-        ):
-            others = ahead[ends[0]]
-            if len(others) < CARGOES_ABREAST and not (others and others[0] >= rank + ALIKE_URGENCY):
-                moving.append(ends)
-                others += [rank] * (ends not in self.stuck)
-        return moving
+        urgencies, highest = {ends: own[0][1] for ends, own in self.streams.items() if own}, {}
+        for sender, reader in sorted(urgencies.keys() - self.stuck, key=urgencies.__getitem__):
+            highest[sender] = urgencies[sender, reader]
+        return [ends for ends, own in urgencies.items() if own >= highest.get(ends[0], own)]
 
     def tick(self) -> None:
         link_bytes, moved = self.bytes_per_s * TICK_S, dict.fromkeys(self._moving(), 0.0)
@@ -215,11 +209,9 @@ class Chain:
         for order in sorted(orders, key=lambda order: -order.weighing_s):
             self.parts[order.name] = (part := Part(order)), gate, scale
             part.left_s = scale * (order.weighing_s + order.writing_s)
-            for own, waiting_s in zip(order.excerpts, order.waiting_s, strict=True):
+            for own in order.excerpts:
                 arrive = partial(part.take_blocks, own.number, ())
-                self.links.send(
-                    own.holder, order.node, own.size_bytes, urgency(waiting_s, gate.layer), arrive
-                )
+                self.links.send(own.holder, order.node, own.size_bytes, -gate.layer, arrive)
 
     def _load_s(self, node: str) -> float:
         return sum(max(0.0, part.left_s) for part, *_ in self.parts.values() if part.order.node == node)
@@ -230,8 +222,7 @@ class Chain:
             gate.notes[part.order.name].append(f"{self.now_s - gate.dealt_s:.1f}{'!' * bool(made.report)}")
         for rows in made.rows:
             arrive = partial(self.parts[rows.to][0].take_rows, rows)
-            rank = urgency(rows.waiting_s, gate.layer)
-            self.links.send(part.order.node, rows.node, rows.numbers.nbytes, rank, arrive)
+            self.links.send(part.order.node, rows.node, rows.numbers.nbytes, -gate.layer, arrive)
         if (report := made.report) is None:
             return
         if isinstance(report, PartWeighed):

@@ -97,7 +97,7 @@ class Drop(_Payload, frozen=True):
 class FetchBlocks(_Payload, frozen=True):
     token: int  # The reader's.
     excerpts: tuple[Excerpt, ...]
-    urgencies: tuple[float, ...]  # One for each: see `Cargo`.
+    urgency: float  # See `Cargo`.
     # For a `Gather`: all the site's bundles that the holder has. Each was kept for this.
     gathered: tuple[BundleName, ...] = ()
 

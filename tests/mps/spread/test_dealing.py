@@ -111,12 +111,6 @@ def test_two_gates_of_a_large_group_take_different_nodes():
     assert len(first) == len(second) == 4 and not first & second
 
 
-def test_the_blocks_that_a_slice_needs_first_are_the_most_urgent_and_its_rows_the_least():
-    for order in planned(DENSE, "far").deal(hands_of(2, 1e9), 0).orders:
-        waiting_s = [*order.waiting_s, *(own.waiting_s for own in order.exchanges)]
-        assert order.exchanges and waiting_s == sorted(waiting_s, reverse=True) and waiting_s[-1] > 0
-
-
 @pytest.mark.parametrize("handicap", [{"speed": 0.3}, {"load_s": 10.0}])
 def test_a_slow_or_busy_node_gets_no_slice(handicap):
     *others, last = hands_of(3)

@@ -79,7 +79,7 @@ def test_a_cargo_that_is_stuck_holds_up_no_site_no_small_packet_and_no_cargo_for
     may_read.set()
 
 
-def test_a_cargo_gives_way_to_a_more_urgent_one_that_moves(monkeypatch):
+def test_a_cargo_gives_way_only_to_a_more_urgent_one_that_moves(monkeypatch):
     monkeypatch.setattr(precedence, "STUCK_AFTER_S", 60.0)
     turns, order = precedence.Precedence(), []
 
@@ -90,13 +90,14 @@ def test_a_cargo_gives_way_to_a_more_urgent_one_that_moves(monkeypatch):
 
     with turns.sending(2) as give_way:
         give_way()
-        later, sooner = (threading.Thread(target=send, args=[urgency]) for urgency in (1, 3))
+        later, *others = (threading.Thread(target=send, args=[urgency]) for urgency in (1, 3, 2, 2))
         later.start()
-        sooner.start()
-        sooner.join()
-        order.append(2)
+        for thread in others:
+            thread.start()
+            thread.join(30)
+        order.append("over")
     later.join()
-    assert order == [3, 2, 1]
+    assert order == [3, 2, 2, "over", 1]
 
 
 def test_a_cargo_whose_sender_has_fallen_silent_holds_up_no_copy(monkeypatch):

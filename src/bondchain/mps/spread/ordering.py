@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from itertools import accumulate, zip_longest
 
 import numpy as np
 
@@ -22,7 +21,7 @@ from bondchain.mps.spread.orders import (
     Wave,
 )
 from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel, row_flags
-from bondchain.mps.spread.timing import Hand, stint_of
+from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import Array, Place
 
 _Wanted = tuple[dict[Place, range], ...]  # For each old site, some rows of some blocks.
@@ -60,7 +59,6 @@ class OrderWriter:
             scratch_bytes + fetched_bytes if batch_sizes[1:] else max(scratch_bytes, fetched_bytes)
         )
         merging_bytes += sum(own.size_bytes for own in operands)
-        waves = tuple(_waves(part))
         return PartOrder(
             name=name,
             node=hand.node,
@@ -78,10 +76,9 @@ class OrderWriter:
             weighing_length=sum(part.weighing_lengths),
             shape=(sum(own.rows for own in part.components), sum(own.columns for own in part.components)),
             slices=_audience(part.components[0], parts),
-            exchanges=tuple(_exchanges(part, parts, hand)),
-            waves=waves,
+            exchanges=tuple(_exchanges(part, parts)),
+            waves=tuple(_waves(part)),
             batch_sizes=tuple(batch_sizes),
-            waiting_s=tuple(_waiting_s(part, hand, excerpts, batch_sizes, waves)),
         )
 
     def _inputs(self, part: GatePart) -> tuple[list[Operand], list[Excerpt], list[int]]:
@@ -137,30 +134,14 @@ def _waves(part: GatePart) -> Iterator[Wave]:
         )
 
 
-def _waiting_s(
-    part: GatePart, hand: Hand, excerpts: Sequence[Excerpt], batch_sizes: Sequence[int], waves: Sequence[Wave]
-) -> Iterator[float]:
-    """For each excerpt: what the part's link or its cores have yet to do, whichever takes longer."""
-    sizes = [own.size_bytes * (own.holder != hand.node) for own in excerpts]
-    stint, waved_s = stint_of(part, hand, sum(sizes)), [own.cost_s / hand.speed for own in waves]
-    link_s, cores_s = stint.crossing_s + stint.tail_s - sum(waved_s), stint.weighing_s
-    for size, stop, wave_s in zip_longest(batch_sizes, accumulate(batch_sizes), waved_s, fillvalue=0):
-        for size_bytes in sizes[stop - size : stop]:
-            yield max(link_s, cores_s)
-            link_s -= hand.fetching_s(size_bytes)
-        cores_s -= wave_s
-
-
 def _audience(component: PairComponent, parts: Sequence[GatePart]) -> Audience:
     numbers = [number for number, part in enumerate(parts) if part.components[0] is component]
     return Audience(min(numbers, default=0), tuple(parts[n].node for n in numbers), component.columns)
 
 
-def _exchanges(part: GatePart, parts: Sequence[GatePart], hand: Hand) -> Iterator[Exchange]:
+def _exchanges(part: GatePart, parts: Sequence[GatePart]) -> Iterator[Exchange]:
     """One that has no rows to make has an empty piece, to begin the matrix that it takes the others' into."""
     own, merged = part.components[0], part.merging.components
-    squared_s = hand.fetching_s(part.taken_bytes(PartAction.SQUARE))
-    weigh_s = part.cost_s(PartAction.WEIGH) / hand.speed
     if part.first_shared == PartAction.MERGE:
         others = [other for other in parts if other.components[0] in merged and other is not part]
         sectors, pieces = range(len(part.attempt.patterns[0].left_sizes)), []
@@ -174,9 +155,7 @@ def _exchanges(part: GatePart, parts: Sequence[GatePart], hand: Hand) -> Iterato
             pieces.append((given, tuple(each.rows_of(states) for each in merged)))
         count = sum(bool(own.rows_of(states)) for other in others for states in other.merged_pieces())
         audiences, piece_s = tuple(_audience(each, parts) for each in merged), part.cost_s(PartAction.MERGE)
-        yield Exchange(
-            PartAction.MERGE, audiences, tuple(pieces), piece_s / len(pieces), count, squared_s + weigh_s
-        )
+        yield Exchange(PartAction.MERGE, audiences, tuple(pieces), piece_s / len(pieces), count)
     if part.shared_bytes(PartAction.SQUARE):
         count = sum(
             len(other.squared_pieces()) for other in parts if other.components[0] is own and other is not part
@@ -184,4 +163,4 @@ def _exchanges(part: GatePart, parts: Sequence[GatePart], hand: Hand) -> Iterato
         ranges: list[RowRanges] = [((rows.start, rows.stop),) for rows in part.squared_pieces()] or [()]
         pieces = [(row_flags(own.columns, rows), (rows,)) for rows in ranges]
         piece_s = part.cost_s(PartAction.SQUARE) / len(pieces)
-        yield Exchange(PartAction.SQUARE, (_audience(own, parts),), tuple(pieces), piece_s, count, weigh_s)
+        yield Exchange(PartAction.SQUARE, (_audience(own, parts),), tuple(pieces), piece_s, count)

@@ -77,7 +77,6 @@ class Exchange(Struct, frozen=True, array_like=True):
     pieces: tuple[tuple[bytes, tuple[RowRanges, ...]], ...]
     piece_s: float  # The cost of each.
     taken_count: int  # How many pieces it gets from the others.
-    waiting_s: float  # As for an excerpt.
 
 
 class Wave(Struct, frozen=True, array_like=True):
@@ -108,8 +107,6 @@ class PartOrder(Struct, frozen=True, array_like=True):
     exchanges: tuple[Exchange, ...]
     waves: tuple[Wave, ...]  # All but the last.
     batch_sizes: tuple[int, ...]  # How many more of the excerpts each of its first actions needs.
-    # For each excerpt: how long the part will yet take to be weighed, once that excerpt begins to come.
-    waiting_s: tuple[float, ...]
 
 
 class SharedRows(Struct, frozen=True, eq=False, array_like=True):
@@ -121,7 +118,6 @@ class SharedRows(Struct, frozen=True, eq=False, array_like=True):
     action: PartAction
     ranges: RowRanges  # Vectors have none.
     slice_index: int  # Of the maker of vectors.
-    waiting_s: float = 0.0  # As for an excerpt.
 
 
 class PartChoice(Struct, frozen=True, array_like=True):

@@ -258,7 +258,7 @@ class _Computation:
             made += self._rows_for(audience, numbers[where], action, ranges) if ranges else []
         if action == PartAction.MERGE:
             self.take_rows([rows for rows in made if rows.to == self._order.name])
-        return [replace(rows, waiting_s=exchange.waiting_s) for rows in made if rows.to != self._order.name]
+        return [rows for rows in made if rows.to != self._order.name]
 
     def take_rows(self, given: list[SharedRows]) -> None:
         for rows in given:

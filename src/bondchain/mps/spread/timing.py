@@ -1,4 +1,4 @@
-"""How long the parts of a gate would take on some nodes. Dealing and urgencies go by this, and no bit does.
+"""How long the parts of a gate would take on some nodes. Dealing goes by this, and no bit does.
 
     a slice's link    | right blocks | left blocks, merged rows | Gram rows |              | vectors |
     its cores                        |= merge =|= merge =|  |== square ==|  |== weigh ==|= find =|= write =|

@@ -61,11 +61,10 @@ class Bundles:
     def serve(self, reader: str, fetch: FetchBlocks) -> None:
         """Bundles that are gone were wanted by a part that has been dropped."""
         if all(each.bundle in self.held or each.bundle in self.of_whole_sites for each in fetch.excerpts):
-            urgencies = dict(zip((each.number for each in fetch.excerpts), fetch.urgencies, strict=True))
             for excerpts in _in_cargoes(fetch.excerpts):
                 cuts = [cut(self._entries(each.bundle), each) for each in excerpts]
                 counts = tuple((each.number, len(own)) for each, own in zip(excerpts, cuts, strict=True))
-                cargo = Cargo([piece for own in cuts for piece in own], urgencies[excerpts[0].number])
+                cargo = Cargo([piece for own in cuts for piece in own], fetch.urgency)
                 self._links.send(
                     reader, Blocks(fetch.token, counts, cargo), "gathers" if fetch.gathered else "blocks"
                 )

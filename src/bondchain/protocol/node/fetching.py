@@ -50,7 +50,7 @@ class BlockFetcher:
     def fetch(
         self,
         excerpts: Sequence[Excerpt],
-        urgencies: Sequence[float],
+        urgency: float,
         take: TakeBlocks,
         gathered: tuple[Bundle, ...] = (),
     ) -> int:
@@ -59,12 +59,7 @@ class BlockFetcher:
         for excerpt in excerpts:
             by_holder[excerpt.holder].append(excerpt)
         fetches = {
-            holder: FetchBlocks(
-                token,
-                tuple(by_holder[holder]),
-                tuple(urgencies[each.number] for each in by_holder[holder]),
-                names.get(holder, ()),
-            )
+            holder: FetchBlocks(token, tuple(by_holder[holder]), urgency, names.get(holder, ()))
             for holder in (*by_holder, *names)
         }
         size_bytes = sum(each.size_bytes for each in excerpts if each.holder != self._node.name)

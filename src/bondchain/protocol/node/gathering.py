@@ -64,7 +64,7 @@ class Gathers:
             return
         if take and same:
             same.takers.append(take)
-        self._fetching.fetch((), (), lambda *_: None, order.spread.bundles)
+        self._fetching.fetch((), 0.0, lambda *_: None, order.spread.bundles)
 
     def make_whole(self, tracked: TrackedSite, is_urgent: bool) -> None:
         """If a gate waits for it, it does not join a `Gather`, which gives way to other cargoes."""
@@ -80,7 +80,7 @@ class Gathers:
     def move_here(self, tracked: TrackedSite, bundles: list[Bundle]) -> None:
         self.waiting[tracked.site.index], lacking = tracked, dict(enumerate(bundles))
         excerpts = [replace(excerpt_of_all(bundle), number=number) for number, bundle in lacking.items()]
-        self._fetching.fetch(excerpts, [math.inf] * len(excerpts), partial(self._see_moved, tracked, lacking))
+        self._fetching.fetch(excerpts, math.inf, partial(self._see_moved, tracked, lacking))
 
     @property
     def ready_count(self) -> int:
@@ -121,7 +121,7 @@ class Gathers:
         self.under_way[gather] = site.index, site.clock
         self._fetching.fetch(
             gathering.excerpts,
-            [urgency] * len(gathering.excerpts),
+            urgency,
             partial(self._take_blocks, gather),
             gathered,
         )

@@ -43,6 +43,11 @@ class _Begun(Struct, eq=False):
     total_s: float = 0.0  # An estimate of the cost of all its steps.
 
     @property
+    def urgency(self) -> float:
+        """Of its cargoes. Those of `Gather`s lie between two layers."""
+        return 0.5 - self.compute.layer
+
+    @property
     def progress(self) -> PartProgress:
         task_s, left_s = (self.task.cost_s, self.task.left_s) if self.task else (0.0, 0.0)
         later_s = 0.0 if self.is_chosen else self.compute.scale * self.order.writing_s
@@ -73,8 +78,9 @@ class Parts:
                 begun.part.take_rows(rows)
             begun.total_s = compute.scale * (order.weighing_s + order.writing_s)
             begun.lacking_count = len(order.excerpts)
-            urgencies = [urgency(each_s, compute.layer) for each_s in order.waiting_s]
-            begun.token = self._fetching.fetch(order.excerpts, urgencies, partial(self._take_blocks, begun))
+            begun.token = self._fetching.fetch(
+                order.excerpts, begun.urgency, partial(self._take_blocks, begun)
+            )
             self._go_on(begun)
         self._forget_rows_up_to(name)
 
@@ -120,7 +126,7 @@ class Parts:
         for name, entries in made.bundles.items():
             self._bundles.hold(name, entries, TryName.of(task.name))
         for rows in made.rows:
-            cargo = Cargo([rows.numbers], urgency(rows.waiting_s, begun.compute.layer))
+            cargo = Cargo([rows.numbers], begun.urgency)
             self._links.send(rows.node, SliceRows(replace(rows, numbers=_NO_NUMBERS), cargo), "blocks")
         if made.report:
             self._links.send(begun.owner, PartReport(made.report))
@@ -174,8 +180,3 @@ class Parts:
             name for name in self._early_rows if name.bond == last.bond and TryName.of(name) <= last
         ]:
             del self._early_rows[name]
-
-
-def urgency(waiting_s: float, layer: int) -> float:
-    """Of a cargo. The lowest layer goes first, and in it whatever has the longest way ahead."""
-    return (1 + waiting_s) / (2 + waiting_s) - layer

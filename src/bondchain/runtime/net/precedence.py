@@ -1,8 +1,7 @@
 """In which order sites, cargoes and the copies of checkpoints use a node's one link.
 
-TCP would share the link evenly, so all cargoes would arrive late, and those of the longest parts last. So
-each gives way to more urgent ones (protocol/node/member.py), for as long as those keep moving. But one stream
-often fills only half of a link, so a few that are about as urgent go side by side.
+A cargo gives way to any that is more urgent, for as long as that keeps moving. Those of one layer's gates are
+equally urgent, and go side by side, since one stream often fills only half of a link.
 
 A gate waits for each site and cargo, and nothing waits for a checkpoint. So its copies give way to both. They
 never stand still, or a link that is always busy would keep the run from being saved.
@@ -14,7 +13,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-CARGOES_ABREAST, ALIKE_URGENCY = 3, 0.5
 STUCK_AFTER_S = 0.02  # A cargo whose last portion was taken so long ago holds up no other.
 # Of all the copies that give way in one direction. The leader calls a copy late at a tenth of this.
 COPY_BYTES_PER_S_BESIDE_SITES = 25e6
@@ -33,7 +31,7 @@ class Precedence:
 
         def give_way() -> None:
             with self._has_ended:
-                while (wait_s := self._more_urgent_moved_s(key) + STUCK_AFTER_S - time.monotonic()) > 0:
+                while (wait_s := self._more_urgent_moved_s(urgency) + STUCK_AFTER_S - time.monotonic()) > 0:
                     self._has_ended.wait(wait_s)
                 self._moved_s[key] = time.monotonic()
 
@@ -44,12 +42,8 @@ class Precedence:
                 self._moved_s.pop(key, None)
                 self._has_ended.notify_all()
 
-    def _more_urgent_moved_s(self, key: tuple[float, int]) -> float:
-        """The last time at which those that moved left no room for this one."""
-        ahead = [(moved_s, other[0]) for other, moved_s in self._moved_s.items() if other > key]
-        far_ahead_s = [moved_s for moved_s, urgency in ahead if urgency >= key[0] + ALIKE_URGENCY]
-        crowded_s = [moved_s for moved_s, _ in sorted(ahead, reverse=True)[CARGOES_ABREAST - 1 :]]
-        return max(far_ahead_s + crowded_s, default=-math.inf)
+    def _more_urgent_moved_s(self, urgency: float) -> float:
+        return max((at_s for (other, _), at_s in self._moved_s.items() if other > urgency), default=-math.inf)
 
 
 class RightOfWay:
