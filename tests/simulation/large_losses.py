@@ -129,9 +129,13 @@ def large_job(
         yield cluster
 
 
-def lose_a_machine(cluster, random):
-    machines = [cluster.machine_of[name] for name in cluster.run.plan.layout.range_of]
-    cluster.power_off(random.choice([each for each in machines if each is not cluster.leader().machine]))
+def lose_a_machine(cluster, random, signal=None):
+    names, leader = cluster.run.plan.layout.range_of, cluster.leader().machine
+    name = random.choice([each for each in names if cluster.machine_of[each] is not leader])
+    if signal:
+        cluster.crash(cluster.processes[name], 2.0, signal)
+    else:
+        cluster.power_off(cluster.machine_of[name])
     cluster.add_machine()
 
 
@@ -155,7 +159,7 @@ def time_gates(options, losses_per_hour, seed):
                     2 * controller.progress.gates_done / (UnevenNode.site_count - 1) - saved_layer
                 )
             if took_s * losses_per_hour / 3600 > next_loss and cluster.run.plan:
-                lose_a_machine(cluster, random)
+                lose_a_machine(cluster, random, options.signal)
                 loss_count += 1
                 next_loss = loss_count + random.random()
     print(
@@ -175,6 +179,7 @@ def main():
     parser.add_argument("--disk-mb", type=float, default=400.0, help="of each machine's disk, in a second")
     parser.add_argument("--run-ahead", type=int, help="layers, in place of the leader's choice")
     parser.add_argument("--checkpoint-every", type=float, help="seconds, in place of the leader's choice")
+    parser.add_argument("--signal", help="such as SIGKILL: only a process is lost, and it is started again")
     parser.add_argument("--groups", action="store_true")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.seeds * bool(options.losses_per_hour))

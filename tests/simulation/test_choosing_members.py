@@ -109,11 +109,20 @@ def test_machines_that_vanish_one_after_another_never_cost_a_run_its_groups():
         cluster.finish()
 
 
-def test_the_groups_come_back_after_the_quarantine_that_a_killed_process_costs():
-    with narrow_run() as cluster:
-        cluster.crash(member_at_work(cluster), 1.0)
-        cluster.until(lambda: cluster.run.failure_history.is_quarantined)
-        cluster.until(lambda: cluster.run.attempt == 2 and cluster.status().lenders, within_s=20 * GATE_S)
+@pytest.mark.parametrize("cause", ["SIGKILL", "SIGSEGV"])
+def test_processes_that_die_at_unrelated_gates_never_cost_a_run_its_groups(cause):
+    with narrow_run(machine_count=9) as cluster:
+
+        def is_saved_beyond_the_loss():
+            assert not cluster.run.plan or cluster.run.plan.layout.members
+            return cluster.saved.newest_layer > cluster.run.failure_history.failed_layer
+
+        cluster.until(lambda: cluster.saved.manifests)
+        for attempt in 2, 3, 4:
+            cluster.crash(member_at_work(cluster), 1.0, cause)
+            cluster.until(lambda attempt=attempt: cluster.run.attempt == attempt)
+            assert cluster.run.failure_history.is_quarantined
+            cluster.until(is_saved_beyond_the_loss)
         cluster.finish()
 
 
@@ -156,7 +165,7 @@ def test_guests_and_machines_that_round_otherwise_are_never_members():
 
 
 @pytest.mark.parametrize("poisoned", ["r1", "r2"])
-def test_a_quarantined_run_has_no_members_and_its_nodes_are_members_of_no_other(poisoned):
+def test_a_run_that_fails_twice_at_a_gate_has_no_members_and_its_nodes_are_members_of_no_other(poisoned):
     with narrow_run(depth=150) as cluster:
         member_at_work(cluster)
         bob = Researcher(cluster, Workload(4, brickwork(4, 40), Request()), "bob")
@@ -166,6 +175,10 @@ def test_a_quarantined_run_has_no_members_and_its_nodes_are_members_of_no_other(
         cluster.observer.poisons[key] = poison = Poison("raises", clock=30)
         cluster.world.poisoned_sites.append(poison.site)
         cluster.until(lambda: runs[poisoned].failure_history.is_quarantined and runs[poisoned].plan, 300)
+        while len(runs[poisoned].failure_history.failures) < 2 or not runs[poisoned].plan:
+            own, other = (runs[name].plan for name in sorted(runs, key=lambda name: name != poisoned))
+            assert not (own and other) or own.participants.keys().isdisjoint(other.participants)
+            cluster.world.run_for(0.1)
         del cluster.observer.poisons[key]
         while runs[poisoned].failure_history.is_quarantined and (plan := runs[poisoned].plan):
             others = {name for run in runs.values() if run.plan for name in run.plan.layout.members}

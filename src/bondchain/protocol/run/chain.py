@@ -143,7 +143,7 @@ class RunController(Controller):
         now_s = self._roster.clock.now_s
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
         if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
-            self.balancer.may_spread = may_have_members(run, self._roster)
+            self.balancer.may_spread = may_have_members(run)
             chain = self.progress.chain()
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
             self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
@@ -527,7 +527,7 @@ class RunController(Controller):
         self, run: Run, workers: list[Worker], layout: Layout | None, checkpoint: Whereabouts | None = None
     ) -> Move | None:
         self.balancer.is_spread = run.failure_history.has_run_out_of_memory
-        self.balancer.may_spread = may_have_members(run, self._roster)
+        self.balancer.may_spread = may_have_members(run)
         self.balancer.reads_locally = self.progress.reads_locally
         now_s, aside = self._roster.clock.now_s, set(self._roster.outages.aside())
         workers = [replace(each, is_aside=True) if each.name in aside else each for each in workers]

@@ -20,6 +20,7 @@ from bondchain.protocol.cluster.saving_elsewhere import cannot_save, is_sick
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.memory import PLANNED_SHARE
 from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
+from bondchain.protocol.run.escalation import has_failed_twice_at_a_gate
 from bondchain.system.memory import RESERVE_BYTES
 
 
@@ -41,15 +42,12 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
     return workers + _slow_owners(run, workers, roster)
 
 
-def may_have_members(run: Run, roster: Roster) -> bool:
-    """A run that is suspected of harming its nodes keeps each gate on the one that answers for it.
+def may_have_members(run: Run) -> bool:
+    """A run that has failed twice at the same gate keeps each gate on the one node that answers for it.
 
-    Machines that vanish without a trace point to no gate. A run in quarantine for those alone keeps its
-    members, which are then its own.
+    Quarantine alone takes no members away. They are then the run's own, and chance losses bring it about too.
     """
-    history, is_of_harmful_job = run.failure_history, roster.parties.get(run.id, run.id) != run.id
-    is_suspect = is_of_harmful_job or (history.is_quarantined and bool(history.failures))
-    return run.spec.tuning.lend and not is_suspect
+    return run.spec.tuning.lend and not has_failed_twice_at_a_gate(run.failure_history)
 
 
 def with_enough_memory(

@@ -269,6 +269,10 @@ def _describe_harm(repeats: list[FailureRecord]) -> str:
 # The record of failures.
 
 
+def has_failed_twice_at_a_gate(history: FailureHistory) -> bool:
+    return bool(history.failures) and len(_at_same_gate(history)) > 1
+
+
 def _shows_sickness(record: FailureRecord) -> bool:
     return record.failure.is_of_control
 
