@@ -59,6 +59,8 @@ class UnevenNode(NodeOnHardware):
 class PairingBalancer(Balancer):
     """Each two sites have a group of two. A restart is laid out as ever."""
 
+    pairs_far_names = True
+
     def propose(self, now_s, chain, workers, current, checkpoint=None):
         names = [worker.name for worker in workers]
         if current and current.range_of.keys() <= set(names):
@@ -67,6 +69,9 @@ class PairingBalancer(Balancer):
             return Move(
                 with_spares(checkpoint or Whereabouts(old, lambda _: {}), workers, chain, True), "a loss"
             )
+        names = sorted(names[: len(chain.layers)])
+        if self.pairs_far_names:
+            names = [name for at in range(len(names) // 2) for name in names[at :: len(names) // 2]]
         ranges = (Range(names[at], at, at + 2, (names[at + 1],)) for at in range(0, len(chain.layers), 2))
         return Move(Layout(tuple(ranges)), "first layout")
 
@@ -141,7 +146,7 @@ def lose_a_machine(cluster, random, signal=None):
 
 def time_gates(options, losses_per_hour, seed):
     """Returns the seconds of gates, and the number of losses. The observer checks each checkpoint's bits."""
-    UnevenNode.outer_speedup = options.outer_speedup
+    UnevenNode.outer_speedup, PairingBalancer.pairs_far_names = options.outer_speedup, not options.neighbours
     tuning = Tuning(
         balance=False, run_ahead_layers=options.run_ahead, checkpoint_every_s=options.checkpoint_every
     )
@@ -180,6 +185,7 @@ def main():
     parser.add_argument("--run-ahead", type=int, help="layers, in place of the leader's choice")
     parser.add_argument("--checkpoint-every", type=float, help="seconds, in place of the leader's choice")
     parser.add_argument("--signal", help="such as SIGKILL: only a process is lost, and it is started again")
+    parser.add_argument("--neighbours", action="store_true", help="groups whose names are too near for copies")
     parser.add_argument("--groups", action="store_true")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.seeds * bool(options.losses_per_hour))

@@ -3,7 +3,7 @@
 Each machine has one link, which carries so much in each direction, and one disk. Whatever uses one of these
 at the same time shares it evenly, as TCP streams do, unless it is a copy that gives way to sites:
 
-    a site or a cargo       the sender's link and the receiver's. Cargoes have no order of urgency here
+    a site or a cargo       the sender's link and the receiver's. Only a sender's most urgent cargo moves
     a shard                 is encoded and hashed by one thread, and is then served as it goes to the disk
     a copy of a shard       both links and the receiver's disk. Its source has it in the page cache
     a load                  one thread, and the disk if the page cache has had to let go of its shards
@@ -17,6 +17,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate
+from operator import attrgetter
 from unittest.mock import patch
 
 from bondchain.protocol import files
@@ -49,6 +50,7 @@ class Flow:
     is_copy: bool = False
     yields_on: object = tuple  # Gives those of its parts on which it gives way to sites just now.
     computes_on: tuple = ()  # The machines on which it takes CPU time.
+    urgency: float | None = None  # Of a cargo.
     moved_bytes: float = 0.0
 
 
@@ -98,7 +100,8 @@ class Hardware(Network):
                 continue
             if size_bytes and not has_crossed:
                 ends = ("out", source), ("in", self.listeners[address].machine.name)
-                self.begin(Flow(size_bytes, ends, partial(self._send_next, key, True), lambda: True))
+                then = partial(self._send_next, key, True)
+                self.begin(Flow(size_bytes, ends, then, lambda: True, urgency=cargo and cargo.urgency))
                 return
             super().send(*waiting.pop(0))
             has_crossed = False
@@ -130,8 +133,10 @@ class Hardware(Network):
     def _fair_rates(self):
         """The part that leaves its users least sets their rates. Then the next does, for the rest."""
         with_sites = {part for flow in self._flows if not flow.is_copy for part in flow.parts}
+        cargoes = sorted((each for each in self._flows if each.urgency is not None), key=attrgetter("urgency"))
+        most_urgent = {flow.parts[0]: flow for flow in cargoes}
         uses = {}
-        for flow in self._flows:
+        for flow in [*(each for each in self._flows if each.urgency is None), *most_urgent.values()]:
             given_way = [(f"copies {kind}", name) for kind, name in with_sites.intersection(flow.yields_on())]
             uses[flow] = [*flow.parts, *sorted(given_way)]
             uses[flow] += [("thread", id(flow))] * bool(flow.computes_on)
@@ -197,8 +202,8 @@ class NodeOnHardware(LongTaskNode, EarlyServingNode):
             return weight_bytes(task.sites)
         if not (isinstance(task, FetchFile) and task.transfer.address and not task.is_listed):
             return 0
-        is_served = self._hardware.listeners[task.transfer.address].alive
-        return is_served and self._hardware.weights.get(task.transfer.name, 0)
+        is_served, name = self._hardware.listeners[task.transfer.address].alive, task.transfer.name
+        return is_served and not self.machine.volume.holds(name) and self._hardware.weights.get(name, 0)
 
     def _begin(self, task, size_bytes, parts, then, **rest):
         def is_alive():
