@@ -185,7 +185,9 @@ def main():
     parser.add_argument("--run-ahead", type=int, help="layers, in place of the leader's choice")
     parser.add_argument("--checkpoint-every", type=float, help="seconds, in place of the leader's choice")
     parser.add_argument("--signal", help="such as SIGKILL: only a process is lost, and it is started again")
-    parser.add_argument("--neighbours", action="store_true", help="groups whose names are too near for copies")
+    parser.add_argument(
+        "--neighbours", action="store_true", help="groups whose names are too near for copies"
+    )
     parser.add_argument("--groups", action="store_true")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.seeds * bool(options.losses_per_hour))

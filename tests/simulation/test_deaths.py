@@ -89,7 +89,7 @@ def test_the_grace_period_is_used_to_repair_the_copies_and_to_fetch_what_the_res
             needed = {
                 (cluster.machine_of[name], each.file)
                 for each in newest.shards
-                if set(each.sites).intersection(range(*participant.loads))
+                if set(each.sites).intersection(participant.sites_to_load)
             }
             assert needed <= fetched
 

@@ -115,7 +115,7 @@ def test_after_a_loss_the_cuts_stay_and_only_the_spare_waits_for_shards():
             site: name
             for name, participant in plan.participants.items()
             for shard in shards
-            for site in set(shard.sites).intersection(range(*participant.loads))
+            for site in set(shard.sites).intersection(participant.sites_to_load)
             if name != spare and not cluster.machine_of[name].volume.holds(shard.file)
         }
         assert len(lacking) <= 1  # The lost machine may have saved its neighbour's first site.

@@ -10,7 +10,7 @@ A *shard* is a file of sites. Checkpoints and saved states are made of them, and
 
 import math
 import zipfile
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import IO, Any
 
 import numpy as np
@@ -131,7 +131,7 @@ def write_sites(
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
 
-def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
+def read_sites(file: IO[bytes], wanted: Collection[int] | None = None) -> list[Site]:
     """Read a shard of any release, or only those of its sites that are wanted."""
     with zipfile.ZipFile(file) as shard:
         table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)

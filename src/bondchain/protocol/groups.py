@@ -123,6 +123,7 @@ class Gather(_Payload, frozen=True):
     spread: Spread
     checkpoint_serials: tuple[int, ...]
     reading_layers: tuple[int, ...]
+    is_second_copy: bool = False
 
 
 class Knock(_Payload, frozen=True):

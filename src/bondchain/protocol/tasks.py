@@ -4,7 +4,7 @@ A state machine never waits. It returns one of these among its effects, runtime/
 another thread, and the event `TaskDone` brings back what that returned or raised. Each docstring says what.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 from msgspec import Struct, field
@@ -192,7 +192,7 @@ class LoadSites(Task):
 
     inputs: Inputs
     shards: tuple[Shard, ...]  # With none, the sites are those of the start.
-    wanted: range
+    wanted: Collection[int]
     layer: int
     walks_bytes: int | None = None  # For the `Reader`.
     recipes_bytes: int = 2**62  # The most that the program may keep of its decoded recipes.
@@ -226,6 +226,7 @@ class WriteShard(WriteWork):
     size_bytes: int = 0  # Of its sites.
     # If this is a list, it gets the file's name as soon as the page cache has the file. `sites` may then go.
     early_names: list[str] | None = None
+    is_second_copy: bool = False  # Another node writes the same file, and answers for it.
 
 
 class WritePoints(WriteWork):

@@ -8,7 +8,7 @@ does to the site just what saving it and starting from it would. So the bits are
 
 import io
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import IO
 
 from msgspec import UNSET, Struct, msgpack
@@ -47,7 +47,7 @@ def read_note(file: IO[bytes]) -> StateNote | None:
 
 
 def read_start(
-    files: Iterable[IO[bytes]], start_axes: tuple[Axis, ...], wanted: range | None = None
+    files: Iterable[IO[bytes]], start_axes: tuple[Axis, ...], wanted: Collection[int] | None = None
 ) -> list[Site]:
     """The sites in these files, in order. Without a note they are ready as they are. It closes each file."""
     sites, note = list[Site](), None
@@ -62,7 +62,7 @@ def read_start(
     return sorted(sites, key=lambda site: site.index)
 
 
-def read_bra(files: Iterable[IO[bytes]], wanted: range | None = None) -> list[BraSite]:
+def read_bra(files: Iterable[IO[bytes]], wanted: Collection[int] | None = None) -> list[BraSite]:
     """The same for a bra, which always has a note."""
     sites = deque(read_start(files, (), wanted))
     return [as_bra(sites.popleft()) for _ in range(len(sites))]  # So that few are in memory twice.

@@ -395,10 +395,10 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     program.most_cached_bytes = min(program.most_cached_bytes, task.recipes_bytes)
     room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
     reader = Reader(program, request, room)
-    sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
+    sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in sorted(task.wanted)]
     files = (_open_shard(shard.file, disk, task.watch) for shard in task.shards)
     sites += read_start(files, program.header.start_axes, task.wanted)
-    assert sorted(site.index for site in sites) == list(task.wanted), "the shards do not hold each site once"
+    assert sorted(site.index for site in sites) == sorted(task.wanted), "the shards lack or repeat a site"
     assert all(program.is_at(site, task.layer) for site in sites), (
         f"a loaded site is not at layer {task.layer}"
     )

@@ -133,7 +133,9 @@ class Hardware(Network):
     def _fair_rates(self):
         """The part that leaves its users least sets their rates. Then the next does, for the rest."""
         with_sites = {part for flow in self._flows if not flow.is_copy for part in flow.parts}
-        cargoes = sorted((each for each in self._flows if each.urgency is not None), key=attrgetter("urgency"))
+        cargoes = sorted(
+            (each for each in self._flows if each.urgency is not None), key=attrgetter("urgency")
+        )
         most_urgent = {flow.parts[0]: flow for flow in cargoes}
         uses = {}
         for flow in [*(each for each in self._flows if each.urgency is None), *most_urgent.values()]:

@@ -97,7 +97,7 @@ class _AttemptCensus:
         self.holders, self.bundles = {}, BundleCensus(workload)
         self.due_at = {}  # Where each site that no node holds must turn up next.
         for name, participant in plan.participants.items():
-            self.due_at |= dict.fromkeys(range(*participant.loads), name)
+            self.due_at |= dict.fromkeys(participant.sites_to_load, name)
         self._workload = workload
         self._clocks = [workload.clock_at(index, gate_index) for index in range(workload.site_count)]
         self._last_numbers = defaultdict(int)  # Of the newest packet in each direction.

@@ -64,10 +64,24 @@ class Ring:
             outside, inside = self._split(rack)
             return chain(_rotated(outside, turn), _rotated(inside, turn + 1))
         steps = range(1, len(names))
-        margin = len(steps) // 3 if len(steps) > FEW_MACHINES else 0
-        far_end = len(steps) - margin
+        margin, far_end = self._margin, len(steps) - self._margin
         in_order = chain(_rotated(steps[margin:far_end], turn), steps[:margin], steps[far_end:], [0])
         return (names[(at + step) % len(names)] for step in in_order)
+
+    def are_far_apart(self, anchor: str, other: str) -> bool:
+        """Is the other machine as good a place for the anchor's second copies as any?"""
+        machines, at, there = self._machines, self._places.get(anchor), self._places.get(other)
+        if at is None or there is None or machines.are_one(anchor, other):
+            return False
+        if rack := machines.rack(anchor):
+            return machines.rack(other) != rack or not self.has_several_racks
+        return self._margin < abs(there - at) < len(self._names) - self._margin
+
+    @property
+    def _margin(self) -> int:
+        """So many neighbours on each side come last."""
+        other_count = len(self._names) - 1
+        return other_count // 3 if other_count > FEW_MACHINES else 0
 
     def _split(self, rack: str) -> tuple[list[str], list[str]]:
         """The machines outside this rack, and those in it."""

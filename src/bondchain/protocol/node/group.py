@@ -13,6 +13,8 @@ import math
 from collections.abc import Iterator
 from functools import partial
 
+from msgspec.structs import replace
+
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.spread.header import spread_out
@@ -27,7 +29,7 @@ from bondchain.protocol.node.gathering import Gathers
 from bondchain.protocol.node.group_links import GroupLinks
 from bondchain.protocol.node.member import Parts
 from bondchain.protocol.node.readings import Readings
-from bondchain.protocol.node.saving import Saver, Snapshot
+from bondchain.protocol.node.saving import Saver, writers_of
 from bondchain.protocol.node.spread_gates import SpreadGates
 from bondchain.protocol.tasks import NEARLY_DONE_S, PlaceBlocks, RunStep
 
@@ -65,20 +67,25 @@ class GroupWork:
     def send_to_be_gathered(self, tracked: TrackedSite) -> None:
         """For the checkpoints and the readings that have just been offered this site, and want it."""
         serials, layers = self._saver.take_wishes(), self._readings.take_wishes()
-        if tracked.spread and (serials or layers):
+        if not (tracked.spread and (serials or layers)):
+            return
+        plan, index = self._attempt.plan, tracked.site.index
+        first, *seconds = writers_of(index, tracked.spread, plan) or [plan.layout.shared_out.owner(index)]
+        orders = [(first, Gather(tracked.site, tracked.spread, serials, ()))] if serials else []
+        orders += [(name, replace(orders[0][1], is_second_copy=True)) for name in seconds if serials]
+        if layers:
+            orders.append(
+                (self._readings.layout.owner(index), Gather(tracked.site, tracked.spread, (), layers))
+            )
+        for name, order in orders:
             tracked.gather_count += 1
-            order = Gather(tracked.site, tracked.spread, serials, layers)
-            self._links.send(self._gatherer_of(tracked, is_read=bool(layers)), order)
-
-    def _gatherer_of(self, tracked: TrackedSite, is_read: bool) -> str:
-        plan = self._attempt.plan
-        chosen = (self._readings.layout if is_read else plan.layout.shared_out).owner(tracked.site.index)
-        return self._node.name if plan.participants[chosen].guest else chosen
+            self._links.send(self._node.name if plan.participants[name].guest else name, order)
 
     def keep_entries(self, tracked: TrackedSite, destination: str) -> None:
-        """A member that has a large site whole, as after a load, sends a group only the header."""
+        """A group's node that has a large site whole, as after a load, sends a group only the header."""
         layout, is_large = self._attempt.plan.layout, tracked.site.tensor.nbytes >= LEAST_KEPT_BYTES
-        if is_large and self._node.name in layout.members and layout.members_of(destination):
+        own = layout.range_of.get(self._node.name)
+        if is_large and own and own.members and layout.members_of(destination):
             (tracked.site, tracked.spread), entries = spread_out(tracked.site, self._node.name)
             self.bundles.hold(tracked.spread.bundles[0].name, entries, None)
 
@@ -139,13 +146,12 @@ class GroupWork:
                 self.member.write(payload)
             case groups.Drop(name):
                 self.member.drop(name)
-            case groups.Gather(checkpoint_serials=serials, reading_layers=layers):
-                snapshots = self._saver.expect(serials)
-                take = partial(self._give, snapshots, layers) if snapshots or layers else None
-                self.gathers.gather(payload, take)
+            case groups.Gather(reading_layers=layers):
+                self.gathers.gather(
+                    payload, partial(self._read, layers) if layers else self._saver.expect(payload)
+                )
 
-    def _give(self, snapshots: list[Snapshot], layers: tuple[int, ...], site: Site) -> None:
-        self._saver.give_expected(snapshots, site)
+    def _read(self, layers: tuple[int, ...], site: Site) -> None:
         for layer in layers:
             self._readings.begin(layer, site)
 

@@ -8,16 +8,24 @@ why a checkpoint cannot be torn.
 
 Two checkpoints may be pending. The one with the higher serial has the higher layer, so a site comes to them
 in the order of their serials, and one mark is enough.
+
+A spread site (group.py) is gathered by two nodes side by side, which hold much of it already. Each writes
+the same file. The first answers for it as for any shard. The second only spares the leader a copy, so if it
+fails or is late, the file is copied as any other is. journal/saving/two-writers.md has the measurements.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterable, Sequence
-from itertools import groupby
+from functools import partial
+from itertools import chain, combinations, groupby
+from operator import itemgetter
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
+from bondchain.mps.spread.header import Spread
+from bondchain.protocol.groups import Gather
 from bondchain.protocol.layout import NEVER
-from bondchain.protocol.ledger import PendingCheckpoint
+from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint
 from bondchain.protocol.messages import CheckpointReport, OldValues, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import OPENING_S, SITES_AT_ONCE, WIDEST_IN_TILES
@@ -31,6 +39,7 @@ EARLY_COPY_BYTES = 2**24  # A larger shard is copied while it waits for its own 
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.
 # Of a node's memory. Once values that only wait for the disk take more, wide gates wait for it too.
 UNWRITTEN_SHARE, LEAST_UNWRITTEN_BYTES = 1 / 16, 2**28
+SECOND_COPIES_UP_TO_SHARE = 0.6  # Of a node's memory, for all that it holds.
 
 
 class Saver:
@@ -137,17 +146,27 @@ class Saver:
         wishes, self._wishes = self._wishes, []
         return tuple(wishes)
 
-    def expect(self, serials: Collection[int]) -> list["Snapshot"]:
-        """Of those that are still pending. A value counts as given here while it is being gathered."""
-        snapshots = [each for each in self.snapshots if each.checkpoint.serial in serials and not each.missed]
-        for snapshot in snapshots:
-            snapshot.given_count += 1
-        return snapshots
+    def expect(self, order: Gather) -> Callable[[Site], None] | None:
+        """What takes the site once it is whole. None if no pending checkpoint wants it.
 
-    def give_expected(self, snapshots: list["Snapshot"], site: Site) -> None:
+        A first copy counts as given from now on. A second is left out if memory is short.
+        """
+        index, node, is_second = order.site.index, self._node, order.is_second_copy
+        if (
+            is_second
+            and node.used_bytes() + order.site.tensor.nbytes > SECOND_COPIES_UP_TO_SHARE * node.memory_bytes
+        ):
+            return None
+        wanted = (each for each in self.snapshots if each.checkpoint.serial in order.checkpoint_serials)
+        snapshots = [each for each in wanted if not each.missed]
+        for snapshot in snapshots:
+            snapshot.expect(index, is_second)
+        return partial(self._give_gathered, snapshots, is_second) if snapshots else None
+
+    def _give_gathered(self, snapshots: list["Snapshot"], is_second: bool, site: Site) -> None:
         for snapshot in (each for each in snapshots if each in self.snapshots):
-            snapshot.given_count -= 1
-            self._give(snapshot, site)
+            self._assert_at_layer(snapshot, site)
+            snapshot.add_gathered(site, is_second)
 
     def retain(self, layer: int, sites: Sequence[Site]) -> None:
         """Old values go to the checkpoint that needs them, or else stay on a node that will not leave."""
@@ -181,8 +200,8 @@ class Saver:
         self._left_over.discard(write)
         if not isinstance(result, Exception):
             self._node.has_news = True
-        elif self._node.note_disk_error(result) and write.serial >= self._failed_write[0]:
-            self._failed_write = write.serial, str(result)
+        elif self._node.note_disk_error(result) and not write.is_second_copy:
+            self._failed_write = max((write.serial, str(result)), self._failed_write, key=itemgetter(0))
         for snapshot in self.snapshots:
             snapshot.finish(write, result)
         self.pinned_bytes = max(0, self.pinned_bytes - write.size_bytes)  # The next tick counts afresh.
@@ -197,9 +216,26 @@ class Saver:
         return is_second and self._are_too_many_pinned and max(site.tensor.shape) <= WIDEST_IN_TILES
 
     def _give(self, snapshot: "Snapshot", site: Site) -> None:
+        self._assert_at_layer(snapshot, site)
+        snapshot.add(site)
+
+    def _assert_at_layer(self, snapshot: "Snapshot", site: Site) -> None:
         layer = snapshot.checkpoint.layer
         assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
-        snapshot.add(site)
+
+
+def writers_of(index: int, spread: Spread, plan: AttemptPlan) -> tuple[str, ...]:
+    """The nodes that should save this spread site: the first, and any second. None, if all holders leave."""
+    held_bytes, named = Counter[str](), plan.layout.range_of
+    for bundle in (each for each in spread.bundles if each.holder in named):
+        held_bytes[bundle.holder] += bundle.size_bytes
+    holders = sorted(name for name, own in held_bytes.items() if 2 * own >= max(held_bytes.values()))
+    turn = index * (len(holders) // 2) % max(1, len(holders))  # A gate's two sites go to different holders.
+    holders = holders[turn:] + holders[:turn]
+    partners = {name: plan.participants[name].partners for name in holders}
+    within = (pair for pair in combinations(holders, 2) if pair[1] in partners[pair[0]])
+    without = ((name, *partners[name][-1:]) for name in holders)
+    return next(chain(within, without), ())
 
 
 def _replaced_bytes(writes: Iterable[WriteShard], present: Collection[int]) -> int:
@@ -209,7 +245,7 @@ def _replaced_bytes(writes: Iterable[WriteShard], present: Collection[int]) -> i
 
 
 class Snapshot:
-    """The values that this node has for one checkpoint. It gathers them into shards, and writes those."""
+    """The values that this node has for one checkpoint. It collects them into shards, and writes those."""
 
     def __init__(self, attempt: AttemptContext, checkpoint: PendingCheckpoint, is_raw: bool) -> None:
         self._node, self._run, self.checkpoint, self._is_raw = attempt.node, attempt.run, checkpoint, is_raw
@@ -217,9 +253,12 @@ class Snapshot:
         self.shards: list[Shard] = []  # Those that have been written.
         self.missed = False  # The checkpoint cannot be completed.
         self.given_count, self.write_s = 0, 0.0  # The sites so far, and the longest that a write took.
-        self._gathered: list[Site] = []  # For the next shard.
-        self._gathered_bytes, self._gathering_since_s = 0, 0.0
+        self._collected: list[Site] = []  # For the next shard.
+        self._collected_bytes, self._collecting_since_s = 0, 0.0
         self._writing: dict[WriteShard, tuple[float, tuple[int, ...]]] = {}  # Since when, and which sites.
+        self._spread: set[int] = set()  # The sites that it gathers, whose second copies others write.
+        self._seconds_due: set[int] = set()  # Those of which it writes the second copy itself.
+        self._second_copies: list[str] = []
 
     @property
     def writes(self) -> Iterable[WriteShard]:
@@ -227,9 +266,16 @@ class Snapshot:
         return self._writing.keys()
 
     def report(self) -> CheckpointReport:
-        unsynced = tuple(name for write in self.writes for name in (write.early_names or ())[:1])
+        to_copy = (write for write, (_, indices) in self._writing.items() if indices[0] not in self._spread)
         return CheckpointReport(
-            self.checkpoint.serial, tuple(self.shards), self.given_count, self.missed, self.write_s, unsynced
+            self.checkpoint.serial,
+            tuple(self.shards),
+            self.given_count,
+            self.missed,
+            self.write_s,
+            unsynced=tuple(name for write in to_copy for name in (write.early_names or ())[:1]),
+            seconds_due=tuple(sorted(self._seconds_due)),
+            second_copies=tuple(self._second_copies),
         )
 
     def awaits(self, tracked: TrackedSite) -> bool:
@@ -241,43 +287,60 @@ class Snapshot:
     def add(self, site: Site) -> None:
         if self.missed:
             return
-        if not self._gathered:
-            self._gathering_since_s = self._node.clock.now_s
+        if not self._collected:
+            self._collecting_since_s = self._node.clock.now_s
         self.given_count += 1
-        self._gathered.append(site)
-        self._gathered_bytes += site.tensor.nbytes
-        if self._gathered_bytes >= SHARD_BYTES:
-            self._write()
+        self._collected.append(site)
+        self._collected_bytes += site.tensor.nbytes
+        if self._collected_bytes >= SHARD_BYTES:
+            self._write_collected()
+
+    def expect(self, index: int, is_second: bool) -> None:
+        self._spread.add(index)
+        if is_second:
+            self._seconds_due.add(index)
+        else:
+            self.given_count += 1
+
+    def add_gathered(self, site: Site, is_second: bool) -> None:
+        """It is a shard by itself, so that both of its writers make the same file."""
+        if not self.missed:
+            self._write([site], is_second)
 
     def miss(self) -> None:
         if not self.missed:
-            self.missed, self._gathered = True, []
+            self.missed, self._collected = True, []
             self._node.has_news = True
 
     def tick(self, sites_here: Iterable[TrackedSite]) -> None:
-        """Write what has been gathered, unless more is coming soon."""
-        has_waited_enough = self._node.clock.now_s - self._gathering_since_s > GATHER_S
-        if self._gathered and (has_waited_enough or not any(map(self.awaits, sites_here))):
-            self._write()
+        """Write what has been collected, unless more is coming soon."""
+        has_waited_enough = self._node.clock.now_s - self._collecting_since_s > GATHER_S
+        if self._collected and (has_waited_enough or not any(map(self.awaits, sites_here))):
+            self._write_collected()
 
     def finish(self, write: WriteShard, result: str | Exception) -> None:
         if write not in self._writing:
             return  # It was for another checkpoint.
         since_s, indices = self._writing.pop(write)
-        if isinstance(result, Exception):
+        if write.is_second_copy:
+            self._seconds_due.difference_update(indices)
+            self._second_copies += [result] if isinstance(result, str) else []
+        elif isinstance(result, Exception):
             self.miss()
-            return
-        self.shards.append(Shard(result, indices))
-        self.write_s = max(self.write_s, self._node.clock.now_s - since_s)
+        else:
+            self.shards.append(Shard(result, indices))
+            self.write_s = max(self.write_s, self._node.clock.now_s - since_s)
 
-    def _write(self) -> None:
-        sites = sorted(self._gathered, key=lambda site: site.index)
+    def _write_collected(self) -> None:
+        self._write(sorted(self._collected, key=lambda site: site.index))
+        self._collected, self._collected_bytes = [], 0
+
+    def _write(self, sites: list[Site], is_second: bool = False) -> None:
         named = self.checkpoint
         write = WriteShard(
             named.serial, sites, self._is_raw, named.tag, named.layer, run=self._run, lineage=self._lineage
         )
-        write.size_bytes = self._gathered_bytes
-        write.early_names = [] if self._gathered_bytes >= EARLY_COPY_BYTES else None
-        self._gathered, self._gathered_bytes = [], 0
+        write.size_bytes, write.is_second_copy = sum(site.tensor.nbytes for site in sites), is_second
+        write.early_names = [] if write.size_bytes >= EARLY_COPY_BYTES else None
         self._writing[write] = self._node.clock.now_s, tuple(site.index for site in sites)
         self._node.effects.append(write)

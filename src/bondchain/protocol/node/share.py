@@ -213,7 +213,7 @@ class RunShare:
             return
         self._load_at_s = math.inf
         run, plan, layer = self.attempt.run, self.attempt.plan, self.attempt.plan.start_layer
-        wanted = range(*plan.participants[self._node.name].loads)
+        wanted = plan.participants[self._node.name].sites_to_load
         load = LoadSites(self.attempt.inputs, self._shards, wanted, layer, plan.walks_bytes, run=run)
         load.place = ProgramPlace(run, "load", 0, plan.layout.ranges[-1].stop - 1, layer, layer)
         load.recipes_bytes = int(RECIPES_MEMORY_SHARE * self._node.memory_bytes)

@@ -124,7 +124,7 @@ def _describe(task: Task, elapsed_s: float) -> LongTask | None:
             return LongTask("reading", place.first_site, place.first_layer, elapsed_s, done)
         case LoadSites() if count:
             done = count / max(count, task.read_bytes)
-            return LongTask("load", task.wanted.start, task.layer, elapsed_s, done)
+            return LongTask("load", min(task.wanted, default=0), task.layer, elapsed_s, done)
         case WriteShard() if count and task.sites:
             done = min(1.0, count / sum(site.tensor.nbytes for site in task.sites))
             return LongTask("write", task.sites[0].index, task.layer, elapsed_s, done)

@@ -4,7 +4,7 @@ controller.py says what the leader asks of it at each tick.
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cache, partial
 
 from msgspec.structs import replace
@@ -318,7 +318,7 @@ class RunController(Controller):
         checkpoint = self._checkpoints.whereabouts(draft.saved, self.balancer.previous_layout)
         move = self._propose(run, workers, None, None if self._was_suspended else checkpoint)
         assert move is not None
-        loads = self._load_ranges(run, move.layout, start)
+        loads = self._loads(run, move.layout, start)
         plan = AttemptPlan(
             attempt,
             version,
@@ -442,15 +442,16 @@ class RunController(Controller):
         start = restart_point(draft.saved)
         to_load = ShardsToLoad(starting_shards(draft.run, draft.saved, start.serial) or ())
         of_bra = ShardsToLoad(draft.run.bra_shards)
-        for name, sites in self._load_ranges(draft.run, self._fallback, start).items():
+        for name, sites in self._loads(draft.run, self._fallback, start).items():
             machine = roster.machine_of(name)
             for shard in to_load.with_any_of(sites) + of_bra.with_any_of(sites):
                 self.replicator.bring(self._name_on(machine, shard), machine)
 
-    def _load_ranges(self, run: Run, layout: Layout, start: Manifest) -> dict[str, range]:
-        """A bra is loaded with the same sites, and must be where they belong. Members load their shares."""
+    def _loads(self, run: Run, layout: Layout, start: Manifest) -> Mapping[str, Collection[int]]:
+        """A bra is loaded with the same sites, and must be where they belong."""
         shards = () if run.bra_shards else start.shards
-        return participants.load_ranges(layout.shared_out if shards else layout, shards, self._roster)
+        choose = participants.loads_in_groups if shards and layout.members else participants.load_ranges
+        return choose(layout, shards, self._roster)
 
     def _steer(
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool

@@ -33,12 +33,17 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import Ring
 from bondchain.protocol.cluster.receivers import fetch_of
-from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
+from bondchain.protocol.cluster.replication import (
+    PROMPT_COPY_S,
+    SLOWEST_COPY_BYTES_PER_S,
+    Replicator,
+    describe_checkpoint,
+)
 from bondchain.protocol.cluster.roster import DISK_TROUBLE_S, Roster
 from bondchain.protocol.cluster.saving_elsewhere import saves_elsewhere
 from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.files import CheckpointName, folder_of
+from bondchain.protocol.files import CheckpointName, folder_of, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import (
     KEPT_MANIFESTS,
@@ -62,6 +67,7 @@ from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 
 COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the slowest write of a shard.
+YIELDING_COPY_BYTES_PER_S = 25e6  # On a busy link: see runtime/net/precedence.py.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
 MOST_TIMEOUTS = 8  # That double the time allowed.
@@ -97,6 +103,7 @@ class _Headway(Struct):
     below_computed_s: float = math.inf  # How long the run had computed when that site was last seen below it.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
+    written_s: dict[str, float] = {}  # When each shard was first seen to be ahead of its second copy.
 
 
 class Checkpoints:
@@ -180,7 +187,7 @@ class Checkpoints:
         shards = [shard for saving in savings.values() for shard in saving.shards]
         self._replicator.room.state_bytes = progress.state_bytes
         waiting_count = plan.pending_checkpoints.index(pending)  # Of the checkpoints ahead of this one.
-        copies = self._copy_shards(savings, turn=draft.run.checkpoint_count + waiting_count)
+        copies = self._copy_shards(savings, headway, turn=draft.run.checkpoint_count + waiting_count)
         is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
         if not (is_whole and copies):
             if waiting_count or self.reserved_links(savings):  # Other files may have the links and disks.
@@ -390,21 +397,35 @@ class Checkpoints:
         is_overdue = self._roster.nodes[node].report.hung_write_s >= HUNG_WRITE_S * 2.0**self._timeouts
         return is_overdue and not saves_elsewhere(self._roster, self._roster.machine_of(node))
 
-    def _copy_shards(self, savings: Savings, turn: int) -> Copies | None:
+    def _copy_shards(self, savings: Savings, headway: _Headway, turn: int) -> Copies | None:
         """Have the shards written so far copied. Returns each one's machines, or None while any lacks a copy.
 
         `turn` varies which machines are paired, from one checkpoint to the next.
         """
+        roster, coming = self._roster, set[int]()
+        for name, saving in savings.items():
+            machine = roster.machine_of(name)
+            for file in saving.second_copies:
+                self._replicator.prefer(file, machine)
+            if saving.seconds_due and roster.machines.counts(machine) and not roster.is_backed_off(machine):
+                coming.update(saving.seconds_due)
+        writers = {shard: name for name, saving in savings.items() for shard in saving.shards}
         originals = {
-            shard.file: FileCopy(self._roster.machine_of(name), shard.file)
-            for name, saving in savings.items()
-            for shard in saving.shards
+            shard.file: FileCopy(roster.machine_of(name), shard.file)
+            for shard, name in writers.items()
+            if coming.isdisjoint(shard.sites[:1]) or self._is_second_copy_late(shard.file, headway)
         }
-        copies, ring = self._replicator.secure_all(originals, turn), Ring(self._roster)
+        copies, ring = self._replicator.secure_all(originals, turn), Ring(roster)
         for name, saving in savings.items():
             for file in saving.unsynced:
                 self._replicator.copy_early(FileCopy(self._roster.machine_of(name), file), turn, ring)
-        return copies
+        return copies if len(originals) == len(writers) else None
+
+    def _is_second_copy_late(self, file: str, headway: _Headway) -> bool:
+        """It is waited for as long as a copy of the first might take. Then that is made too."""
+        now_s = self._roster.clock.now_s
+        waited_s = now_s - headway.written_s.setdefault(file, now_s)
+        return waited_s > PROMPT_COPY_S + size_of(file) / YIELDING_COPY_BYTES_PER_S
 
     def _is_overdue(self, headway: _Headway, written: Collection[str], bytes_per_node: float) -> bool:
         """Has the checkpoint stood still for too long, although every site has passed its layer?
