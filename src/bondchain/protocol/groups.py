@@ -98,8 +98,9 @@ class FetchBlocks(_Payload, frozen=True):
     token: int  # The reader's.
     excerpts: tuple[Excerpt, ...]
     urgencies: tuple[float, ...]  # One for each: see `Cargo`.
-    # For a `Gather`: all the site's bundles that the holder has. Each was kept for this.
+    # At the end of a `Gather`: all the site's bundles that the holder has. Each was kept for this.
     gathered: tuple[BundleName, ...] = ()
+    lane: Lane = "blocks"  # For the answer.
 
 
 class Blocks(_Payload, frozen=True):

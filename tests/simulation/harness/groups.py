@@ -45,6 +45,7 @@ def small_groups(world, gate_s=None, tiny_share=0.05):
     constants = {"SHORTEST_SPREAD_S": 1e-6, "SHORTEST_KEPT_SPREAD_S": 1e-6, "LEAST_SPREAD_GAIN": 0.0}
     constants["CARGO_BYTES"] = random.choice([1, 100, 2**24])
     constants["LEAST_KEPT_BYTES"] = world.separate_stream("kept").choice([0, 0, 200])
+    constants["WINDOW_BYTES"] = world.separate_stream("window").choice([1, 2**26])
     if gate_s:
         changes["bondchain.protocol.node.gates.pair_cost_s"] = pair_cost_s
         constants["WIDEST_IN_TILES"] = random.choice([1, 1, 2])

@@ -66,9 +66,7 @@ class Bundles:
                 cuts = [cut(self._entries(each.bundle), each) for each in excerpts]
                 counts = tuple((each.number, len(own)) for each, own in zip(excerpts, cuts, strict=True))
                 cargo = Cargo([piece for own in cuts for piece in own], urgencies[excerpts[0].number])
-                self._links.send(
-                    reader, Blocks(fetch.token, counts, cargo), "gathers" if fetch.gathered else "blocks"
-                )
+                self._links.send(reader, Blocks(fetch.token, counts, cargo), fetch.lane)
         for name in fetch.gathered:
             self._count_gathers(name, -1)
 

@@ -4,6 +4,7 @@ The memory for them is found first, and stays promised until they have come, as 
 need neither a thread nor memory in order to answer, so no promise waits for another.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from itertools import count, islice
@@ -13,7 +14,7 @@ from msgspec import Struct
 from bondchain.mps.spread.bundles import Excerpt
 from bondchain.mps.spread.header import Bundle
 from bondchain.mps.tensor import Array
-from bondchain.protocol.groups import Blocks, FetchBlocks
+from bondchain.protocol.groups import Blocks, FetchBlocks, Lane
 from bondchain.protocol.node.bundles import names_by_holder
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.group_links import GroupLinks
@@ -32,6 +33,7 @@ class _Awaited(Struct):
     take: TakeBlocks
     lacking_count: int  # Of excerpts.
     lacking_bytes: int  # Of those that other nodes hold.
+    urgency: float  # The most of any excerpt that somebody waits for.
     refused_since_s: float | None = None
     sent_s: float = 0.0
     size_bytes: int = 0  # What was lacking then.
@@ -53,6 +55,7 @@ class BlockFetcher:
         urgencies: Sequence[float],
         take: TakeBlocks,
         gathered: tuple[Bundle, ...] = (),
+        lane: Lane = "blocks",
     ) -> int:
         """Gives a token. For a `Gather`, each holder of `gathered` is told, even if it is to send nothing."""
         token, names, by_holder = next(self._tokens), names_by_holder(gathered), defaultdict(list)
@@ -64,11 +67,13 @@ class BlockFetcher:
                 tuple(by_holder[holder]),
                 tuple(urgencies[each.number] for each in by_holder[holder]),
                 names.get(holder, ()),
+                lane,
             )
             for holder in (*by_holder, *names)
         }
         size_bytes = sum(each.size_bytes for each in excerpts if each.holder != self._node.name)
-        wanted = _Awaited(fetches, take, len(excerpts), size_bytes)
+        urgency = max(urgencies, default=-math.inf) if lane == "blocks" else -math.inf
+        wanted = _Awaited(fetches, take, len(excerpts), size_bytes, urgency)
         if excerpts:
             self._wanted[token] = wanted
         if size_bytes > UNASKED_PAYLOAD_BYTES:
@@ -118,6 +123,12 @@ class BlockFetcher:
     @property
     def is_waiting_for_room(self) -> bool:
         return any(wanted.fetches for wanted in self._wanted.values())
+
+    @property
+    def most_urgency(self) -> float:
+        """Of the blocks that are on their way here."""
+        coming = (each for each in self._wanted.values() if each.lacking_bytes and not each.fetches)
+        return max((each.urgency for each in coming), default=-math.inf)
 
     @property
     def promised_bytes(self) -> int:

@@ -5,10 +5,13 @@ Shards, readings, guests and whole gates know only whole sites. There are three 
     for a `Gather`   A checkpoint or a reading wants a value. The header goes on meanwhile, with its gates.
     in place         The site waits here until it is whole, and its bundles are released.
     a move           The site waits here until this node holds the bundles that leaving nodes had.
+
+No gate waits for a `Gather`. So it asks for a few excerpts at a time, and for none while the blocks of the
+site's next gate are coming in. TCP would give it half of the link, which cost a calm run 6% at 2 Gbit/s.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 
@@ -16,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.site import Site
-from bondchain.mps.spread.bundles import Gathering, excerpt_of_all
+from bondchain.mps.spread.bundles import Excerpt, Gathering, excerpt_of_all
 from bondchain.mps.spread.header import Bundle, SiteHeader
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
@@ -28,6 +31,7 @@ from bondchain.protocol.node.fetching import BlockFetcher
 from bondchain.protocol.tasks import PlaceBlocks
 
 PLACING_S_PER_BYTE = 0.5e-9
+WINDOW_BYTES = 2**26  # `Gather`s ask a holder for more while less than this is on its way.
 
 TakeSite = Callable[[Site], None]
 
@@ -37,13 +41,16 @@ class _Underway(Struct, eq=False):
     place: ProgramPlace
     unplaced_count: int
     takers: list[TakeSite]
+    kept: tuple[Bundle, ...]  # Those that their holders keep for it.
 
 
 class Gathers:
     def __init__(self, attempt: AttemptContext, bundles: Bundles, fetching: BlockFetcher) -> None:
         self._attempt, self._bundles, self._fetching = attempt, bundles, fetching
-        self.under_way: dict[_Underway, tuple[int, int]] = {}  # With the index and the clock of its site.
+        self.under_way: dict[_Underway, Site] = {}  # With its header.
         self._tasks: dict[PlaceBlocks, _Underway] = {}
+        self._unasked: dict[str, deque[tuple[_Underway, Excerpt]]] = {}  # By holder.
+        self._asked_bytes = Counter[str]()
         self._ready: deque[PlaceBlocks] = deque()
         self.waiting: dict[int, TrackedSite] = {}  # The sites that are made whole in place, or moved.
         self.done: list[TrackedSite] = []  # Those that wait no more. The caller takes them.
@@ -55,16 +62,29 @@ class Gathers:
         """
         same = self._under_way_for(order.site)
         if take and not same:
-            self._begin(
-                SiteHeader(order.site, order.spread),
-                take,
-                -order.site.layer,
-                order.spread.bundles,
-            )
+            gather = self._begin(SiteHeader(order.site, order.spread), take, order.spread.bundles)
+            for excerpt in gather.gathering.excerpts:
+                self._unasked.setdefault(excerpt.holder, deque()).append((gather, excerpt))
             return
         if take and same:
             same.takers.append(take)
-        self._fetching.fetch((), (), lambda *_: None, order.spread.bundles)
+        self._tell_holders(order.spread.bundles)
+
+    def ask_for_more(self) -> None:
+        """Call it after each event."""
+        for holder, unasked in list(self._unasked.items()):
+            gather, excerpts = unasked[0][0], []
+            urgency = -self.under_way[gather].layer
+            if self._fetching.most_urgency >= urgency:
+                continue
+            while unasked and unasked[0][0] is gather and self._asked_bytes[holder] < WINDOW_BYTES:
+                excerpts.append(unasked.popleft()[1])
+                self._asked_bytes[holder] += excerpts[-1].size_bytes
+            if not unasked:
+                del self._unasked[holder]
+            if excerpts:
+                urgencies = [urgency] * len(gather.gathering.excerpts)
+                self._fetching.fetch(excerpts, urgencies, partial(self._take_asked, gather), lane="gathers")
 
     def make_whole(self, tracked: TrackedSite, is_urgent: bool) -> None:
         """If a gate waits for it, it does not join a `Gather`, which gives way to other cargoes."""
@@ -73,8 +93,10 @@ class Gathers:
         if not is_urgent and (same := self._under_way_for(tracked.site)):
             same.takers.append(partial(self._see_whole, tracked))
             return
-        self._begin(
-            SiteHeader(tracked.site, tracked.spread), partial(self._see_whole, tracked), 1 - tracked.layer
+        gather = self._begin(SiteHeader(tracked.site, tracked.spread), partial(self._see_whole, tracked))
+        excerpts = gather.gathering.excerpts
+        self._fetching.fetch(
+            excerpts, [1 - tracked.layer] * len(excerpts), partial(self._take_blocks, gather)
         )
 
     def move_here(self, tracked: TrackedSite, bundles: list[Bundle]) -> None:
@@ -94,6 +116,7 @@ class Gathers:
         gather.unplaced_count -= 1
         if not gather.unplaced_count:
             del self.under_way[gather]
+            self._tell_holders(gather.kept)
             site = gather.gathering.site()
             for take in gather.takers:
                 take(site)
@@ -106,25 +129,27 @@ class Gathers:
         return sum(each.gathering.size_bytes for each in self.under_way)
 
     def _under_way_for(self, site: Site) -> _Underway | None:
-        return next(
-            (each for each, value in self.under_way.items() if value == (site.index, site.clock)), None
+        same = (
+            each for each, own in self.under_way.items() if (own.index, own.clock) == (site.index, site.clock)
         )
+        return next(same, None)
 
-    def _begin(
-        self, header: SiteHeader, take: TakeSite, urgency: float, gathered: tuple[Bundle, ...] = ()
-    ) -> None:
+    def _begin(self, header: SiteHeader, take: TakeSite, kept: tuple[Bundle, ...] = ()) -> _Underway:
         site, gathering = header.site, Gathering(header)
         place = ProgramPlace(
             self._attempt.run, "gates", site.index, site.index, site.layer - 1, site.layer - 1
         )
-        gather = _Underway(gathering, place, len(gathering.excerpts), [take])
-        self.under_way[gather] = site.index, site.clock
-        self._fetching.fetch(
-            gathering.excerpts,
-            [urgency] * len(gathering.excerpts),
-            partial(self._take_blocks, gather),
-            gathered,
-        )
+        gather = _Underway(gathering, place, len(gathering.excerpts), [take], kept)
+        self.under_way[gather] = site
+        return gather
+
+    def _tell_holders(self, kept: tuple[Bundle, ...]) -> None:
+        self._fetching.fetch((), (), lambda *_: None, kept)
+
+    def _take_asked(self, gather: _Underway, number: int, blocks: list[Array]) -> None:
+        excerpt = gather.gathering.excerpts[number]
+        self._asked_bytes[excerpt.holder] -= excerpt.size_bytes
+        self._take_blocks(gather, number, blocks)
 
     def _take_blocks(self, gather: _Underway, number: int, blocks: list[Array]) -> None:
         task = PlaceBlocks(gather.gathering, number, blocks, run=self._attempt.run, place=gather.place)

@@ -115,6 +115,8 @@ class GroupWork:
                 spread_gates.add(self._gates.for_group.pop(0))
             while spread_gates.to_make_whole:
                 self.gathers.make_whole(spread_gates.to_make_whole.pop(), is_urgent=True)
+            if not inbox:
+                self.gathers.ask_for_more()
             if inbox:
                 self._hear(*inbox.popleft())
             elif spread_gates.done or self.gathers.done:
