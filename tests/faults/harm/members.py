@@ -23,10 +23,15 @@ PHASES = {
     "before it reports its bundles": "has made PartWritten",
     "as it is told to gather": "hears Gather",
 }
+SAVING_PHASES = {
+    "as it writes a first copy": "writes a first copy",
+    "as it writes a second copy": "writes a second copy",
+    "before it reports a second copy": "has written a second copy",
+}
 
 
 def arm_member(traps: Traps, phase: str, action: str) -> None:
-    traps.arm("group", action, where=f"^(?!{'|'.join(OWNERS)}).* {PHASES[phase]}")
+    traps.arm("group", action, where=f"^(?!{'|'.join(OWNERS)}).* {(PHASES | SAVING_PHASES)[phase]}")
 
 
 class MemberFaults(Nemesis):

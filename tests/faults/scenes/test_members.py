@@ -16,6 +16,9 @@ from tests.faults.scene import JOB, scene
     [
         ("kill", "as it is told to write", 1),
         ("kill", "as it is told to gather", 1),
+        ("kill", "as it writes a first copy", 1),
+        ("kill", "before it reports a second copy", 1),
+        ("stop", "as it writes a second copy", 0),
         ("stop", "before it reports its weights", 0),
         ("raise", "before it reports its bundles", 1),
     ],

@@ -435,7 +435,12 @@ def groups_are_heard(hear, group, sender, payload):
 
 @wrap("bondchain.runtime.tasks", "perform")
 def groups_take_steps(perform, task, disk):
+    copy = {True: "second", False: "first"}.get(getattr(task, "is_second_copy", None))
+    if copy:
+        reach("group", f"writes a {copy} copy")
     result = perform(task, disk)
+    if copy:
+        reach("group", f"has written a {copy} copy")
     if hasattr(result, "made") and result.made.report:
         reach("group", f"has made {type(result.made.report).__name__}")
     return result
