@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from bondchain.frontend.planning import plan
     from bondchain.frontend.run import load, run
     from bondchain.frontend.state import State
+    from bondchain.hamiltonians.evolution import evolve
+    from bondchain.hamiltonians.ground import ground_state
     from bondchain.results.result import Result, Series
     from bondchain.results.weighted_sums import WeightedSum, weighted_sum
 
@@ -27,16 +29,23 @@ __all__ = [
     "State",
     "Unreachable",
     "WeightedSum",
+    "evolve",
+    "ground_state",
     "load",
     "overlap",
     "plan",
     "run",
     "weighted_sum",
 ]
-_MODULES = {"overlap": "overlap", "plan": "planning"}  # In frontend/. All other names are in its run.py.
+_MODULES = {  # All other names are in frontend/run.py.
+    "evolve": "hamiltonians.evolution",
+    "ground_state": "hamiltonians.ground",
+    "overlap": "frontend.overlap",
+    "plan": "frontend.planning",
+}
 
 
 def __getattr__(name: str) -> object:
     if name not in __all__:
         raise AttributeError(f"module 'bondchain' has no attribute {name!r}")
-    return getattr(import_module(f"bondchain.frontend.{_MODULES.get(name, 'run')}"), name)
+    return getattr(import_module(f"bondchain.{_MODULES.get(name, 'frontend.run')}"), name)

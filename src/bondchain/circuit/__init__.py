@@ -1,8 +1,8 @@
 """The compiler: a circuit goes in, and a program comes out.
 
 Its subfolders read files (readers/), mark the ends of steps (steps/), fit the gates to a chain (chain/), find
-a conserved charge (symmetry/), lower measurements and noise (dynamic/), and do it all in a confined process
-(sandbox/).
+a conserved charge (symmetry/), lower measurements and noise (dynamic/), make the gates of a Hamiltonian
+(models/), and do it all in a confined process (sandbox/).
 
     compiler.py     the passes, in order
     options.py      what a caller may choose

@@ -36,6 +36,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     has_start_ones: bool = False  # The run starts from a bit string that is not all 0.
     knows_start: bool = False  # No run will start otherwise than these options say.
+    cools: bool | UnsetType = UNSET  # The gates are not unitary. Only a model can set this: see models/.
     noise: str = ""  # A noise model, as JSON: see dynamic/noise.py.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.

@@ -33,6 +33,9 @@ def copy_program(data: bytes, file: IO[bytes], starts_as_product: bool = True, *
     `at_least` has the header's fields about the start state and the bra. It may have been compiled with none.
     """
     program = Program(io.BytesIO(data))
+    if program.header.times or program.header.is_cooling or program.header.longer:
+        problem = "this program was made from a Hamiltonian, so its matrices need not be unitary."
+        raise refusals.Refusal(problem, "give the Hamiltonian itself.")
     raised = {name: max(getattr(program.header, name), least) for name, least in at_least.items()}
     claimed = replace(program.header, **raised)
     refusals.check_qubit_count(max(claimed.qubit_count, len(claimed.wiring.measured_qubits)))

@@ -104,6 +104,8 @@ def at_point(path: Path, name: str, values: Array) -> "QuantumCircuit":
 def check_member(data: bytes, request: Request, ladder: Ladder | None) -> None:
     """Raises BadInput unless the program suits the rest."""
     program = Program(io.BytesIO(data))
+    if program.header.times:
+        raise BadInput("a Hamiltonian cannot be one of a list.", "submit it by itself.")
     Reader(program, replace(request, probes=True) if ladder else request)
     if ladder:
         ladder.check_size(request, program.header)

@@ -142,6 +142,7 @@ def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
     """Rungs run side by side, and a point that a smaller cap has yet to read would pass for not converged."""
     ends = [rung.series.plain_layers[-1] if rung.series else -1 for rung in so_far.ladder]
     is_held_back = any(rung.max_bond == ladder.max_bond for rung in so_far.ahead)
+    is_held_back |= bool(ladder.has_longer_step) and so_far.step_error is None
     return so_far.max_bond == ladder.max_bond and bool(ends) and min(ends) == ends[-1] and not is_held_back
 
 
@@ -292,6 +293,7 @@ class Execution:
 
     def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
+        key += getattr(self._job.circuit, "key_suffix", "")
         if host.folder and host.folder.exists():
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and (self._job.ladder or self._job.request.shots) and not host.new_arithmetic:

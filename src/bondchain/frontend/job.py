@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, Self
 import numpy as np
 from msgspec import UNSET, UnsetType, msgpack, structs
 
+from bondchain.circuit.models.model import Model, check_suits_settings
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written
 from bondchain.circuit.sandbox.parent import compile_list, read_parameter_names, write_compiled_file
 from bondchain.client import Client
@@ -59,7 +60,7 @@ def storable(name: str) -> str:
 
 @dataclass(frozen=True, eq=False)
 class JobDescription:
-    circuit: "Path | QuantumCircuit"
+    circuit: "Path | QuantumCircuit | Model"
     truncation: Truncation
     request: Request = field(default_factory=Request)
     start_state: State | None = None
@@ -181,7 +182,7 @@ class JobDescription:
         """So large that it is not worth a try without a cluster."""
         if isinstance(self.circuit, Path):
             return self.circuit.is_file() and self.circuit.stat().st_size > LARGE_FILE_BYTES
-        return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
+        return not isinstance(self.circuit, Model) and len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
 
     def seeded(self, identity: str) -> Self:
         """If it wants samples and names no seed, it gets one that follows from the identity."""
@@ -202,6 +203,11 @@ class JobDescription:
     def send(self, client: Client, path: Path, submission: Submission, members: MemberList | None) -> str:
         """Submit the circuit in this file. A state that the same cluster keeps is only named."""
         with ExitStack() as stack:
+            if (
+                isinstance(self.circuit, Model) and not submission.freshly_compiled
+            ):  # It takes no such program.
+                path = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bondchain-")), "model")
+                path.write_bytes(self.circuit.encoded())
             folders, folder_of = {}, cache(lambda state: stack.enter_context(state.as_folder()))
             for part, state in ("start", self.start_state), ("bra", self.bra):
                 if isinstance(state, KeptState) and state.client.is_same_as(client):
@@ -362,6 +368,7 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
         written = write_compiled(circuit, path, _options_for(job))
 
     header = written.header
+    check_suits_settings(header, job.truncation, job.ladder)
     with path.open("rb") as file:  # Making a reader checks the request against the program.
         request = structs.replace(job.request, bra_digest=job.bra.survey.digest if job.bra else UNSET)
         request = structs.replace(request, probes=True) if job.ladder else request

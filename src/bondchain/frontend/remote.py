@@ -23,7 +23,7 @@ COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluste
 
 def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     """Return the run's id. A large file is compiled here, as its program is often a hundred times smaller."""
-    path, members, noise = Path(job.circuit), None, job.noise
+    path, members, noise = job.circuit if isinstance(job.circuit, Path) else Path(), None, job.noise
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         if job.members:
             path = Path(scratch, "circuits")

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.circuit.models.model import Model
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.circuit_files import one_by_one
@@ -106,23 +107,8 @@ def run(
     """
     connect = cache(partial(Client.from_environment, server=server, token=token))
     job = describe_job(circuit, max_bond, observables, connect, parameters, keep_state, save_state, **options)
-    if on_series and not job.request.wants_series:
-        raise BadInput(
-            "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
-        )
     host = describe_host(nodes, threads, memory, dir, new_arithmetic, keep_program)
-    if isinstance(job.start_state, KeptState) and host == HostOptions() and not (server or token):
-        runner: Callable[[Execution], Result] = partial(Execution.on_server, client=job.start_state.client)
-    else:
-        runner = choose_runner(host, server, token)
-
-    def on_points(so_far: Result) -> bool:
-        """Only True ends the run, since a callback may well return what it has drawn or written."""
-        answer = on_series(so_far.series) if on_series and so_far.series else None
-        return answer is True or answer is np.True_
-
-    with Display(quiet=not progress) as display:
-        result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
+    result = execute(job, host, server, token, progress, on_series)
     for warning in result.warnings:
         warnings.warn(with_keywords(warning), stacklevel=3)  # One frame is the decorator's.
     return result
@@ -134,6 +120,33 @@ _shown = [option for option in JOB_OPTIONS if option.help]
 _added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in _shown]
 vars(run)["__signature__"] = signature(run).replace(parameters=_own + _added)
 run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in _shown)
+
+
+def execute(
+    job: JobDescription,
+    host: HostOptions,
+    server: str | None,
+    token: str | None,
+    progress: bool,
+    on_series: Callable[[Series], object] | None,
+) -> Result:
+    """From the arguments of `run`."""
+    if on_series and not job.request.wants_series:
+        raise BadInput(
+            "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
+        )
+    if isinstance(job.start_state, KeptState) and host == HostOptions() and not (server or token):
+        runner: Callable[[Execution], Result] = partial(Execution.on_server, client=job.start_state.client)
+    else:
+        runner = choose_runner(host, server, token)
+
+    def on_points(so_far: Result) -> bool:
+        """Only True ends the run, since a callback may well return what it has drawn or written."""
+        answer = on_series(so_far.series) if on_series and so_far.series else None
+        return answer is True or answer is np.True_
+
+    with Display(quiet=not progress) as display:
+        return Execution(job, display, on_points=on_points if on_series else None).by(runner)
 
 
 def describe_job(
@@ -282,6 +295,6 @@ def _circuit_or_path(circuit: "QuantumCircuit | PathLike") -> "QuantumCircuit | 
         raise BadInput("the circuit is text, not a path.", "save it to a file, or pass qasm2.loads(text).")
     if isinstance(circuit, str | os.PathLike):
         return Path(circuit)
-    if not hasattr(circuit, "qubits"):
+    if not (hasattr(circuit, "qubits") or isinstance(circuit, Model)):
         raise BadInput(f"a {type(circuit).__name__} is not a circuit.", "give a QuantumCircuit or a path.")
     return circuit

@@ -240,7 +240,7 @@ def _check_files(run: Run, saved: Saved, sound: dict[str, Path], check_result: C
         if program_file is None or list_file is None:
             return
         if (member := run.spec.inputs.member) is None:
-            program = Program(program_file)
+            program = Program(program_file).for_step(run.spec.inputs.truncation.has_longer_step)
         else:
             listed = decode_list(list_file.read()).with_added(run.spec.inputs.added_shots)
             program = Program(io.BytesIO(listed.circuit_of_run(member, program_file).data))

@@ -63,6 +63,7 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     # A threshold is off by default. frontend/options.py says why. Journal: journal/gate/threshold.md.
     threshold: float | UnsetType = UNSET  # 0 is held as UNSET, for the same reason.
     drift: float | UnsetType = UNSET  # In place of MOST_DRIFT. A tolerance sets it for its rungs.
+    has_longer_step: bool | UnsetType = UNSET  # The rung runs `Program.longer`: see results/time_steps.py.
 
     def __post_init__(self) -> None:
         if self.rule == "plain":

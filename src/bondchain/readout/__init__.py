@@ -19,6 +19,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     samples.py        samples, which share the work of their common beginnings
     branches.py       several environments that cross a site at once, for the next two
     densities.py      density matrices of a few qubits, and distributions of a charge
+    energy.py         the energy of a cooling run, and its variance
     bra.py            the overlap and the matrix elements with a second state
     tiers.py          what amplitudes and overlaps carry, where its entries span more than a float can
     traversal.py      the two environments that all other readings need

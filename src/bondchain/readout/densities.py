@@ -35,7 +35,7 @@ LONGEST_TAIL = 8  # In sites.
 LEAST_CHANCE = 1e-30  # A count with less is dropped. It is about the square of an amplitude's rounding.
 
 
-class _BranchWalk(RecordingWalk):
+class BranchWalk(RecordingWalk):
     """It starts from the left half of its first site, and ends at the right half of its last."""
 
     reads_halves = True
@@ -83,7 +83,7 @@ class _BranchWalk(RecordingWalk):
         return np.ascontiguousarray(state.arrays[0]).tobytes()
 
 
-class DensityWalk(_BranchWalk):
+class DensityWalk(BranchWalk):
     """Carries its branches, the axes of its qubits so far, and the tensors of its tail."""
 
     def __init__(self, name: str, qubits: Sequence[int]) -> None:
@@ -176,7 +176,7 @@ class DensityWalk(_BranchWalk):
         point.density_matrices[self._name] = [real.tolist(), imaginary.tolist()]
 
 
-class ChargeWalk(_BranchWalk):
+class ChargeWalk(BranchWalk):
     """Carries a branch for each count that the qubits so far may have."""
 
     def __init__(self, name: str, counted: Counted) -> None:

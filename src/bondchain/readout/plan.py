@@ -17,6 +17,7 @@ from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 from bondchain.readout.bra import MatrixElements
 from bondchain.readout.densities import ChargeWalk, DensityWalk
+from bondchain.readout.energy import EnergyWalk
 from bondchain.readout.idle_sites import with_idle_sites, without_idle_sites
 from bondchain.readout.local import LocalReader
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
@@ -42,7 +43,8 @@ def reads_locally(request: Request, quantities: Quantities, header: Header) -> b
     """
     is_of_whole_state = request.shots or request.amplitudes or request.bra_digest or quantities.charges
     is_of_a_trajectory = header.lacks_phase
-    if request.exact_readout or is_of_whole_state or is_of_a_trajectory or header.start_had_warm_gates:
+    is_rough = is_of_a_trajectory or header.start_had_warm_gates or header.is_cooling
+    if request.exact_readout or is_of_whole_state or is_rough:
         return False
     orders = {(), header.qubit_order, *map(header.order_read_at, header.other_order_layers[:1])}
     placed = (quantities_on_sites(quantities, order, header.cones, header.qubit_count) for order in orders)
@@ -74,6 +76,7 @@ class ReadoutPlan:
             *starmap(ChargeWalk, quantities.charges.items()),
             *amplitude_walks(request, program.header),
             *sample_walks(request, program),
+            *([EnergyWalk(program.header, order, is_final)] if program.header.is_cooling else []),
         ]
         self._elements = MatrixElements(quantities.operators, self.site_count) if request.bra_digest else None
         self.walks: list[Walk] = [*self._paulis.walks, *self._recording_walks]

@@ -24,6 +24,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.mps.site import SHARD_PATTERN, Site, read_sites
 from bondchain.readout.request import Request
+from bondchain.reference.editing import regauged
 from bondchain.reference.order import order_at
 from bondchain.reference.state import DAMAGE, StateLabel, check_destination, write_shards
 from bondchain.system.files import filled_whole, sync
@@ -78,7 +79,7 @@ def _write(draft: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[by
             for path in shards:
                 with path.open("rb") as shard:
                     held = read_sites(shard)
-                if not program.header.final_axes:
+                if not (program.header.final_axes or program.header.is_cooling):
                     path.unlink()
                 yield from (in_users_basis(site, program.axis(site.index, site.clock)) for site in held)
 
@@ -89,7 +90,8 @@ def _write(draft: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[by
         else:
             label = StateLabel(order, request.start_digest or "", lacks_phase=program.header.lacks_phase)
             label = label._replace(final_layout=_layout_at(program.header, checkpoint.layer))
-            write_shards(draft, sites(), label._replace(compiler_error=compiler_error(program.header)))
+            held = regauged(sites()) if program.header.is_cooling else sites()
+            write_shards(draft, held, label._replace(compiler_error=compiler_error(program.header)))
     (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
     for path in draft.rglob("*"):
         sync(path)

@@ -1,15 +1,16 @@
-"""Exact changes to a whole state: another order of its qubits, and more of them."""
+"""Exact changes to a whole state: another order of its qubits, more of them, and its canonical form."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import Truncation, swapped
+from bondchain.mps.gate import Truncation, apply_gate, swapped
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.readout.numbering import sorting_swaps
+from bondchain.reference.state import without_losses
 
 LARGEST_BOND = 2048  # That swaps may make. One swap at this size takes about half a minute.
 EXACT = Truncation(2 * LARGEST_BOND, 1e-24, "double")  # It discards no more than rounding would.
@@ -28,6 +29,20 @@ def reordered(sites: Sequence[Site], order: Sequence[int], wanted: Sequence[int]
             )
         sites[bond : bond + 2] = swapped(sites[bond], sites[bond + 1], EXACT)
     return sites
+
+
+def staircase_bonds(site_count: int) -> list[int]:
+    """Identities on these bonds make any chain canonical: first its tensors, and then its Schmidt values."""
+    return [*range(site_count - 2, 0, -1), *range(site_count - 1)]
+
+
+def regauged(cooled: Iterable[Site]) -> list[Site]:
+    """The sites of a cooling run, in canonical form."""
+    sites = sorted(cooled, key=lambda site: site.index)
+    exact = replace(EXACT, max_bond=max(len(site.schmidt) for site in sites))
+    for bond in staircase_bonds(len(sites)):
+        sites[bond : bond + 2] = apply_gate(sites[bond], sites[bond + 1], np.eye(4), 0, exact)
+    return list(map(without_losses, sites))
 
 
 def with_zero_sites(sites: Sequence[Site], count: int, place: int) -> list[Site]:

@@ -25,6 +25,7 @@ from bondchain.readout.step_queue import read
 from bondchain.readout.steps import BraSite
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.sorted_copy import SortedCopy
+from bondchain.reference.state import without_losses
 from bondchain.results.assembly import assemble
 from bondchain.results.policies import Decision, Policy
 from bondchain.results.result import Result, Timing
@@ -70,6 +71,7 @@ def run_reference(
     """
     began_s, readout_s, request = time.perf_counter(), 0.0, request or Request()
     check_truncation(truncation)
+    program = program.for_step(truncation.has_longer_step)
     program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     sorted_copy = SortedCopy(program, request, truncation)
     last_layer = None if until is None else _layer_of(program, until)
@@ -126,6 +128,7 @@ def run_reference(
 
     result = result_so_far()
     for site in sites:  # In place, so that the state is not in memory twice.
+        site = without_losses(site) if program.header.is_cooling else site
         sites[site.index] = in_users_basis(site, program.axis(site.index, site.clock))
     return result, sites
 

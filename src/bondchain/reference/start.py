@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import IO
 
-from msgspec import UNSET, Struct, msgpack
+from msgspec import UNSET, Struct, UnsetType, msgpack
 from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, in_basis, in_users_basis
@@ -20,7 +20,7 @@ from bondchain.mps.site import Site, read_sites
 from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import BraSite
-from bondchain.reference.state import StateSurvey, check_needs_no_state, with_fresh_clocks
+from bondchain.reference.state import StateSurvey, check_needs_no_state, with_fresh_clocks, without_losses
 from bondchain.results.members import ListedCircuit
 
 NOTE_SUFFIX = ".note"
@@ -30,12 +30,14 @@ _MAGIC = b"bondchain note\n"
 class StateNote(Struct, frozen=True):
     survey: StateSurvey
     axes: tuple[Axis, ...] = ()  # The bases that the shards have their sites in. Empty for the user's.
+    was_cooled: bool | UnsetType = UNSET
 
     def encoded(self) -> bytes:
         return _MAGIC + msgpack.encode(self)
 
     def started(self, site: Site, start_axes: tuple[Axis, ...]) -> Site:
         """The site as a program with these `Header.start_axes` begins with it."""
+        site = without_losses(site) if self.was_cooled else site
         site = with_fresh_clocks(in_users_basis(site, self.axes[site.index]) if self.axes else site)
         return in_basis(site, start_axes[site.index]) if start_axes else site
 

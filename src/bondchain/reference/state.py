@@ -474,6 +474,11 @@ def with_fresh_clocks(site: Site) -> Site:
     )
 
 
+def without_losses(site: Site) -> Site:
+    """Of a state that was cooled. Later gates make up for each cut, so the sums of those say nothing of it."""
+    return replace(site, **dict.fromkeys(ERRORS, 0.0))
+
+
 class ChainCheck:
     """Do these shards make one whole chain, and one that suits the program? Keeps no tensors."""
 

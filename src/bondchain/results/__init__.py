@@ -21,6 +21,8 @@
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing rungs to meet a tolerance
     climb_estimates.py  the error estimates of such a climb
+    time_steps.py  the error of a Hamiltonian's time step, from a rung with a longer one
+    cooling.py     whether imaginary time has reached a ground state
     estimates.py   error estimates from two bond caps: the rule
     error_bars.py  the wider bars, which also guard against traps; and putting both into a result
     evidence.py    what the two caps show of each value

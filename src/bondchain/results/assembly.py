@@ -24,6 +24,7 @@ from bondchain.readout.point import Point, Probes, pack
 from bondchain.readout.request import Request
 from bondchain.results import unused_noise
 from bondchain.results.arithmetic import joined
+from bondchain.results.cooling import with_verdict
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
 
 GATE_COUNTS = "block_gates", "single_precision_gates", "warm_gates"
@@ -44,6 +45,7 @@ def assemble(
     Points may come in any order. A field of `Result` or `Series` that has a namesake in `Point` or in the
     program's header is copied from there, so a new kind of reading needs nothing here.
     """
+    header = header.longer if truncation.has_longer_step and header.longer else header
     points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
     first_final = next((at for at, point in enumerate(points) if point.final), len(points))
     with_values = [point for point in points[: first_final + 1] if point.observables or point.final]
@@ -62,7 +64,7 @@ def assemble(
     bits = header.wiring.misread(bits, [request.trajectory, request.seed or 0])
     bits, measured_qubits = header.wiring.without_extra_bits(bits, measured_qubits)
     are_bits_samples = not (last.bits or header.wiring.set_bits or header.wiring.readout_errors)
-    return Result(
+    result = Result(
         **copied,
         warnings=_warnings(header, request, last),
         trajectory_count=int(header.is_dynamic),
@@ -76,7 +78,7 @@ def assemble(
         start_layer=start_layer_of(header),
         final_layout=header.wiring.final_layout,
         moved_spares=header.wiring.moved_spares or (),
-        plain_series=_series(with_values, request) if request.wants_series else None,
+        plain_series=_series(header, with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
@@ -97,6 +99,7 @@ def assemble(
             warm_gates=last.warm_gates,
         ),
     )
+    return with_verdict(result, header) if header.is_cooling and last.final else result
 
 
 def _bits_set_without_shots(header: Header, last: Point, measured_qubits: Sequence[int]) -> tuple[int, ...]:
@@ -201,7 +204,7 @@ def _namesakes(kind: type[Struct], source: type[Struct]) -> list[tuple[str, str]
 
 
 def _warnings(header: Header, request: Request, last: Point) -> list[str]:
-    warnings = [truncation_warning(last, header.is_dynamic)]
+    warnings = [] if header.is_cooling else [truncation_warning(last, header.is_dynamic)]
     pessimistic = last.log_fidelity_pessimistic or last.log_fidelity_estimate
     bond = max(last.bond_dimensions, default=1)
     counts = sum(last.block_gates), last.gate_index
@@ -283,7 +286,7 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
     )
 
 
-def _series(points: Sequence[Point], request: Request) -> Series:
+def _series(header: Header, points: Sequence[Point], request: Request) -> Series:
     points = [point for point in points if point.observables]
 
     def over_time(name: str) -> Any:
@@ -299,6 +302,11 @@ def _series(points: Sequence[Point], request: Request) -> Series:
     }
     if not request.sample_series:
         del columns["plain_samples"]
+    if header.times:
+        time_at = dict(zip((*header.barrier_layers, header.depth), header.times, strict=True))
+        columns["plain_times"] = [time_at[point.layer] for point in points]
+    if not header.is_cooling:
+        del columns["plain_energy"]
     if not request.bra_digest:
         del columns["plain_overlap"]
     return Series(plain_layers=over_time("layer"), gate_indices=over_time("gate_index"), **columns)

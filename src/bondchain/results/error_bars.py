@@ -31,10 +31,10 @@ def _bars(seen: Evidence) -> Array:
     # Even one qubit may have an error that goes as the amplitude, which is the root of the weight.
     bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), seen.guard) + seen.lost + seen.floor
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
-    return np.where(is_withheld, np.nan, _rounded_up(bars))
+    return np.where(is_withheld, np.nan, rounded_up(bars))
 
 
-def _rounded_up(errors: Array) -> Array:
+def rounded_up(errors: Array) -> Array:
     """To two digits, which is all that they are good for."""
     lift = np.where(errors < 1e-300, 1e100, 1)  # Without it, the power would overflow.
     power = 10.0 ** (1 - np.floor(np.log10(np.maximum(errors * lift, 1e-300))))
@@ -57,10 +57,10 @@ def errors_over_time(comparison: Comparison) -> Errors:
         has_lost_its_bar = np.zeros(bars.shape[1], bool)
         for at, reading in enumerate(part.readings):
             if reading.probes.wiped_out or not (seen := part.evidence(at)):
-                estimates[at] = _rounded_up(part.worst_errors(at))
+                estimates[at] = rounded_up(part.worst_errors(at))
                 continue
             bars[at] = _bars(seen)
-            estimates[at] = np.fmin(_rounded_up(estimate(seen)), bars[at])
+            estimates[at] = np.fmin(rounded_up(estimate(seen)), bars[at])
             has_lost_its_bar |= np.isnan(bars[at])
             bars[at, has_lost_its_bar] = np.nan
     return errors
@@ -75,12 +75,17 @@ def with_error_bars(smaller: Result, larger: Result, own_estimates: Array | None
     comparison = Comparison(smaller, larger)
     errors = errors_over_time(comparison)
     if own_estimates is not None:
-        errors = errors._replace(estimates=np.fmin(_rounded_up(own_estimates), errors.bars))
-    observables, tables = _by_name(errors.bars, larger)
-    estimates, table_estimates = _by_name(errors.estimates, larger)
+        errors = errors._replace(estimates=np.fmin(rounded_up(own_estimates), errors.bars))
+    layers = [reading.probes.layer for reading in comparison.readings]
+    not_converged_from = _not_converged_from(larger, layers, errors.bars[:, : len(larger.observables)])
+    warnings = larger.warnings + not_converged_warning(larger, not_converged_from)
+    return replace(with_errors(larger, errors), not_converged_from=not_converged_from, warnings=warnings)
 
-    series, warnings = larger.plain_series, list(larger.warnings)
-    if series:
+
+def with_errors(result: Result, errors: Errors) -> Result:
+    observables, tables = _by_name(errors.bars, result)
+    estimates, table_estimates = _by_name(errors.estimates, result)
+    if series := result.plain_series:
         series = replace(
             series,
             plain_error_bars=observables,
@@ -88,18 +93,13 @@ def with_error_bars(smaller: Result, larger: Result, own_estimates: Array | None
             plain_error_estimates=estimates,
             plain_correlation_error_estimates=table_estimates,
         )
-    layers = [reading.probes.layer for reading in comparison.readings]
-    not_converged_from = _not_converged_from(larger, layers, errors.bars[:, : len(observables)])
-    warnings += not_converged_warning(larger, not_converged_from)
     return replace(
-        larger,
+        result,
         error_bars=_at_the_end(observables),
         plain_correlation_error_bars=_at_the_end(tables),
         error_estimates=_at_the_end(estimates),
         plain_correlation_error_estimates=_at_the_end(table_estimates),
-        not_converged_from=not_converged_from,
         plain_series=series,
-        warnings=warnings,
     )
 
 
@@ -119,7 +119,7 @@ def with_missing_estimates(result: Result) -> Result:
         values = by_point([*read.observables.values(), *tables])
         bars = by_point([*read.error_bars.values(), *read.plain_correlation_error_bars.values()])
         furthest = np.hstack([part.furthest_from(values[:, part.values]) for part in terms.parts()])
-        return _by_name(np.where(np.isnan(bars), _rounded_up(furthest), bars), result)
+        return _by_name(np.where(np.isnan(bars), rounded_up(furthest), bars), result)
 
     if series := result.plain_series:
         estimates, tables = limits(series, series.plain_correlations.values(), len(series.gate_indices))

@@ -269,9 +269,14 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     plain_overlap: list[Amplitude] = []
     plain_matrix_elements: dict[str, list[Amplitude]] = {}
     plain_samples: list[list[str]] = []
+    plain_times: list[float] | UnsetType = UNSET  # Only of a Hamiltonian,
+    plain_energy: list[float] | UnsetType = UNSET  # and only in imaginary time.
     request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
 
     layers = _read_as(_integers, "plain_layers")  # The program's layer at each point.
+    # The time of each point, if the run is of a Hamiltonian.
+    times = _read_as(lambda times: _floats(times or ()), "plain_times")
+    energy = _read_as(lambda energies: _floats(energies or ()), "plain_energy")  # Of `ground_state`.
     truncation_error = _read_as(_floats, "plain_truncation_error")  # The sum up to each point.
     bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # An array [point, bond].
     observables = _read_as(_floats_by_key, "plain_observables")  # The columns of `values`, by name.
@@ -382,6 +387,11 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     bond_limit: int | None = None  # The largest cap that the tolerance was allowed to use.
     trust: Trust = "bars"
     tolerance_met: bool | None = None  # See tolerance.py. None without one, or before the end.
+    step: float | None = None  # Of a Hamiltonian: the longest step in time.
+    step_error: float | None = None  # The largest share that this has in any error estimate.
+    energy: float | None = None  # Of `ground_state`: <H>,
+    variance: float | None = None  # <H²> - <H>²,
+    converged: bool | None = None  # and whether the one has stopped falling and the other is small.
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
     trajectory_count: int = 0
     dynamic_from: int | None = None  # Up to this layer, all trajectories have one state.

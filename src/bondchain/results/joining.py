@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import islice
 from typing import Any, NamedTuple, get_args, get_origin
 
-from msgspec import Raw, msgpack
+from msgspec import UNSET, Raw, msgpack
 from msgspec.structs import asdict, fields, replace
 
 from bondchain.results.error_bars import not_converged_warning
@@ -39,7 +39,7 @@ def columns_of(series: Series) -> dict[Column, Sequence[Any]]:
     return {
         Column(field, key): entries
         for field, own in asdict(series).items()
-        if field != "request"
+        if field != "request" and own is not UNSET
         for key, entries in (own.items() if isinstance(own, Mapping) else [(None, own)])
         if len(entries)
     }
@@ -117,9 +117,11 @@ def _one_after_the_other(earlier: Series, later: Series, kept_count: int, repeat
         if each.field in _BARS
     }
     joined: dict[str, Any] = {
-        field: {} if isinstance(own, Mapping) else [] for field, own in asdict(later).items()
+        field: {} if isinstance(own, Mapping) else []
+        for field, own in asdict(later).items()
+        if own is not UNSET
     }
-    del joined["request"]
+    joined.pop("request", None)
     for each, pattern in patterns.items():
         first, second = firsts.get(each), seconds.get(each)
         if first and second and each.field in _BARS and last_compared is not None:

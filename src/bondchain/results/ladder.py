@@ -8,7 +8,7 @@ import math
 from collections.abc import Sequence
 from typing import Annotated, NamedTuple, get_args
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
@@ -36,6 +36,7 @@ FIRST_THRESHOLD, LAST_STEP = 1.6e-3, 100  # After so many halvings, a threshold 
 FIRST_ROOM = 352  # No more states can pass the first threshold.
 NO_DRIFT = 31  # See `Footing`.
 _FIRST_FOOTING = 2**31  # Above any cap.
+LONGER_STEP = 2**50  # Added to a rung's number, it names that rung with twice the time step.
 
 Cap = Annotated[int, Meta(ge=1, lt=2**31)]
 
@@ -77,6 +78,7 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
     caps: Annotated[tuple[Cap, ...], Meta(min_length=1, max_length=MOST_CAPS)]  # Ascending.
     tolerance: float | None = None
     trust: Trust = "bars"  # Every bar must be below half the tolerance, or else every estimate below it.
+    has_longer_step: bool | UnsetType = UNSET  # Of a Hamiltonian: see time_steps.py.
 
     @property
     def max_bond(self) -> int:

@@ -15,6 +15,7 @@ must never overturn a decision, because a leader may ask late, and a new leader 
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Mapping, Sequence
 from itertools import takewhile
+from typing import TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -26,15 +27,17 @@ from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
 from bondchain.results.error_bars import ladder_with_error_bars
-from bondchain.results.ladder import Climb, Ladder, SavedRungs, truncation_of_rung
+from bondchain.results.ladder import LONGER_STEP, Climb, Ladder, SavedRungs, truncation_of_rung
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
+from bondchain.results.time_steps import for_truncation, with_step_errors
 from bondchain.results.tolerance import RungSearch, judge, rung_of, why_not_met
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 PLAIN_MEMBER = 0  # A finished run that has been given more caps. It lacks probes, and so is no rung.
 
+T = TypeVar("T")
 PointsByMember = Mapping[int, Sequence[Point]]  # In the order in which each member read them.
 
 
@@ -93,6 +96,8 @@ class Policy(ABC):
 def policy_for(ladder: Ladder | None, truncation: Truncation, saved: SavedRungs | None = None) -> Policy:
     if ladder is None:
         return PlainRun(truncation)
+    if ladder.has_longer_step:
+        return WithLongerStep(ladder, truncation, saved)
     return GivenCaps(ladder, truncation) if ladder.tolerance is None else Tolerance(ladder, truncation, saved)
 
 
@@ -210,6 +215,62 @@ class Tolerance(_LadderPolicy):
             # The stored verdict was reached by the bars of its day, and those of this result are today's.
             climb = Climb((*climb.rungs[:-1], today[-1]), tolerance_met=False)
         return self._join(climb, [each.result for each in judged])
+
+
+class WithLongerStep(_LadderPolicy):
+    """Any ladder of a Hamiltonian, and its finest rung once more with twice the time step."""
+
+    def __init__(self, ladder: Ladder, truncation: Truncation, saved: SavedRungs | None) -> None:
+        super().__init__(ladder, truncation)
+        self._inner = policy_for(for_truncation(ladder), truncation, saved)
+        self.reads_values, self.scope_of_work = self._inner.reads_values, self._inner.scope_of_work
+
+    def truncation_of(self, member: int) -> Truncation:
+        own = self._inner.truncation_of(member % LONGER_STEP)
+        return replace(own, has_longer_step=True) if member >= LONGER_STEP else own
+
+    def study(self, header: Header, request: Request) -> None:
+        self._inner.study(header, request)
+
+    def next(self, points: PointsByMember) -> Decision:
+        return self._with_longer(self._inner.next(_of_usual_step(points)), points)
+
+    def take_over(self, decision: Decision, ladder: Ladder | None, points: PointsByMember) -> Decision:
+        before = self._without_longer(decision), ladder and for_truncation(ladder), _of_usual_step(points)
+        return self._with_longer(self._inner.take_over(*before), points)
+
+    def without_memory(self, decision: Decision, member: int) -> Decision | None:
+        last_word = self._inner.without_memory(self._without_longer(decision), member)
+        return last_word and self._with_longer(last_word, {})
+
+    def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
+        usual = [each for each in finished if each < LONGER_STEP]
+        return list(
+            dict.fromkeys([*self._inner.shown(self._without_longer(decision), usual), *decision.members])
+        )
+
+    def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
+        usual = _of_usual_step(results)
+        whole = self._inner.combine(self._without_longer(decision), usual)
+        pair = (results.get(number + decision.main) for number in (LONGER_STEP, 0))
+        return with_step_errors(whole, self._ladder, *pair)
+
+    def _with_longer(self, decision: Decision, points: PointsByMember) -> Decision:
+        """Only the end of a climb tells which rung is its finest."""
+        if self._ladder.tolerance and not decision.is_final:
+            return decision
+        longer = LONGER_STEP + decision.main
+        is_final = decision.is_final and _is_finished(points, longer)
+        return replace(decision, members=(*decision.members, longer), is_final=is_final)
+
+    def _without_longer(self, decision: Decision) -> Decision:
+        members = tuple(each for each in decision.members if each < LONGER_STEP)
+        has_climbed = self._ladder.tolerance is not None and members != decision.members
+        return replace(decision, members=members, is_final=decision.is_final or has_climbed)
+
+
+def _of_usual_step(by_member: Mapping[int, T]) -> dict[int, T]:
+    return {member: each for member, each in by_member.items() if member < LONGER_STEP}
 
 
 def rungs_to_keep(decision: Decision, limit: int, finished: Decision | None = None) -> SavedRungs:

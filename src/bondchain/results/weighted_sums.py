@@ -112,7 +112,7 @@ def _unshared_losses(results: Sequence[Result], factors: Array) -> Array:
     """By observable: the share of the weight discarded near it that does not cancel in the sum."""
     first, request = results[0], replace(results[0].settings.request, correlations=())
     chains = {(each.qubit_order, each.cones, len(each.discarded_weights), each.reading) for each in results}
-    if len(chains) > 1 or not first.discarded_weights:
+    if len(chains) > 1 or not first.discarded_weights or any(each.step for each in results):
         return np.ones(1)
     losses = factors[:, None] * np.array([each.discarded_weights for each in results])
     parts = list(Terms(request, first).parts())

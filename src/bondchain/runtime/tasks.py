@@ -340,7 +340,7 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
     else:
         with disk.open(request_name) as file:
             request = msgspec.msgpack.decode(file.read(), type=Request)
-        program = Program(disk.open(program_name))
+        program = Program(disk.open(program_name)).for_step(inputs.truncation.has_longer_step)
     return program, inputs.as_read(request)
 
 

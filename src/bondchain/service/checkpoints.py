@@ -2,6 +2,7 @@
 
 from bondchain.protocol.ledger import Job, Ledger
 from bondchain.reference.checkpoint import Checkpoint
+from bondchain.results.ladder import LONGER_STEP
 from bondchain.schemas.refusals import Refused
 
 
@@ -14,6 +15,7 @@ def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
             "  To fix: fetch the members that have finished, with --partial."
         )
     members = job.runs if isinstance(job, Job) else {job.max_bond: job.id}
+    members = {member: run for member, run in members.items() if member < LONGER_STEP}
     if not (saved := [member for member, run in members.items() if ledger.saved[run].manifests]):
         raise Refused(f"run {name} has no checkpoint{' yet' if job.ended_at is None else ' any more'}")
     run = ledger.runs[members[max(saved)]]

@@ -80,5 +80,6 @@ def without_unsure_verdict(status: Status, ledger: Ledger) -> Status:
         return status
     used, own = status.arithmetic or "", own_arithmetic(Scope.RESULTS)
     has_same_rules = part_for(Scope.RESULTS, used) == part_for(Scope.RESULTS, own)
-    is_sure = has_same_rules and not ledger.job(status.id).series_files
+    has_step = status.ladder and status.ladder.has_longer_step  # Only its result counts that error too.
+    is_sure = has_same_rules and not (has_step or ledger.job(status.id).series_files)
     return status if is_sure else replace(status, climb=Climb(status.climb.rungs))

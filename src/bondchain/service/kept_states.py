@@ -15,7 +15,7 @@ from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from msgspec import msgpack
+from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, in_users_basis
@@ -154,12 +154,12 @@ class KeptStates:
     def _survey(
         self, of_result: tuple[str, ...], shards: tuple[str, ...], earlier: Past
     ) -> tuple[StateNote, End, Past]:
-        label, axes, past = self._read(_how_it_ended, of_result, earlier)
+        label, axes, past, was_cooled = self._read(_how_it_ended, of_result, earlier)
         assert label.end is not None
         with ThreadPoolExecutor(PORTIONS_AT_ONCE, "survey") as threads:
             found = threads.map(lambda portion: self._read(_facts_in, portion, axes), _portions(shards))
             survey = StateSurvey.of((facts for each in found for facts in each), label)
-        return StateNote(survey, axes), label.end, past
+        return StateNote(survey, axes, was_cooled or UNSET), label.end, past
 
     def _read(self, function: Callable[..., T], names: Sequence[str], *arguments: Any) -> T:
         """Call the function with the paths of these files: in a child, unless they are small."""
@@ -190,7 +190,7 @@ def _note_in(paths: list[Path]) -> tuple[StateNote | None, bytes]:
     return read_note(io.BytesIO(encoded)), encoded
 
 
-def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[Axis, ...], Past]:
+def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[Axis, ...], Past, bool]:
     """From a run's program, its request and its last point."""
     with paths[0].open("rb") as file:
         header = Program(file).header
@@ -199,7 +199,7 @@ def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[A
     result = assemble(header, Truncation(1), request, [point], "")  # A label says nothing of the truncation.
     result = earlier.passed_on(result)
     past = replace(Past.of(result), warnings=earlier.warnings)  # Its own need all points.
-    return StateLabel.of(result), header.final_axes, past
+    return StateLabel.of(result), header.final_axes, past, header.is_cooling
 
 
 def _facts_in(paths: list[Path], axes: tuple[Axis, ...]) -> list[SiteFacts]:

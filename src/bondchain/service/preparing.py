@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.circuit import options
+from bondchain.circuit.models.model import check_suits_settings
 from bondchain.circuit.sandbox.parent import check_state, rewrite_series, survey_state
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program, UnusedNoise
@@ -111,6 +112,7 @@ class Preparation:
         compiled_with = own_arithmetic() if depends_on_host else ""
         digests = (each.survey.digest if each else "" for each in (given, bra))
         request = settled(submission.request, self.identity, header, *digests)
+        check_suits_settings(header, submission.truncation, submission.ladder)
         if bra:
             bra.survey.check_suits_as_bra(header)
         if not given:

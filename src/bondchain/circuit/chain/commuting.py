@@ -95,5 +95,5 @@ def _peel_after(matrices: Array) -> tuple[Array, Array, Array]:
 
 
 def _keeps_first(matrices: Array) -> Array:
-    flips = matrices[:, 2:, :2]  # In a unitary matrix, the opposite corner is as large.
+    flips = np.concatenate([matrices[:, 2:, :2], matrices[:, :2, 2:]], axis=1)
     return np.asarray(np.all(flips.real**2 + flips.imag**2 < ROUNDING**2, axis=(1, 2)))

@@ -98,7 +98,7 @@ def expose_symmetry(
     # There are two candidates: the gates as they stand, and the gates in bases that follow their axes.
     unturned, choices = _in_users_basis(gates, site_count, in_place), list[_Choice]()
     may_gain = unturned is None or _may_gain_from_bases(unturned, site_count)
-    if start_axes or (may_gain and may_carry_an_axis(gates, site_count)):
+    if not options.cools and (start_axes or (may_gain and may_carry_an_axis(gates, site_count))):
         starts = np.array(start_axes or [USERS_AXIS] * site_count)
         savings_s = _savings_s(site_count, options.max_bond)
         with suppress(NotWorthIt):

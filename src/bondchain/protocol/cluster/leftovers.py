@@ -36,6 +36,7 @@ def lineage_of(run: Run) -> str:
     settings = inputs.truncation.precision, inputs.truncation.rule_name
     more = () if tag_of(run.id) or settings == ("auto", "plain") else settings
     threshold = (inputs.truncation.threshold,) if inputs.truncation.threshold else ()
+    more += ("longer step",) * bool(inputs.truncation.has_longer_step)
     added = tuple(map(tuple, inputs.added_shots or ()))
     return xxh3_64_hexdigest(repr(facts + more + threshold + added).encode())[:12]
 

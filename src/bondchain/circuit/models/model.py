@@ -1,0 +1,91 @@
+"""A *model* is what the compiler takes in place of a circuit: a Hamiltonian, and the steps to take with it.
+
+It holds no matrices. So a cluster makes those itself, and no upload can bring one that is not unitary.
+A step is a few *ramps*. Each applies all terms once for its own length of time, forwards and backwards in
+turn (splitting.py). hamiltonians/ chooses the ramps.
+"""
+
+from itertools import pairwise
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from bondchain.circuit.refusals import MAX_QUBITS
+from bondchain.errors import BadInput, Corrupt
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Header
+from bondchain.readout.request import MAX_POINTS, MAX_WEIGHT
+from bondchain.results.ladder import Ladder
+
+MAGIC = b"bondchain model 1\n"
+WIDEST_TERM = 8  # In qubits. Each beyond two costs two more gates in every ramp, and entangles on the way.
+
+_Number = Annotated[float, Meta(gt=-MAX_WEIGHT, lt=MAX_WEIGHT)]
+_Factor = tuple[Annotated[int, Meta(ge=0)], Literal["X", "Y", "Z"]]
+_String = Annotated[tuple[_Factor, ...], Meta(max_length=WIDEST_TERM)]
+
+
+class Ramps(Struct, frozen=True, forbid_unknown_fields=True):
+    lengths: list[_Number]  # An even number. Some are negative.
+    # [ramp, part]: the drives of the first group of terms, and those of all other groups.
+    outer_drives: list[list[_Number]]
+    inner_drives: list[list[_Number]]
+    readings: list[int]  # For each time, the number of ramps before it.
+
+
+class Model(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    qubit_count: Annotated[int, Meta(ge=1, le=MAX_QUBITS)]
+    # Sums of Pauli strings, each with a drive of its own. The energy of a cooling run is that of the first.
+    parts: Annotated[list[list[tuple[_Number, _String]]], Meta(min_length=1)]
+    times: Annotated[tuple[_Number, ...], Meta(min_length=1, max_length=MAX_POINTS)]
+    step: _Number  # The longest.
+    ramps: Ramps
+    longer: Ramps | None = None  # With twice the step, for a ladder.
+    cools: bool = False  # Time is imaginary.
+    key_suffix: str = ""  # One call may take several jobs, which then share a folder.
+
+    @property
+    def num_qubits(self) -> int:
+        """As a circuit of Qiskit's has it."""
+        return self.qubit_count
+
+    def encoded(self) -> bytes:
+        return MAGIC + msgspec.msgpack.encode(self)
+
+
+def decode_model(data: bytes) -> Model:
+    try:
+        model = msgspec.msgpack.decode(data.removeprefix(MAGIC), type=Model)
+    except msgspec.DecodeError as error:
+        raise Corrupt(f"the model is malformed: {error}") from None
+    supports = ([qubit for qubit, _ in string] for part in model.parts for _, string in part)
+    if not all(a < b for qubits in supports for a, b in pairwise([*qubits, model.qubit_count])):
+        raise Corrupt("the model has a term whose qubits do not ascend, or do not exist")
+    if not all(_fits(ramps, model) for ramps in (model.ramps, model.longer) if ramps):
+        raise Corrupt("the model's ramps do not fit its parts or its times")
+    return model
+
+
+def _fits(ramps: Ramps, model: Model) -> bool:
+    readings, count = ramps.readings, len(ramps.lengths)
+    return (
+        len(ramps.outer_drives) == len(ramps.inner_drives) == count
+        and all(len(row) == len(model.parts) for row in ramps.outer_drives + ramps.inner_drives)
+        and len(readings) == len(model.times)
+        and all(a < b and b % 2 == 0 for a, b in pairwise([-1, *readings]))
+        and readings[-1] == count
+    )
+
+
+def check_suits_settings(header: Header, truncation: Truncation, ladder: Ladder | None) -> None:
+    """Raises BadInput. Cooling leaves the Schmidt values rough, and all of these rely on them."""
+    has_shortcut = truncation.precision != "double" or truncation.threshold or truncation.rule
+    if header.is_cooling and (ladder or has_shortcut):
+        raise BadInput("a ground state needs one cap, no threshold, plain truncation and double precision.")
+    has_both_steps = header.longer is not None
+    if ladder and not bool(header.times) == has_both_steps == bool(ladder.has_longer_step):
+        raise BadInput("a ladder has a rung with a longer step if its job is a model with two sets of ramps.")
+    if truncation.has_longer_step:
+        raise BadInput("only a rung of a ladder can have the longer step.")

@@ -1,0 +1,65 @@
+"""The program of a model. For a ladder it is a pair, whose second has the longer step (mps/program.py)."""
+
+import io
+from collections.abc import Callable
+from typing import IO, Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.circuit.models.model import Model, Ramps
+from bondchain.circuit.models.splitting import as_circuit
+from bondchain.circuit.operations import RoutedGates
+from bondchain.circuit.options import CompileOptions, Written
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.basis import StartOutline
+from bondchain.mps.program import PAIR_MAGIC, Header
+from bondchain.mps.tensor import Array
+from bondchain.reference.editing import staircase_bonds
+
+
+def write_model(
+    model: Model, file: IO[bytes], options: CompileOptions, compile_gates: Callable[..., Written]
+) -> Written:
+    if (
+        options.noise
+        or options.cone_of
+        or options.may_stop
+        or options.counts_layers
+        or not options.keep_barriers
+    ):
+        problem = "a model is read at its barriers, and takes no noise, light cone or limit on the fidelity."
+        raise Refusal(problem, "ask for at_barriers, and leave out the rest.")
+    facts: dict[str, Any] = {"times": model.times, "step": model.step}
+    if model.cools:
+        options, facts["cooled"] = replace(options, cools=True, weaves=False), tuple(model.parts[0])
+    if not model.longer:
+        return compile_gates(as_circuit(model, model.ramps), file, options, **facts)
+
+    def compiled(ramps: Ramps, options: CompileOptions) -> tuple[Header, bytes]:
+        with io.BytesIO() as own:
+            return compile_gates(as_circuit(model, ramps), own, options, **facts).header, own.getvalue()
+
+    (header, first), (longer, second) = (compiled(each, options) for each in (model.ramps, model.longer))
+    if _frame_of(header) != _frame_of(longer):
+        start = options.start and replace(options.start, axes=())
+        bra = options.bra or StartOutline(header.start_order)  # With no start, this sets the order.
+        options = replace(options, keep_order=True, start=start, bra=bra)
+        (header, first), (longer, second) = (compiled(each, options) for each in (model.ramps, model.longer))
+    file.writelines([PAIR_MAGIC, len(first).to_bytes(8, "little"), first, second])
+    return Written(replace(header, longer=longer), depends_on_host=True)
+
+
+def _frame_of(header: Header) -> object:
+    """Both programs must begin from the same sites, and their probes must be of the same qubits."""
+    layers = *header.barrier_layers, header.depth
+    return header.start_axes, header.start_order, list(map(header.order_read_at, layers))
+
+
+def with_staircases(gates: RoutedGates, exchanges: Array | None, site_count: int) -> tuple[RoutedGates, Any]:
+    """After these, the state of a cooling run is canonical, wherever it is kept."""
+    bonds = np.array(staircase_bonds(site_count), gates.bonds.dtype)
+    numbers = np.append(gates.numbers, np.full_like(bonds, len(gates.matrices)))
+    matrices = np.concatenate([gates.matrices, [np.eye(4)]])
+    longer = RoutedGates(np.append(gates.bonds, bonds), numbers, matrices, gates.barriers)
+    return longer, None if exchanges is None else np.pad(exchanges, (0, len(bonds)))

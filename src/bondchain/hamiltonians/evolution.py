@@ -1,0 +1,123 @@
+"""`bondchain.evolve`, and the choice of its step. journal/hamiltonians/steps.md has the measurements."""
+
+import dataclasses
+import math
+from collections.abc import Iterable
+from functools import partial
+from numbers import Real
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.frontend.job import JobDescription
+from bondchain.frontend.keywords import keywords_in_errors
+from bondchain.frontend.state import Connect
+from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
+from bondchain.hamiltonians.steps import MOST_STEPS, Stepper
+from bondchain.readout.request import MAX_POINTS, parse_observables
+from bondchain.results.cooling import energy_scale
+from bondchain.results.result import Result
+from bondchain.results.time_steps import BAR_SHARE, ESTIMATE_SHARE, STEP_TOO_LONG
+from bondchain.results.tolerance import MARGIN
+
+# An *angle* is a time in units of the Hamiltonian's `energy_scale`.
+USUAL_ANGLE, LONGEST_ANGLE = 0.5, 1.0  # Of a step: by default, and for a loose tolerance.
+# A guess at a Pauli string's estimate: this, times the step's angle to the fourth, times the whole angle.
+ERROR_FACTOR = 1e-5
+STEP_SHARE = 0.25  # Of a tolerance, which the step aims at.
+MOST_JOBS, MOST_SHORTENING = 3, 8
+
+
+@keywords_in_errors()
+def evolve(
+    hamiltonian: Any,
+    times: float | Iterable[float],
+    max_bond: int | Iterable[int] | None = None,
+    observables: Any = None,
+    step: float | None = None,
+    **options: Any,
+) -> Result:
+    """Evolve a state by exp(-iHt) from the time 0, and read it at these times. See docs/hamiltonians.md.
+
+    The result's `series` has a point for each time. Its estimates, bars and tolerance include the error of
+    the step.
+
+    Args:
+        hamiltonian: One operator, as `observables` takes it; or a list of them, and of pairs
+            (operator, function of time).
+        times: They must rise, from 0 or later.
+        max_bond: As in `run`.
+        observables: As in `run`.
+        step: The longest step in time. By default it follows from the weights, or from the `tolerance`.
+        **options: Those of `run`, but for noise, light cones, sweeps, `after`, and when to read or stop.
+    """
+    return run_for_python(partial(evolution_jobs, hamiltonian, times, max_bond, observables, step), options)
+
+
+def evolution_jobs(
+    given: Any,
+    times: Any,
+    max_bond: Any,
+    observables: Any,
+    step: Any,
+    connect: Connect,
+    options: dict[str, Any],
+) -> Jobs:
+    times = _checked_times(times)
+    if step is not None and (
+        isinstance(step, bool) or not (isinstance(step, Real) and 0 < float(step) < math.inf)
+    ):
+        raise BadInput(f"the step cannot be {step!r}.", "give a time above 0, or leave it out.")
+    hamiltonian, job = described(given, max_bond, observables, connect, options, NOT_SUPPORTED)
+    stepper = Stepper(hamiltonian, times)
+    driven = zip(stepper.typical_drives.tolist(), hamiltonian.parts, strict=True)
+    scale = energy_scale((drive * weight, string) for drive, part in driven for weight, string in part)
+    if (ladder := job.ladder) and ladder.tolerance:
+        angle = _angle_for(job, hamiltonian.qubit_count, scale * times[-1])
+        step = min(step or math.inf, angle / scale if scale else math.inf)
+    step = min(float(step or (USUAL_ANGLE / scale if scale else math.inf)), times[-1] or 1.0)
+    job = dataclasses.replace(job, ladder=ladder and replace(ladder, has_longer_step=True))
+    division = 2 if ladder else 1  # Of the longer rung's steps.
+    ends = stepper.ends(division * step)
+    longest = max(float(np.diff(each).max(initial=0)) for each in ends)
+
+    for number in range(MOST_JOBS):
+        longer = stepper.ramps(ends, division // 2) if ladder else None
+        steps = {"ramps": stepper.ramps(ends, division), "longer": longer, "step": longest / division}
+        result = yield with_model(job, number, times=tuple(times), **steps)
+        is_step_to_blame = any(each.startswith(STEP_TOO_LONG) for each in result.warnings)
+        if not (result.tolerance and result.step_error and is_step_to_blame):
+            return
+        excess = result.step_error / _allowed_estimate(job)
+        division = 2 * math.ceil(division / 2 * min(max(excess**0.25, 1.1), MOST_SHORTENING))
+        if division * sum(map(len, ends)) > 2 * MOST_STEPS:
+            return
+
+
+def _checked_times(given: Any) -> list[float]:
+    try:
+        times = np.atleast_1d(list(given) if np.iterable(given) else given).astype(float, casting="same_kind")
+    except (TypeError, ValueError):
+        raise BadInput("the times are not real numbers.", "give a list of them, or one.") from None
+    if times.ndim > 1 or not 0 < len(times) <= MAX_POINTS or not np.isfinite(times).all():
+        raise BadInput(f"the times must be a list of 1 to {MAX_POINTS:,} finite numbers.")
+    if times[0] < 0 or (np.diff(times) <= 0).any():
+        fix = "give them in rising order, each once, from 0 or later. For a way back, negate the Hamiltonian."
+        raise BadInput("the times go backwards, or stand still.", fix)
+    return list(map(float, times + 0.0))
+
+
+def _allowed_estimate(job: JobDescription) -> float:
+    assert job.ladder and job.ladder.tolerance
+    per_estimate = MARGIN * BAR_SHARE / ESTIMATE_SHARE if job.ladder.trust == "bars" else 1
+    return STEP_SHARE * job.ladder.tolerance / per_estimate
+
+
+def _angle_for(job: JobDescription, qubit_count: int, whole_angle: float) -> float:
+    """A first guess. The result will tell whether it was good enough."""
+    sums = parse_observables(job.request.observables, qubit_count).values()
+    sizes = (sum(abs(weight) for weight, string in terms if string) for terms in sums)
+    error = ERROR_FACTOR * max(*sizes, bool(job.request.correlations)) * whole_angle
+    return min(max(_allowed_estimate(job) / error, 1e-10) ** 0.25, LONGEST_ANGLE) if error else LONGEST_ANGLE

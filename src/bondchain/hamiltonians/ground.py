@@ -1,0 +1,111 @@
+"""`bondchain.ground_state`, and its steps in imaginary time. journal/hamiltonians/cooling.md has the trials.
+
+Long steps of second order do the cooling. Short ones of fourth order then take out their error. At first, weak
+fields along Z break every symmetry but those of the start bits. A mirror, say, could hide the ground state.
+"""
+
+import dataclasses
+import math
+from functools import partial
+from numbers import Real
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.circuit.models.model import Ramps
+from bondchain.errors import BadInput
+from bondchain.frontend.keywords import keywords_in_errors
+from bondchain.frontend.state import Connect
+from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
+from bondchain.hamiltonians.steps import FOURTH_ORDER, MOST_STEPS, SECOND_ORDER
+from bondchain.readout.request import PauliSum
+from bondchain.results.cooling import STILL_FALLING, energy_scale
+from bondchain.results.result import Result
+
+# An *angle* is a time in units of the Hamiltonian's `energy_scale`.
+LONG_ANGLE = 0.75  # Of a step that cools.
+ANGLE_PER_QUBIT, LEAST_ANGLE = 2.0, 60.0  # Of all those. A critical chain's gap falls with its length.
+POLISHING = (FOURTH_ORDER, 1.0, 10), (FOURTH_ORDER, 0.3, 6)  # Each has a formula, an angle and a count.
+FIELD_SHARE, FIELD_STEPS = 0.02, 8  # Of the energy scale.
+MOST_JOBS = 4  # Each cools twice as long as the last.
+_LADDERS = dict.fromkeys(("error_bars", "tolerance", "trust"), "compare two caps, and look at the variance.")
+REFUSED = NOT_SUPPORTED | _LADDERS | {"threshold": "give a bond cap.", "truncation": "leave it out."}
+
+
+@keywords_in_errors()
+def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **options: Any) -> Result:
+    """Cool in imaginary time, to the lowest state that the start bits lead to. See docs/hamiltonians.md.
+
+    The result has `energy`, `variance` and `state`. Unless it has `converged`, it warns.
+
+    Args:
+        hamiltonian: One operator, as `observables` takes it, or a list of them.
+        max_bond: The bond cap.
+        start_bits: Qubit 0 first. If the Hamiltonian conserves their count of ones or its parity, so does the
+            search. By default all are 0.
+        **options: Those of `evolve`, but for thresholds, compensation, error bars and tolerances. Also
+            `observables`, and `cooling_time`: how long to cool. By default that goes on while the energy falls.
+    """
+    observables, time = options.pop("observables", None), options.pop("cooling_time", None)
+    jobs_of = partial(cooling_jobs, hamiltonian, max_bond, observables, time)
+    return run_for_python(jobs_of, options | {"start_bits": start_bits})
+
+
+def cooling_jobs(
+    given: Any, max_bond: Any, observables: Any, time: Any, connect: Connect, options: dict[str, Any]
+) -> Jobs:
+    if time is not None and (
+        isinstance(time, bool) or not (isinstance(time, Real) and 0 < float(time) < math.inf)
+    ):
+        raise BadInput(f"the cooling time cannot be {time!r}.", "give a time above 0, or leave it out.")
+    if options.get("precision") in (None, "auto"):
+        options = options | {"precision": "double"}
+    hamiltonian, job = described(
+        given, max_bond, observables, connect, options | {"keep_state": True}, REFUSED
+    )
+    if hamiltonian.drives:
+        raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
+    _check_keeps_sector(terms := hamiltonian.parts[0])
+    scale, count = energy_scale(terms) or 1.0, hamiltonian.qubit_count
+    # These numbers have no pattern, and are the same on every machine.
+    shares = (np.random.PCG64(0).random_raw(count) / 2**63 - 1).tolist()
+    fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
+    angle = float(time) * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
+    if angle > MOST_STEPS * LONG_ANGLE:
+        raise BadInput(f"cooling would take more than {MOST_STEPS:,} steps.", "give a shorter cooling time.")
+
+    for number in range(1 if time else MOST_JOBS):
+        steps = _steps(angle * 2**number, scale, has_fields=not job.start_state)
+        result = yield with_model(job, number, parts=[terms, fields], cools=True, **steps)
+        if not any(each.startswith(STILL_FALLING) for each in result.warnings):
+            return
+        job = dataclasses.replace(job, start_state=result.state, request=replace(job.request, start_bits=""))
+
+
+def _steps(angle: float, scale: float, has_fields: bool) -> dict[str, Any]:
+    """The fields of a model. Its readings are those that results/cooling.py expects."""
+    quarter = math.ceil(angle / LONG_ANGLE / 4)
+    long_steps = np.tile(SECOND_ORDER * angle / quarter / 4, 4 * quarter)
+    short_steps = (np.tile(formula * own, count) for formula, own, count in POLISHING)
+    lengths = np.concatenate([long_steps, *short_steps]) / scale
+    drives = [[1.0, float(has_fields and at < 2 * min(FIELD_STEPS, quarter))] for at in range(len(lengths))]
+    readings = [0, 4 * quarter, 6 * quarter, 8 * quarter, len(lengths)]
+    times = tuple(math.fsum(lengths[:at]) for at in readings)
+    return {
+        "ramps": Ramps(lengths.tolist(), drives, drives, readings),
+        "times": times,
+        "step": 2 * float(lengths[0]),
+    }
+
+
+def _check_keeps_sector(terms: PauliSum) -> None:
+    """The gates of most wide terms conserve a charge only together. Cooling would magnify their rounding."""
+    flip_counts = [(sum(letter != "Z" for _, letter in string), string) for _, string in terms]
+    if all(count % 2 == 0 for count, _ in flip_counts):
+        for string in (string for count, string in flip_counts if len(string) > 2 and count != 2):
+            raise BadInput(
+                f"the term {' '.join(f'{letter}{qubit}' for qubit, letter in string)} is too wide for a search "
+                "that must stay in the sector of its start bits.",
+                "keep each term on more than two qubits to two letters X or Y, as in the hop of a fermion.",
+            )

@@ -1,0 +1,115 @@
+"""The jobs of a Hamiltonian, and running them.
+
+Most calls take one job. If its result falls short, as when the step misses a tolerance, another follows.
+"""
+
+import dataclasses
+import warnings
+from collections.abc import Callable, Generator
+from contextlib import suppress
+from functools import cache, partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.circuit.models.model import Model, Ramps
+from bondchain.client import Client
+from bondchain.errors import BadInput
+from bondchain.frontend.job import JobDescription, storable
+from bondchain.frontend.keywords import with_keywords
+from bondchain.frontend.options import JOB_OPTIONS
+from bondchain.frontend.run import describe_host, describe_job, execute
+from bondchain.frontend.state import Connect, state_named
+from bondchain.hamiltonians.terms import Hamiltonian
+from bondchain.reference.state import check_destination, holds_state_of
+from bondchain.results.result import Result
+
+Jobs = Generator[JobDescription, Result, None]  # It is sent the result of each.
+
+NOT_SUPPORTED = {
+    "noise_model": "run a circuit, to have noise.",
+    "trajectory": "leave it out, since nothing is drawn on the way.",
+    "light_cone": "leave it out.",
+    "every_layers": "leave it out: the times say when to read.",
+    "at_barriers": "leave it out: the times say when to read.",
+    "stop_below_fidelity": "end it from on_series instead.",
+    "after": "go on with start_state, for which time begins at 0 again.",
+    "parameters": "call it once for each point.",
+}
+_DEFAULTS = {option.name: option.default for option in JOB_OPTIONS}
+
+
+def described(
+    given: Any,
+    max_bond: Any,
+    observables: Any,
+    connect: Connect,
+    options: dict[str, Any],
+    refused: dict[str, str],
+) -> tuple[Hamiltonian, JobDescription]:
+    """The job's model has no steps yet. `refused` has a fix for each option that it does not take."""
+    options = dict(options)
+    for name, fix in refused.items():
+        value = options.pop(name, None)
+        if not (value is None or (np.isscalar(value) and value == _DEFAULTS.get(name))):
+            raise BadInput(
+                f"--{name.replace('_', '-')} is not supported with this use of a Hamiltonian.", fix
+            )
+    start, bits = options.get("start_state"), options.get("start_bits")
+    if start is not None:
+        options["start_state"] = start = state_named(start, connect)
+    if not isinstance(bits, str) and np.iterable(bits):
+        options["start_bits"] = bits = list(bits)
+        if any(map(np.iterable, bits)):
+            raise BadInput("a Hamiltonian takes one string of bits to start from.", "call it once for each.")
+    hamiltonian = Hamiltonian.of(given, start.qubit_count if start else len(bits) if np.iterable(bits) else 0)
+    model = Model(
+        "Hamiltonian", hamiltonian.qubit_count, hamiltonian.parts, (0.0,), 0.0, Ramps([], [], [], [0])
+    )
+    return hamiltonian, describe_job(model, max_bond, observables, connect, at_barriers=True, **options)
+
+
+def with_model(job: JobDescription, number: int, **fields: Any) -> JobDescription:
+    """`number` counts the jobs before it."""
+    assert isinstance(job.circuit, Model)
+    model = replace(job.circuit, key_suffix=f"-{number + 1}" * bool(number), **fields)
+    return dataclasses.replace(job, circuit=model)
+
+
+def last_result(jobs: Jobs, run: Callable[[JobDescription], Result], save_state: Path | None) -> Result:
+    """Only a result tells whether its job is the last, so the state is saved afterwards."""
+    job = next(jobs)
+    if save_state and not any(save_state.glob("*.npz")):  # A repeated call may find the state that it saved.
+        check_destination(save_state)
+    wall_s = 0.0
+    with suppress(StopIteration):
+        while True:
+            result = run(dataclasses.replace(job, keep_state=True) if save_state else job)
+            wall_s += result.timing.wall_s
+            job = jobs.send(result)
+    whole = replace(result, timing=replace(result.timing, wall_s=wall_s))
+    if save_state and result.has_state:
+        try:
+            if not holds_state_of(save_state, result):
+                result.state.save(save_state)
+            origin = replace(whole.origin, final_state=storable(str(save_state.absolute())))
+            whole = whole.with_origin(origin, whole.timeline)
+        except BadInput as error:
+            whole.warnings.append(f"The final state is not saved. {storable(str(error)).splitlines()[0]}")
+    return whole.with_state(result.state) if result.has_state else whole
+
+
+def run_for_python(jobs_of: Callable[[Connect, dict[str, Any]], Jobs], options: dict[str, Any]) -> Result:
+    """`options` are the keywords of `bondchain.run`."""
+    names = "server", "token", "on_series", "save_state", "nodes", "threads", "memory", "dir"
+    server, token, on_series, save_state, *of_host = (options.pop(name, None) for name in names)
+    host = describe_host(*of_host, *(options.pop(name, False) for name in ("new_arithmetic", "keep_program")))
+    progress = options.pop("progress", True)
+    jobs = jobs_of(cache(partial(Client.from_environment, server=server, token=token)), options)
+    run = partial(execute, host=host, server=server, token=token, progress=progress, on_series=on_series)
+    result = last_result(jobs, run, None if save_state is None else Path(save_state))
+    for warning in result.warnings:
+        warnings.warn(with_keywords(warning), stacklevel=4)  # Past the public function and its decorator.
+    return result

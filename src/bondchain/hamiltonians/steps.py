@@ -1,0 +1,119 @@
+"""Where the steps fall, and the ramps of each (circuit/models/model.py).
+
+A step has the order of its formula only where the drives are smooth. So it is cut in two at a jump or a kink,
+and is halved until the drives look like polynomials within it.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+
+import numpy as np
+from numpy.polynomial.chebyshev import chebvander
+
+from bondchain.circuit.models.model import Ramps
+from bondchain.errors import BadInput
+from bondchain.hamiltonians.terms import Hamiltonian
+from bondchain.mps.tensor import Array
+
+# The lengths of a step's ramps. Blanes and Moan's formula of fourth order (J. Comput. Appl. Math. 142, 313)
+# has a fifth more gates than Suzuki's, and far less error: see journal/hamiltonians/steps.md.
+_HALF = (
+    *(0.0792036964311957, 0.1303114101821663, 0.22286149586760773),
+    *(-0.36671326904742574, 0.32464818868970624, 0.10968847787674973),
+)
+FOURTH_ORDER, SECOND_ORDER = np.array([*_HALF, *reversed(_HALF)]), np.array([0.5, 0.5])
+MOST_STEPS = 10**5
+MOST_SPLITS = 20_000  # A drive that needs more is noise.
+INSET = 1e-9  # Drives are read this share of a step inside its ends, and so on the right side of any jump.
+# In shares of a drive's size: its Chebyshev coefficients from the seventh on, its last few, and rounding.
+CURVED, ROUGH, ROUNDING = 1e-4, 1e-7, 1e-13
+SMOOTH_WITHIN = 2**-8  # What is still rough in this share of a step is a jump or a kink.
+_NODES = -np.cos(np.linspace(0, np.pi, 24))
+_TO_COEFFICIENTS = np.linalg.inv(chebvander(_NODES, len(_NODES) - 1))
+
+
+class Stepper:
+    def __init__(self, hamiltonian: Hamiltonian, times: Sequence[float]) -> None:
+        self._hamiltonian, self._times, self._inset = hamiltonian, times, 0.0
+        inside = np.linspace(0, times[-1], 1001)[:-1] + 0.382e-3 * times[-1]
+        self._samples = abs(hamiltonian.drives_at([0, *times, *inside]))
+        self._sizes, self._split_count = self._samples.max(axis=0), 0
+
+    @property
+    def typical_drives(self) -> Array:
+        """Errors go as a high power of a drive, but a brief peak should not shorten every step."""
+        sizes = np.where(self._sizes > 0, self._sizes, 1)
+        return np.asarray(sizes * np.mean((self._samples / sizes) ** 4, axis=0) ** 0.25)
+
+    def ends(self, step: float) -> list[Array]:
+        """For each time: the ends of the steps that lead to it, with the time before as the first."""
+        if not self._times[-1] <= MOST_STEPS * step:
+            raise BadInput(
+                f"the evolution would take more than {MOST_STEPS:,} steps of {step:.2g}.",
+                "check the units of the times and the weights, or go on in several runs with start_state.",
+            )
+        self._inset, found = max(INSET * min(step, self._times[-1]), 64 * math.ulp(self._times[-1])), []
+        for first, last in pairwise([0.0, *self._times]):
+            even = np.linspace(first, last, 1 + math.ceil((last - first) / step * (1 - 1e-12)))
+            found.append(np.array([first, *(end for ends in pairwise(even) for end in self._split(*ends))]))
+        return found
+
+    def ramps(self, ends: Sequence[Array], division: int) -> Ramps:
+        """With each of those steps divided into so many."""
+        starts, stops = (
+            np.concatenate([each[:-1] for each in ends]),
+            np.concatenate([each[1:] for each in ends]),
+        )
+        lengths = np.repeat((stops - starts) / division, division)[:, None]
+        starts = (
+            np.repeat(starts, division)[:, None] + lengths * (np.arange(len(lengths)) % division)[:, None]
+        )
+        inset = np.minimum(self._inset, lengths / 4)
+        moments = starts + np.clip(lengths * np.cumsum([0, *FOURTH_ORDER]), inset, lengths - inset)
+        drives = self._hamiltonian.drives_at(moments.flat).reshape(*moments.shape, len(self._sizes))
+        # The first group of terms has the times between two pairs of ramps, and all others those within one.
+        numbers = np.arange(len(FOURTH_ORDER))
+        outer, inner = (
+            drives[:, at].reshape(-1, len(self._sizes)) for at in (numbers + numbers % 2, numbers | 1)
+        )
+        readings = len(FOURTH_ORDER) * division * np.cumsum([len(each) - 1 for each in ends])
+        return Ramps(
+            np.ravel(lengths * FOURTH_ORDER).tolist(), outer.tolist(), inner.tolist(), readings.tolist()
+        )
+
+    def _split(self, first: float, last: float) -> Iterator[float]:
+        """The ends of the steps into which this one falls."""
+        pending = [last]
+        while pending:
+            if (middle := self._cut(first, pending[-1])) is None:
+                yield (first := pending.pop())
+                continue
+            pending.append(middle)
+            self._split_count += 1
+            if self._split_count > MOST_SPLITS:
+                raise BadInput(
+                    f"a drive has not become smooth in {MOST_SPLITS:,} steps, by the time {first:.6g}.",
+                    "give a function of the time alone, with fewer jumps, kinks and turns.",
+                )
+
+    def _cut(self, first: float, last: float) -> float | None:
+        if not self._hamiltonian.drives or last - first < 8 * self._inset:
+            return None
+        low, high = first + self._inset, last - self._inset
+        curved, rough = self._shape(low, high)
+        while rough > (ROUGH if high - low > SMOOTH_WITHIN * (last - first) else ROUNDING):
+            if high - low < self._inset / 4:
+                break
+            width = 0.55 * (high - low)  # The two overlap, or a kink in the middle would be in neither.
+            rough, low = max((self._shape(at, at + width)[1], at) for at in (low, high - width))
+            high = low + width
+        if high - low < SMOOTH_WITHIN * (last - first) / 2:
+            return (low + high) / 2
+        return (first + last) / 2 if curved > CURVED else None
+
+    def _shape(self, low: float, high: float) -> tuple[float, float]:
+        values = self._hamiltonian.drives_at(low + (high - low) * (1 + _NODES) / 2)
+        self._sizes = np.maximum(self._sizes, abs(values).max(axis=0))
+        shares = abs(_TO_COEFFICIENTS @ values) / np.where(self._sizes > 0, self._sizes, 1)
+        return float(shares[7:].max()), float(shares[-6:].max())
