@@ -7,6 +7,7 @@ fields along Z break every symmetry but those of the start bits. A mirror, say, 
 import dataclasses
 import math
 from functools import partial
+from itertools import accumulate
 from numbers import Real
 from typing import Any
 
@@ -19,14 +20,16 @@ from bondchain.frontend.keywords import keywords_in_errors
 from bondchain.frontend.state import Connect
 from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
 from bondchain.hamiltonians.steps import FOURTH_ORDER, MOST_STEPS, SECOND_ORDER
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import PauliSum
 from bondchain.results.cooling import STILL_FALLING, energy_scale
 from bondchain.results.result import Result
 
 # An *angle* is a time in units of the Hamiltonian's `energy_scale`.
-LONG_ANGLE = 0.75  # Of a step that cools.
-ANGLE_PER_QUBIT, LEAST_ANGLE = 2.0, 60.0  # Of all those. A critical chain's gap falls with its length.
-POLISHING = (FOURTH_ORDER, 1.0, 10), (FOURTH_ORDER, 0.3, 6)  # Each has a formula, an angle and a count.
+ROUGH_ANGLE, LONG_ANGLE, SHORT_ANGLE = 0.75, 1.6, 0.75  # Of a step: of second order, and then of fourth.
+ANGLE_PER_QUBIT, LEAST_ANGLE = 3.0, 90.0  # Of all the cooling. A critical chain's gap falls with its length.
+WATCHED_SHARE = 0.36  # Of that, in long steps.
+LAST_ANGLE = 6.0  # Of all short steps.
 FIELD_SHARE, FIELD_STEPS = 0.02, 8  # Of the energy scale.
 MOST_JOBS = 4  # Each cools twice as long as the last.
 _LADDERS = dict.fromkeys(("error_bars", "tolerance", "trust"), "compare two caps, and look at the variance.")
@@ -72,31 +75,33 @@ def cooling_jobs(
     shares = (np.random.PCG64(0).random_raw(count) / 2**63 - 1).tolist()
     fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
     angle = float(time) * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
-    if angle > MOST_STEPS * LONG_ANGLE:
+    if angle > MOST_STEPS * ROUGH_ANGLE:
         raise BadInput(f"cooling would take more than {MOST_STEPS:,} steps.", "give a shorter cooling time.")
 
     for number in range(1 if time else MOST_JOBS):
-        steps = _steps(angle * 2**number, scale, has_fields=not job.start_state)
+        steps = _steps(angle * 2**number, scale, is_first=not job.start_state)
         result = yield with_model(job, number, parts=[terms, fields], cools=True, **steps)
         if not any(each.startswith(STILL_FALLING) for each in result.warnings):
             return
         job = dataclasses.replace(job, start_state=result.state, request=replace(job.request, start_bits=""))
 
 
-def _steps(angle: float, scale: float, has_fields: bool) -> dict[str, Any]:
+def _steps(angle: float, scale: float, is_first: bool) -> dict[str, Any]:
     """The fields of a model. Its readings are those that results/cooling.py expects."""
-    quarter = math.ceil(angle / LONG_ANGLE / 4)
-    long_steps = np.tile(SECOND_ORDER * angle / quarter / 4, 4 * quarter)
-    short_steps = (np.tile(formula * own, count) for formula, own, count in POLISHING)
-    lengths = np.concatenate([long_steps, *short_steps]) / scale
-    drives = [[1.0, float(has_fields and at < 2 * min(FIELD_STEPS, quarter))] for at in range(len(lengths))]
-    readings = [0, 4 * quarter, 6 * quarter, 8 * quarter, len(lengths)]
+
+    def ramps(formula: Array, whole: float, longest: float) -> Array:
+        count = math.ceil(whole / longest)
+        return np.tile(formula * whole / count / scale, count)
+
+    interval = ramps(FOURTH_ORDER, WATCHED_SHARE * angle / 3, LONG_ANGLE)
+    first = (SECOND_ORDER, ROUGH_ANGLE) if is_first else (FOURTH_ORDER, LONG_ANGLE)
+    rough = ramps(first[0], (1 - WATCHED_SHARE) * angle, first[1])
+    parts = [np.append(rough, interval), interval, interval, ramps(FOURTH_ORDER, LAST_ANGLE, SHORT_ANGLE)]
+    lengths, readings = np.concatenate(parts).tolist(), [0, *accumulate(map(len, parts))]
+    field_count = min(2 * FIELD_STEPS, len(rough)) * is_first
+    drives = [[1.0, float(at < field_count)] for at in range(len(lengths))]
     times = tuple(math.fsum(lengths[:at]) for at in readings)
-    return {
-        "ramps": Ramps(lengths.tolist(), drives, drives, readings),
-        "times": times,
-        "step": 2 * float(lengths[0]),
-    }
+    return {"ramps": Ramps(lengths, drives, drives, readings), "times": times, "step": LONG_ANGLE / scale}
 
 
 def _check_keeps_sector(terms: PauliSum) -> None:
