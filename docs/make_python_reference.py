@@ -28,6 +28,8 @@ This page is made from the docstrings. [The tutorial](tutorial.md) has examples.
 """
 FIRST = [
     "run",
+    "evolve",
+    "ground_state",
     "plan",
     "load",
     "overlap",

@@ -21,7 +21,7 @@ def text(terms):
 
 
 def draw_terms(kind, count, rng):
-    """As (letters, qubits, weight). The second list has terms that may be driven, and keep the same charge."""
+    """As (letters, qubits, weight). The second list has terms to drive, which keep the same charge."""
 
     def weight(mean=0.0):
         return float(mean + rng.uniform(-0.5, 0.5))

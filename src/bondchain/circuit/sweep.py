@@ -18,6 +18,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.refusals import Refusal, check_qubit_count
 from bondchain.circuit.shape import MAGIC, Shape, decode_shape
+from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array

@@ -5,6 +5,7 @@
     groups.py    options that several commands take together
     connect.py   how a command finds its cluster
     run.py       `run`, `reference` and `example`
+    hamiltonians.py  `evolve` and `ground-state`
     plan.py      `plan`
     queue.py     what researchers do on a shared cluster
     inspect.py   `status`, `history`, `verify` and `trace`

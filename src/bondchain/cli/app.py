@@ -17,7 +17,7 @@ from bondchain.errors import BadInput
 # The commands, by panel of the help and by module. Each is the function or the group of that name in its
 # module, unless the whole module is one group, called `app`.
 _COMMANDS = {
-    "On this host": {"run": "run reference example", "plan": "plan"},
+    "On this host": {"run": "run reference example", "hamiltonians": "evolve ground-state", "plan": "plan"},
     "Looking at a run": {"inspect": "status history verify trace", "report": "report"},
     "On a shared cluster": {
         "queue": "submit watch result runs queue prioritise suspend resume accept cancel delete"
@@ -65,7 +65,8 @@ def _sparing_its_inputs(command: Callable[..., object]) -> Callable[..., object]
     @wraps(command)
     def checked(**given: Any) -> object:
         if (out := given.get("out")) and out.is_file():
-            for path in (Path(each) for name in _LISTS_OF_INPUT_FILES for each in given.get(name) or ()):
+            listed = (each for name in _LISTS_OF_INPUT_FILES for each in given.get(name) or ())
+            for path in map(Path, filter(None, [given.get("terms"), *listed])):
                 with suppress(OSError):  # Whoever reads it will say what is wrong.
                     if out.samefile(path):
                         raise BadInput(
@@ -96,7 +97,7 @@ def app_for(first_word: str) -> typer.Typer:
     for name in [first_word] if first_word in commands else commands:
         panel, module = commands[name]
         loaded = import_module(f"bondchain.cli.{module}")
-        command = getattr(loaded, "app", None) or getattr(loaded, name)
+        command = getattr(loaded, "app", None) or getattr(loaded, name.replace("-", "_"))
         if isinstance(command, typer.Typer):
             for each in command.registered_commands:
                 each.callback = each.callback and with_groups_expanded(each.callback)

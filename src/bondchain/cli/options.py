@@ -75,6 +75,19 @@ _read = partial(Option, rich_help_panel=_READINGS)
 Memory = Annotated[
     str | None, _speed(metavar="SIZE", help="The most that this host's nodes may hold together, as in 32G.")
 ]
+MaxBond = Annotated[
+    str | None,
+    Option(
+        metavar="N[,N...]",
+        help="Keep at most so many Schmidt values on each bond. Several caps also give error bars.",
+        rich_help_panel=_ACCURACY,
+    ),
+]
+Observe = Annotated[
+    list[str] | None,
+    _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
+]
+Observables = Annotated[list[Path] | None, _read(help="A file with one observable a line. May be repeated.")]
 
 
 def _as_parameter(option: JobOption, panel: str) -> Parameter:
@@ -93,7 +106,7 @@ def _as_parameter(option: JobOption, panel: str) -> Parameter:
     return Parameter(option.name, Parameter.KEYWORD_ONLY, default=None, annotation=annotation)
 
 
-_job_parameters = [_as_parameter(option, panel) for panel, options in _PANELS.items() for option in options]
+JOB_PARAMETERS = [_as_parameter(option, panel) for panel, options in _PANELS.items() for option in options]
 
 
 @dataclass(frozen=True)
@@ -123,26 +136,25 @@ class JobAsGiven:
         return whole.hexdigest(16)
 
 
+def with_single_files(options: dict[str, Any]) -> dict[str, Any]:
+    """From the values of JOB_PARAMETERS, in which files and the start are lists."""
+    single = (each for each in JOB_OPTIONS if each.kind is Path or each.name == "start_bits")
+    options = options | {
+        each.name: _only(each.flag, options[each.name]) for each in single if each.name in options
+    }
+    if options["start_bits"] == "":
+        raise BadInput("--start-bits is empty.", "give a 0 or 1 for each qubit, or leave it out.")
+    return options
+
+
 def _read_job(
     circuits: Annotated[
         list[Path],
         Argument(metavar="CIRCUIT...", help="OpenQASM 2, OpenQASM 3 or QPY. Several run as one list."),
     ],
-    max_bond: Annotated[
-        str | None,
-        Option(
-            metavar="N[,N...]",
-            help="Keep at most so many Schmidt values on each bond. Several caps also give error bars.",
-            rich_help_panel=_ACCURACY,
-        ),
-    ] = None,
-    observe: Annotated[
-        list[str] | None,
-        _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
-    ] = None,
-    observables: Annotated[
-        list[Path] | None, _read(help="A file with one observable a line. May be repeated.")
-    ] = None,
+    max_bond: MaxBond = None,
+    observe: Observe = None,
+    observables: Observables = None,
     parameters: Annotated[
         list[Path] | None,
         Option(
@@ -151,15 +163,12 @@ def _read_job(
         ),
     ] = None,
     *,
-    options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
+    options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, JOB_PARAMETERS))],
 ) -> JobAsGiven:
-    caps = None if max_bond is None else _parse_caps(max_bond)
-    options["start_bits"] = _only("--start-bits", options["start_bits"])
-    if options["start_bits"] == "":
-        raise BadInput("--start-bits is empty.", "give a 0 or 1 for each qubit, or leave it out.")
-    files = {each.name: _only(each.flag, options[each.name]) for each in JOB_OPTIONS if each.kind is Path}
+    caps = None if max_bond is None else parse_caps(max_bond)
+    options = with_single_files(options)
     listed = [text for path in observables or () for text in read_observables(path)]
-    given = [item for pair in (options | files).items() if pair[1] is not None for item in pair]
+    given = [item for pair in options.items() if pair[1] is not None for item in pair]
     arguments: list[object] = [*circuits, caps, observe, listed, *(parameters or ()), *given]
     circuits = one_by_one(circuits)
     if parameters and len(circuits) > 1:
@@ -167,7 +176,7 @@ def _read_job(
 
     def job_for(connect: Connect) -> JobDescription:
         check_each_is_one(texts := [*(observe or ()), *listed])
-        job = make_job(circuits[0], caps, texts, connect, **options | files)
+        job = make_job(circuits[0], caps, texts, connect, **options)
         if table := _only("--parameters", parameters):
             names = cache(partial(parameter_names, circuits[0]))
             job = job.for_points(read_parameters(table, names, lambda note: Display().say(f"note: {note}")))
@@ -218,7 +227,7 @@ GivenJob = Annotated[JobDescription, MadeBy(_make_job)]
 GivenTuning = Annotated[Tuning, MadeBy(_make_tuning)]
 
 
-def _parse_caps(text: str) -> list[int]:
+def parse_caps(text: str) -> list[int]:
     if re.search(r"\d,0\d", text):  # As in 1,024, which would pass for the caps 1 and 24.
         raise BadInput(
             f"the bond cap cannot be {text[:60]!r}: a comma parts two caps.", "write thousands as in 1024."

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from functools import cache, lru_cache
 from itertools import groupby
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, cast
 
 import numpy as np
 from msgspec import UNSET, UnsetType, msgpack, structs
@@ -413,7 +413,7 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
         )
         with_operators = {each.circuit: each for each in job.members if each.operator_width is not None}
         for source, member in with_operators.items():  # A list does not say how many qubits each file has.
-            _compile_file(member, source, scratch)
+            _compile_file(member, cast(Path, source), scratch)
         return decode_list(list_path.read_bytes())
 
     def compiled() -> Iterator[ListedCircuit]:

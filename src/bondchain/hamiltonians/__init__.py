@@ -1,8 +1,9 @@
-"""Starting from a Hamiltonian: `bondchain.evolve` and `bondchain.ground_state`. docs/hamiltonians.md is theirs.
+"""Starting from a Hamiltonian: `bondchain.evolve` and `bondchain.ground_state`.
 
     evolution.py  real time
     ground.py     imaginary time
     terms.py      reading a Hamiltonian
+    files.py      the same from a file, for the command line
     steps.py      where the steps fall, and the ramps of each
     jobs.py       the job of a model, and running it
 

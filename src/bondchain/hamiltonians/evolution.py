@@ -25,7 +25,7 @@ from bondchain.results.tolerance import MARGIN
 # An *angle* is a time in units of the Hamiltonian's `energy_scale`.
 USUAL_ANGLE, LONGEST_ANGLE = 0.5, 1.0  # Of a step: by default, and for a loose tolerance.
 # A guess at a Pauli string's estimate: this, times the step's angle to the fourth, times the whole angle.
-ERROR_FACTOR = 1e-5
+ERROR_FACTOR = 1.5e-5
 STEP_SHARE = 0.25  # Of a tolerance, which the step aims at.
 MOST_JOBS, MOST_SHORTENING = 3, 8
 
@@ -64,14 +64,15 @@ def evolution_jobs(
     step: Any,
     connect: Connect,
     options: dict[str, Any],
+    name: str = "Hamiltonian",
 ) -> Jobs:
     times = _checked_times(times)
     if step is not None and (
         isinstance(step, bool) or not (isinstance(step, Real) and 0 < float(step) < math.inf)
     ):
         raise BadInput(f"the step cannot be {step!r}.", "give a time above 0, or leave it out.")
-    hamiltonian, job = described(given, max_bond, observables, connect, options, NOT_SUPPORTED)
-    stepper = Stepper(hamiltonian, times)
+    hamiltonian, job = described(given, max_bond, observables, connect, options, NOT_SUPPORTED, name)
+    stepper = Stepper(hamiltonian, times, bool(job.ladder))
     driven = zip(stepper.typical_drives.tolist(), hamiltonian.parts, strict=True)
     scale = energy_scale((drive * weight, string) for drive, part in driven for weight, string in part)
     if (ladder := job.ladder) and ladder.tolerance:

@@ -1,7 +1,7 @@
 """`bondchain.ground_state`, and its steps in imaginary time. journal/hamiltonians/cooling.md has the trials.
 
-Long steps of second order do the cooling. Short ones of fourth order then take out their error. At first, weak
-fields along Z break every symmetry but those of the start bits. A mirror, say, could hide the ground state.
+Steps of second order do most of it. Ever shorter ones of fourth order take out their error. At first,
+weak fields along Z break every symmetry but those of the start bits. A mirror could hide the lowest state.
 """
 
 import dataclasses
@@ -20,6 +20,7 @@ from bondchain.frontend.keywords import keywords_in_errors
 from bondchain.frontend.state import Connect
 from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
 from bondchain.hamiltonians.steps import FOURTH_ORDER, MOST_STEPS, SECOND_ORDER
+from bondchain.hamiltonians.terms import as_text
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import PauliSum
 from bondchain.results.cooling import STILL_FALLING, energy_scale
@@ -48,7 +49,7 @@ def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **option
         start_bits: Qubit 0 first. If the Hamiltonian conserves their count of ones or its parity, so does the
             search. By default all are 0.
         **options: Those of `evolve`, but for thresholds, compensation, error bars and tolerances. Also
-            `observables`, and `cooling_time`: how long to cool. By default that goes on while the energy falls.
+            `observables`, and `cooling_time`: how long to cool. By default, while the energy falls.
     """
     observables, time = options.pop("observables", None), options.pop("cooling_time", None)
     jobs_of = partial(cooling_jobs, hamiltonian, max_bond, observables, time)
@@ -56,7 +57,13 @@ def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **option
 
 
 def cooling_jobs(
-    given: Any, max_bond: Any, observables: Any, time: Any, connect: Connect, options: dict[str, Any]
+    given: Any,
+    max_bond: Any,
+    observables: Any,
+    time: Any,
+    connect: Connect,
+    options: dict[str, Any],
+    name: str = "Hamiltonian",
 ) -> Jobs:
     if time is not None and (
         isinstance(time, bool) or not (isinstance(time, Real) and 0 < float(time) < math.inf)
@@ -65,7 +72,7 @@ def cooling_jobs(
     if options.get("precision") in (None, "auto"):
         options = options | {"precision": "double"}
     hamiltonian, job = described(
-        given, max_bond, observables, connect, options | {"keep_state": True}, REFUSED
+        given, max_bond, observables, connect, options | {"keep_state": True}, REFUSED, name
     )
     if hamiltonian.drives:
         raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
@@ -110,7 +117,7 @@ def _check_keeps_sector(terms: PauliSum) -> None:
     if all(count % 2 == 0 for count, _ in flip_counts):
         for string in (string for count, string in flip_counts if len(string) > 2 and count != 2):
             raise BadInput(
-                f"the term {' '.join(f'{letter}{qubit}' for qubit, letter in string)} is too wide for a search "
+                f"the term {as_text(string)} is too wide for a search "
                 "that must stay in the sector of its start bits.",
                 "keep each term on more than two qubits to two letters X or Y, as in the hop of a fermion.",
             )

@@ -38,6 +38,7 @@ NOT_SUPPORTED = {
     "after": "go on with start_state, for which time begins at 0 again.",
     "parameters": "call it once for each point.",
 }
+NOT_SAVED = "The final state is not saved."
 _DEFAULTS = {option.name: option.default for option in JOB_OPTIONS}
 
 
@@ -48,15 +49,14 @@ def described(
     connect: Connect,
     options: dict[str, Any],
     refused: dict[str, str],
+    name: str,
 ) -> tuple[Hamiltonian, JobDescription]:
     """The job's model has no steps yet. `refused` has a fix for each option that it does not take."""
     options = dict(options)
-    for name, fix in refused.items():
-        value = options.pop(name, None)
-        if not (value is None or (np.isscalar(value) and value == _DEFAULTS.get(name))):
-            raise BadInput(
-                f"--{name.replace('_', '-')} is not supported with this use of a Hamiltonian.", fix
-            )
+    for option, fix in refused.items():
+        value = options.pop(option, None)
+        if not (value is None or (np.isscalar(value) and value == _DEFAULTS.get(option))):
+            raise BadInput(f"`{option}` is not supported with this use of a Hamiltonian.", fix)
     start, bits = options.get("start_state"), options.get("start_bits")
     if start is not None:
         options["start_state"] = start = state_named(start, connect)
@@ -64,9 +64,11 @@ def described(
         options["start_bits"] = bits = list(bits)
         if any(map(np.iterable, bits)):
             raise BadInput("a Hamiltonian takes one string of bits to start from.", "call it once for each.")
-    hamiltonian = Hamiltonian.of(given, start.qubit_count if start else len(bits) if np.iterable(bits) else 0)
+    hamiltonian = Hamiltonian.of(
+        given, start.qubit_count if start else len(bits) if isinstance(bits, str | list) else 0
+    )
     model = Model(
-        "Hamiltonian", hamiltonian.qubit_count, hamiltonian.parts, (0.0,), 0.0, Ramps([], [], [], [0])
+        storable(name), hamiltonian.qubit_count, hamiltonian.parts, (0.0,), 0.0, Ramps([], [], [], [0])
     )
     return hamiltonian, describe_job(model, max_bond, observables, connect, at_barriers=True, **options)
 
@@ -97,7 +99,7 @@ def last_result(jobs: Jobs, run: Callable[[JobDescription], Result], save_state:
             origin = replace(whole.origin, final_state=storable(str(save_state.absolute())))
             whole = whole.with_origin(origin, whole.timeline)
         except BadInput as error:
-            whole.warnings.append(f"The final state is not saved. {storable(str(error)).splitlines()[0]}")
+            whole.warnings.append(f"{NOT_SAVED} {storable(str(error)).splitlines()[0]}")
     return whole.with_state(result.state) if result.has_state else whole
 
 

@@ -24,21 +24,23 @@ _HALF = (
 )
 FOURTH_ORDER, SECOND_ORDER = np.array([*_HALF, *reversed(_HALF)]), np.array([0.5, 0.5])
 MOST_STEPS = 10**5
-MOST_SPLITS = 20_000  # A drive that needs more is noise.
+MOST_SPLITS = 1000  # Of one step. A drive that needs more is noise.
 INSET = 1e-9  # Drives are read this share of a step inside its ends, and so on the right side of any jump.
 # In shares of a drive's size: its Chebyshev coefficients from the seventh on, its last few, and rounding.
-CURVED, ROUGH, ROUNDING = 1e-4, 1e-7, 1e-13
+CURVED, ROUGH, ROUNDING = 1e-4, 1e-5, 1e-13
+ROUGH_IN_A_LADDER = 1e-7  # A longer step would not show the error of many faint kinks, as in a table.
 SMOOTH_WITHIN = 2**-8  # What is still rough in this share of a step is a jump or a kink.
 _NODES = -np.cos(np.linspace(0, np.pi, 24))
 _TO_COEFFICIENTS = np.linalg.inv(chebvander(_NODES, len(_NODES) - 1))
 
 
 class Stepper:
-    def __init__(self, hamiltonian: Hamiltonian, times: Sequence[float]) -> None:
+    def __init__(self, hamiltonian: Hamiltonian, times: Sequence[float], is_ladder: bool) -> None:
+        self._rough = ROUGH_IN_A_LADDER if is_ladder else ROUGH
         self._hamiltonian, self._times, self._inset = hamiltonian, times, 0.0
         inside = np.linspace(0, times[-1], 1001)[:-1] + 0.382e-3 * times[-1]
-        self._samples = abs(hamiltonian.drives_at([0, *times, *inside]))
-        self._sizes, self._split_count = self._samples.max(axis=0), 0
+        self._samples = abs(hamiltonian.drives_at(np.array([0.0, *times, *inside])))
+        self._sizes = self._samples.max(axis=0)
 
     @property
     def typical_drives(self) -> Array:
@@ -71,7 +73,7 @@ class Stepper:
         )
         inset = np.minimum(self._inset, lengths / 4)
         moments = starts + np.clip(lengths * np.cumsum([0, *FOURTH_ORDER]), inset, lengths - inset)
-        drives = self._hamiltonian.drives_at(moments.flat).reshape(*moments.shape, len(self._sizes))
+        drives = self._hamiltonian.drives_at(moments).reshape(*moments.shape, len(self._sizes))
         # The first group of terms has the times between two pairs of ramps, and all others those within one.
         numbers = np.arange(len(FOURTH_ORDER))
         outer, inner = (
@@ -84,17 +86,16 @@ class Stepper:
 
     def _split(self, first: float, last: float) -> Iterator[float]:
         """The ends of the steps into which this one falls."""
-        pending = [last]
+        pending, split_count = [last], 0
         while pending:
             if (middle := self._cut(first, pending[-1])) is None:
                 yield (first := pending.pop())
                 continue
             pending.append(middle)
-            self._split_count += 1
-            if self._split_count > MOST_SPLITS:
+            if (split_count := split_count + 1) > MOST_SPLITS:
                 raise BadInput(
-                    f"a drive has not become smooth in {MOST_SPLITS:,} steps, by the time {first:.6g}.",
-                    "give a function of the time alone, with fewer jumps, kinks and turns.",
+                    f"a drive is not smooth near the time {first:.6g}, even with {MOST_SPLITS:,} steps for one.",
+                    "give a function of the time alone, with fewer jumps and kinks; or a shorter step.",
                 )
 
     def _cut(self, first: float, last: float) -> float | None:
@@ -102,7 +103,7 @@ class Stepper:
             return None
         low, high = first + self._inset, last - self._inset
         curved, rough = self._shape(low, high)
-        while rough > (ROUGH if high - low > SMOOTH_WITHIN * (last - first) else ROUNDING):
+        while rough > (self._rough if high - low > SMOOTH_WITHIN * (last - first) else ROUNDING):
             if high - low < self._inset / 4:
                 break
             width = 0.55 * (high - low)  # The two overlap, or a kink in the middle would be in neither.

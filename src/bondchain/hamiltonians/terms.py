@@ -17,6 +17,7 @@ from bondchain.readout.request import (
     MAX_WEIGHT,
     PauliString,
     PauliSum,
+    cut_name,
     parse_observable,
 )
 
@@ -47,15 +48,17 @@ class Hamiltonian(NamedTuple):
             )
         return cls(list(map(_collected, sums)), list(drives[1:]), max(widths or (named, start_width)))
 
-    def drives_at(self, times: Iterable[float]) -> Array:
+    def drives_at(self, times: Array) -> Array:
         """[time, part]"""
-        rows = [[1.0, *(_value_of(drive, float(time)) for drive in self.drives)] for time in times]
-        return np.reshape(rows, (-1, len(self.parts)))
+        each_time = np.ravel(times).tolist()
+        return np.transpose([np.ones(len(each_time)), *(_values_of(each, each_time) for each in self.drives)])
 
 
 def _pairs(given: Any) -> list[tuple[Any, Drive | None]]:
     def is_pair(item: Any) -> bool:
-        return isinstance(item, list | tuple) and len(item) == 2 and callable(item[1])
+        """Qiskit's operators can be called too."""
+        has_two = isinstance(item, list | tuple) and len(item) == 2
+        return has_two and callable(item[1]) and not hasattr(item[1], "num_qubits")
 
     is_one = isinstance(given, str | Mapping) or hasattr(given, "num_qubits") or is_pair(given)
     items = list(given) if isinstance(given, Iterable) and not is_one else [given]
@@ -83,34 +86,35 @@ def _collected(terms: Sequence[tuple[complex, PauliString]]) -> PauliSum:
         by_string[string].append(weight)
     for string, weights in sorted(by_string.items()):
         real, imaginary = (math.fsum(part(weights).tolist()) for part in (np.real, np.imag))
-        text = " ".join(f"{letter}{qubit}" for qubit, letter in string[:20]) or "I"
         if abs(imaginary) > LEAST_IMAGINARY_SHARE * max(map(abs, weights)):
             raise BadInput(
-                f"the Hamiltonian is not Hermitian: {text} has the weight {complex(real, imaginary):.6g}.",
+                f"the Hamiltonian is not Hermitian: {as_text(string)} has the weight {real + 1j * imaginary:g}.",
                 "add the adjoint of each term, with the same drive.",
             )
         if real and (len(string) > WIDEST_TERM or {letter for _, letter in string} - set("XYZ")):
             raise BadInput(
-                f"the Hamiltonian's term {text} is too wide: it acts on {len(string):,} qubits.",
+                f"the Hamiltonian's term {as_text(string)} is too wide: it acts on {len(string):,} qubits.",
                 f"keep each term to {WIDEST_TERM} qubits, which for fermions includes all between its ends.",
             )
         collected += [(real, string)] if real else []
     return collected
 
 
-def _value_of(drive: Drive, time: float) -> float:
+def as_text(string: PauliString) -> str:
+    return cut_name(" ".join(f"{letter}{qubit}" for qubit, letter in string), 60) or "I"
+
+
+def _values_of(drive: Drive, times: list[float]) -> Array:
+    """All are checked at once. Only if that fails is each checked alone, to say when."""
     try:
-        value = np.asarray(drive(time))
+        values = np.array(list(map(drive, times))).reshape(len(times))
+        if values.dtype.kind not in "biufc" or not np.all(abs(values + 0.0) < MAX_WEIGHT):
+            raise ValueError(f"it gives {values[0]}")
+        if np.any(abs(values.imag) > LEAST_IMAGINARY_SHARE * np.maximum(1, abs(values.real))):
+            raise ValueError(f"it gives {values[0]:.6g}, so the Hamiltonian is not Hermitian")
     except (ArithmeticError, ValueError, TypeError) as error:
-        raise BadInput(
-            f"a drive fails at the time {time:.6g}: {error}.", "define it for every time."
-        ) from error
-    if value.size != 1 or value.dtype.kind not in "biufc" or not abs(number := value.item()) < MAX_WEIGHT:
-        problem = f"a drive gives {str(value)[:60]} at the time {time:.6g}."
-        raise BadInput(problem, "have it give one finite number for every time.")
-    if abs(number.imag) > LEAST_IMAGINARY_SHARE * max(1, abs(number.real)):
-        raise BadInput(
-            f"the Hamiltonian is not Hermitian: a drive gives {number:.6g} at the time {time:.6g}.",
-            "write the drive's real and imaginary part as two pairs, each with a Hermitian operator.",
-        )
-    return float(number.real)
+        if len(times) > 1:
+            return np.concatenate([_values_of(drive, [time]) for time in times])
+        fix = "have it give one finite, real number for every time. Write a complex drive as two pairs."
+        raise BadInput(f"a drive fails at the time {times[0]:.6g}: {error}.", fix) from None
+    return np.asarray(values.real, float)

@@ -1,6 +1,6 @@
 """The energy of a cooling run, and its variance, in one walk with branches.
 
-The Hamiltonian is a matrix product operator. Its *state* on a bond is what a term has spelled so far: nothing,
+The Hamiltonian is a matrix product operator. Its *state* on a bond is what a term has spelled: nothing,
 the first letters of some string, or all. A branch has two such states, one for each factor of H². So the
 walk ends with <1>, <H> and <H²>.
 """

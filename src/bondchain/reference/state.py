@@ -475,7 +475,7 @@ def with_fresh_clocks(site: Site) -> Site:
 
 
 def without_losses(site: Site) -> Site:
-    """Of a state that was cooled. Later gates make up for each cut, so the sums of those say nothing of it."""
+    """Of a state that was cooled. Later gates make up for each cut, so their sums say nothing of it."""
     return replace(site, **dict.fromkeys(ERRORS, 0.0))
 
 

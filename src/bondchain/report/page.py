@@ -177,9 +177,11 @@ def _shown_command(result: Result) -> str:
 def _repeat(result: Result) -> str:
     if result.ladder and result.trajectory_count:  # A run of a dynamic circuit takes only one cap.
         body = "".join(map(_shown_command, result.ladder)) + "<p>The digests are the largest cap's.</p>"
+    elif result.step is not None:
+        body = "<p>Repeat the call that gave it its Hamiltonian, which the result does not hold.</p>"
     else:
         body = _shown_command(result)
-    if file_of(result) == ANY_CIRCUIT:
+    if file_of(result) == ANY_CIRCUIT and result.step is None:
         body += f"<p>{ANY_CIRCUIT} is its file. qiskit.qpy.dump writes one for a circuit built in Python.</p>"
     if is_later_stage(result) and not result.origin.after:
         body += f"<p>{ANY_EARLIER} is the run that it follows: its JSON file, or a name such as run:r12.</p>"

@@ -1,6 +1,6 @@
 """Whether imaginary time has reached a ground state. journal/hamiltonians/cooling.md has the measurements.
 
-A cooling run is read at its start, three times at even intervals while its step is still long, and at its end.
+A cooling run is read at its start, three times at even intervals while its step is long, and at its end.
 Both limits are for each qubit, in units of the Hamiltonian's `energy_scale`.
 """
 

@@ -258,10 +258,13 @@ def series_table(series: Series) -> TextTable:
         layer, largest_bond = series.plain_layers[at], max(series.plain_bond_dimensions[at], default=1)
         values = [cell for name in names for cell in cells(name, at)]
         values += [_overlap_text(series.plain_overlap[at])] if series.plain_overlap else []
-        return [f"{layer:>7}", *values, str(largest_bond), f"{series.truncation_error[at]:.2e}"]
+        values += [_number(series.plain_energy[at], 10)] if series.plain_energy else []
+        moment = f"{series.plain_times[at]:>7.6g}" if series.plain_times else f"{layer:>7}"
+        return [moment, *values, str(largest_bond), f"{series.truncation_error[at]:.2e}"]
 
     columns = _column_names(names, bool(estimates), has_overlap=bool(series.plain_overlap))
-    heading = ["  layer", *columns, "largest bond", "truncation"]
+    first, energy = "   time" if series.plain_times else "  layer", [" energy"] * bool(series.plain_energy)
+    heading = [first, *columns, *energy, "largest bond", "truncation"]
     return TextTable(list(map(row, range(len(series)))), heading)
 
 
@@ -367,7 +370,11 @@ def truncation_facts(result: ResultFields) -> dict[str, str]:
 
 def gate_facts(result: ResultFields) -> dict[str, str]:
     """What the compiler found, and which shortcuts were taken."""
+    of_hamiltonian = {"time step": result.step, "its largest error estimate": result.step_error}
     return {
+        **({} if result.energy is None else {"energy": f"{result.energy:.12g}"}),
+        **({} if result.variance is None else {"its variance": f"{result.variance:.2e}"}),
+        **{name: f"{each:.3g}" for name, each in of_hamiltonian.items() if each is not None},
         "order of qubits": "chosen by the compiler" if result.qubit_order else "as given",
         "swaps for routing": f"{result.swap_count:,}",
         "symmetry": result.symmetry.describe(),
@@ -416,7 +423,7 @@ def notes(result: ResultFields) -> list[str]:
 def _may_gain_by_compensation(result: ResultFields) -> bool:
     is_at_cap = max(result.bond_dimensions, default=1) >= result.max_bond
     has_lost_much = result.truncation_error > WORTH_COMPENSATING and not result.wiped_out
-    return result.settings.truncation == "plain" and is_at_cap and has_lost_much
+    return result.settings.truncation == "plain" and result.energy is None and is_at_cap and has_lost_much
 
 
 def _ladder_note(result: ResultFields) -> str:

@@ -1,7 +1,7 @@
 """The error of a Hamiltonian's time step, from the finest rung of a ladder and its twin with twice the step.
 
 The formula is of fourth order, so a value's *change* between the two is about 15 times its error. One change
-can be small by accident. So the probes around the value count too, and so does the change at any earlier time.
+can be small by accident. So the probes around the value count too, and so does any earlier change.
 Each bar and estimate then grows by a share of that, in squares. journal/hamiltonians/steps.md has the scores.
 """
 

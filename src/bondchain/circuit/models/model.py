@@ -6,7 +6,7 @@ turn (splitting.py). hamiltonians/ chooses the ramps.
 """
 
 from itertools import pairwise
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
@@ -22,7 +22,7 @@ MAGIC = b"bondchain model 1\n"
 WIDEST_TERM = 8  # In qubits. Each beyond two costs two more gates in every ramp, and entangles on the way.
 
 _Number = Annotated[float, Meta(gt=-MAX_WEIGHT, lt=MAX_WEIGHT)]
-_Factor = tuple[Annotated[int, Meta(ge=0)], Literal["X", "Y", "Z"]]
+_Factor = tuple[Annotated[int, Meta(ge=0)], Annotated[str, Meta(pattern="^[XYZ]$", max_length=1)]]
 _String = Annotated[tuple[_Factor, ...], Meta(max_length=WIDEST_TERM)]
 
 

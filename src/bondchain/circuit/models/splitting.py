@@ -88,17 +88,20 @@ def _groups(terms: _Terms) -> list[_Terms]:
         return not any(sum(a.get(qubit, letter) != letter for qubit, letter in b) % 2 for a, b in pairs)
 
     fields = {term: own for term, own in terms.items() if len(term.core) == 1}
-    coloured = _coloured([term for term in terms if term not in fields], commute)
+    wider = [term for term in terms if term not in fields]
+    bonds = _by_qubit(wider)
+    is_chain = all(len(each) <= 2 for each in bonds.values()) and not any(term.rest for term in wider)
+    coloured = _coloured(wider, lambda one, other: not is_chain and commute(one, other))
     groups = [{term: terms[term] for term in _in_layers(each)} for each in coloured]
     groups.sort(key=len, reverse=True)
-    if len(groups) == 2 and not any(term.rest for term in terms):
-        bonds = _by_qubit([term for group in groups for term in group])
+    if (
+        is_chain and groups
+    ):  # Fields in a group of their own would cost no gate, but leave ten times the error.
         for field in [each for each in fields if bonds[each.core[0]]]:
             around = bonds[field.core[0]]
             for bond, (string, weights) in product(around, fields.pop(field).items()):
                 terms[bond][string] += weights / len(around)
-        groups[0] |= fields
-        return groups
+        groups[0], fields = groups[0] | fields, {}
     return [each for each in (*groups[:1], fields, *groups[:0:-1]) if each]
 
 
@@ -176,7 +179,7 @@ def _generator(term: _BondTerm, strings: _Strings) -> Array:
 def _controlled(letter: str, flip: str) -> Array:
     """It applies `flip` to the second qubit where the first has the value -1 of `letter`."""
     minus = (np.eye(2) - MATRICES[letter]) / 2
-    return np.eye(4) + np.kron(minus, MATRICES[flip] - np.eye(2))
+    return np.asarray(np.eye(4) + np.kron(minus, MATRICES[flip] - np.eye(2)))
 
 
 def _exponential(exponents: Array, cools: bool) -> Array:

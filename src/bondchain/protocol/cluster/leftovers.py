@@ -36,9 +36,9 @@ def lineage_of(run: Run) -> str:
     settings = inputs.truncation.precision, inputs.truncation.rule_name
     more = () if tag_of(run.id) or settings == ("auto", "plain") else settings
     threshold = (inputs.truncation.threshold,) if inputs.truncation.threshold else ()
-    more += ("longer step",) * bool(inputs.truncation.has_longer_step)
+    step = ("longer step",) if inputs.truncation.has_longer_step else ()
     added = tuple(map(tuple, inputs.added_shots or ()))
-    return xxh3_64_hexdigest(repr(facts + more + threshold + added).encode())[:12]
+    return xxh3_64_hexdigest(repr(facts + more + threshold + added + step).encode())[:12]
 
 
 def with_gaps(lineage: str) -> str:
