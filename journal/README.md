@@ -263,6 +263,11 @@ Release 0.3 added these:
 | [slurm.md](sharing/slurm.md) | Living in jobs that end |
 | [one-of-each.md](sharing/one-of-each.md) | One survey, one module for files, and a library for uploads |
 
+| Hamiltonians: `hamiltonians/` | |
+|---|---|
+| [steps.md](hamiltonians/steps.md) | The formula, the rung with a longer step, and drives that jump |
+| [cooling.md](hamiltonians/cooling.md) | Imaginary time in an ordinary job, and when it has converged |
+
 | The code itself: `code/` | |
 |---|---|
 | [folders-and-words.md](code/folders-and-words.md) | A folder for each actor, and the field's words for ours; what that did to the size, and how a newcomer fared |

@@ -58,5 +58,5 @@ def each_column(series, change):
     def changed(own):
         return {key: change(each) for key, each in own.items()} if isinstance(own, dict) else change(own)
 
-    names = set(series.__struct_fields__) - {"request"}
+    names = set(series.__struct_fields__) - {"request", "plain_times", "plain_energy"}
     return replace(series, **{name: changed(getattr(series, name)) for name in names})

@@ -73,16 +73,17 @@ def test_disordered_chain(tmp_path, monkeypatch):
 
 
 def test_quench(tmp_path):
-    (_, at_first), *rows = example("quench", tmp_path, 8)
-    terms = [(pair, [i, i + 1], size) for i in range(7) for pair, size in (("XX", 1), ("YY", 1), ("ZZ", 4))]
-    state = Statevector(np.linalg.eigh(SparsePauliOp.from_sparse_list(terms, 8).to_matrix())[1][:, 0].copy())
-    step = QuantumCircuit(8)
-    for i in 0, 2, 4, 6, 1, 3, 5:
-        step.rxx(0.05, i, i + 1), step.ryy(0.05, i, i + 1), step.rzz(0.025, i, i + 1)
-    assert len(rows) == 10
-    for value in [at_first, *(value for _, value in rows)]:
-        assert value == pytest.approx(state.expectation_value(Pauli("ZZ"), [2, 5]), abs=1e-5)
-        state = state.evolve(step.repeat(5))
+    def xxz(coupling):
+        sizes = ("XX", 0.25), ("YY", 0.25), ("ZZ", coupling / 4)
+        terms = [(pair, [i, i + 1], size) for i in range(7) for pair, size in sizes]
+        return np.linalg.eigh(SparsePauliOp.from_sparse_list(terms, 8).to_matrix())
+
+    (energy, _), *rows = example("quench", tmp_path, 8)
+    (before, states), (after, basis) = xxz(4), xxz(0.5)
+    assert len(rows) == 11 and energy == pytest.approx(before[0], abs=1e-6)
+    for time, value, _ in rows:
+        state = Statevector(basis @ (np.exp(-1j * time * after) * (basis.conj().T @ states[:, 0])))
+        assert value == pytest.approx(state.expectation_value(Pauli("ZZ"), [2, 5]), abs=1e-3)
 
 
 def test_structure_factor(tmp_path):
@@ -117,7 +118,7 @@ def test_loschmidt_echo(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "name", ["tutorial", "readings", "states", "coming-from-aer-or-quimb", "dynamic-circuits"]
+    "name", ["tutorial", "readings", "states", "coming-from-aer-or-quimb", "dynamic-circuits", "hamiltonians"]
 )
 def test_the_code_in_the_docs_runs(name, tmp_path):
     text = (ROOT / "docs" / f"{name}.md").read_text()

@@ -6,6 +6,7 @@ python -m tests.hamiltonians.drawn FIRST STOP
 import sys
 import warnings
 from collections import Counter
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -46,9 +47,7 @@ class Drawn(NamedTuple):
 
     def drawn_state(self):
         bonds = [1, *[2] * (self.count - 1), 1]
-        arrays = [
-            self.rng.normal(size=(a, 2, b, 2)) @ [1, 1j] for a, b in zip(bonds, bonds[1:], strict=False)
-        ]
+        arrays = [self.rng.normal(size=(a, 2, b, 2)) @ [1, 1j] for a, b in pairwise(bonds)]
         return bondchain.State.from_arrays(arrays), exact.vector_of_arrays(arrays)
 
 

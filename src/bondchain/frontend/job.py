@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Self, cast
 import numpy as np
 from msgspec import UNSET, UnsetType, msgpack, structs
 
-from bondchain.circuit.models.model import Model, check_suits_settings
+from bondchain.circuit.models.model import SpinModel, check_suits_settings
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written
 from bondchain.circuit.sandbox.parent import compile_list, read_parameter_names, write_compiled_file
 from bondchain.client import Client
@@ -60,7 +60,7 @@ def storable(name: str) -> str:
 
 @dataclass(frozen=True, eq=False)
 class JobDescription:
-    circuit: "Path | QuantumCircuit | Model"
+    circuit: "Path | QuantumCircuit | SpinModel"
     truncation: Truncation
     request: Request = field(default_factory=Request)
     start_state: State | None = None
@@ -182,7 +182,7 @@ class JobDescription:
         """So large that it is not worth a try without a cluster."""
         if isinstance(self.circuit, Path):
             return self.circuit.is_file() and self.circuit.stat().st_size > LARGE_FILE_BYTES
-        return not isinstance(self.circuit, Model) and len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
+        return not isinstance(self.circuit, SpinModel) and len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
 
     def seeded(self, identity: str) -> Self:
         """If it wants samples and names no seed, it gets one that follows from the identity."""
@@ -204,7 +204,7 @@ class JobDescription:
         """Submit the circuit in this file. A state that the same cluster keeps is only named."""
         with ExitStack() as stack:
             if (
-                isinstance(self.circuit, Model) and not submission.freshly_compiled
+                isinstance(self.circuit, SpinModel) and not submission.freshly_compiled
             ):  # It takes no such program.
                 path = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bondchain-")), "model")
                 path.write_bytes(self.circuit.encoded())

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.models.model import Model
+from bondchain.circuit.models.model import SpinModel
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.circuit_files import one_by_one
@@ -295,6 +295,6 @@ def _circuit_or_path(circuit: "QuantumCircuit | PathLike") -> "QuantumCircuit | 
         raise BadInput("the circuit is text, not a path.", "save it to a file, or pass qasm2.loads(text).")
     if isinstance(circuit, str | os.PathLike):
         return Path(circuit)
-    if not (hasattr(circuit, "qubits") or isinstance(circuit, Model)):
+    if not (hasattr(circuit, "qubits") or isinstance(circuit, SpinModel)):
         raise BadInput(f"a {type(circuit).__name__} is not a circuit.", "give a QuantumCircuit or a path.")
     return circuit

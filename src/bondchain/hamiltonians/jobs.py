@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.models.model import Model, Ramps
+from bondchain.circuit.models.model import SpinModel, Ramps
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription, storable
@@ -67,7 +67,7 @@ def described(
     hamiltonian = Hamiltonian.of(
         given, start.qubit_count if start else len(bits) if isinstance(bits, str | list) else 0
     )
-    model = Model(
+    model = SpinModel(
         storable(name), hamiltonian.qubit_count, hamiltonian.parts, (0.0,), 0.0, Ramps([], [], [], [0])
     )
     return hamiltonian, describe_job(model, max_bond, observables, connect, at_barriers=True, **options)
@@ -75,7 +75,7 @@ def described(
 
 def with_model(job: JobDescription, number: int, **fields: Any) -> JobDescription:
     """`number` counts the jobs before it."""
-    assert isinstance(job.circuit, Model)
+    assert isinstance(job.circuit, SpinModel)
     model = replace(job.circuit, key_suffix=f"-{number + 1}" * bool(number), **fields)
     return dataclasses.replace(job, circuit=model)
 

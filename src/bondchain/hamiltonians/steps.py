@@ -94,7 +94,7 @@ class Stepper:
             pending.append(middle)
             if (split_count := split_count + 1) > MOST_SPLITS:
                 raise BadInput(
-                    f"a drive is not smooth near the time {first:.6g}, even with {MOST_SPLITS:,} steps for one.",
+                    f"a drive is not smooth near the time {first:.6g}, even in {MOST_SPLITS:,} steps.",
                     "give a function of the time alone, with fewer jumps and kinks; or a shorter step.",
                 )
 

@@ -88,7 +88,7 @@ def _collected(terms: Sequence[tuple[complex, PauliString]]) -> PauliSum:
         real, imaginary = (math.fsum(part(weights).tolist()) for part in (np.real, np.imag))
         if abs(imaginary) > LEAST_IMAGINARY_SHARE * max(map(abs, weights)):
             raise BadInput(
-                f"the Hamiltonian is not Hermitian: {as_text(string)} has the weight {real + 1j * imaginary:g}.",
+                f"the Hamiltonian is not Hermitian: {as_text(string)} has a weight that is not real.",
                 "add the adjoint of each term, with the same drive.",
             )
         if real and (len(string) > WIDEST_TERM or {letter for _, letter in string} - set("XYZ")):

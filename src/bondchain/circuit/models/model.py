@@ -34,7 +34,7 @@ class Ramps(Struct, frozen=True, forbid_unknown_fields=True):
     readings: list[int]  # For each time, the number of ramps before it.
 
 
-class Model(Struct, frozen=True, forbid_unknown_fields=True):
+class SpinModel(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     qubit_count: Annotated[int, Meta(ge=1, le=MAX_QUBITS)]
     # Sums of Pauli strings, each with a drive of its own. The energy of a cooling run is that of the first.
@@ -55,9 +55,9 @@ class Model(Struct, frozen=True, forbid_unknown_fields=True):
         return MAGIC + msgspec.msgpack.encode(self)
 
 
-def decode_model(data: bytes) -> Model:
+def decode_model(data: bytes) -> SpinModel:
     try:
-        model = msgspec.msgpack.decode(data.removeprefix(MAGIC), type=Model)
+        model = msgspec.msgpack.decode(data.removeprefix(MAGIC), type=SpinModel)
     except msgspec.DecodeError as error:
         raise Corrupt(f"the model is malformed: {error}") from None
     supports = ([qubit for qubit, _ in string] for part in model.parts for _, string in part)
@@ -68,7 +68,7 @@ def decode_model(data: bytes) -> Model:
     return model
 
 
-def _fits(ramps: Ramps, model: Model) -> bool:
+def _fits(ramps: Ramps, model: SpinModel) -> bool:
     readings, count = ramps.readings, len(ramps.lengths)
     return (
         len(ramps.outer_drives) == len(ramps.inner_drives) == count

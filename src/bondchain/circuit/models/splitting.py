@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bondchain.circuit.models.model import Model, Ramps
+from bondchain.circuit.models.model import SpinModel, Ramps
 from bondchain.circuit.operations import BLANK, NONE, Operations, Parsed, adjoint, distinct
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.tensor import Array
@@ -55,7 +55,7 @@ _Strings = dict[PauliString, Array]  # With the weight that each has in every pa
 _Terms = dict[_BondTerm, _Strings]
 
 
-def as_circuit(model: Model, ramps: Ramps) -> Parsed:
+def as_circuit(model: SpinModel, ramps: Ramps) -> Parsed:
     """It has a barrier at each time but the last."""
     groups = _groups(_bond_terms(model))
     order, areas = _exponentials(ramps, len(groups))
@@ -72,7 +72,7 @@ def as_circuit(model: Model, ramps: Ramps) -> Parsed:
     return Parsed(model.qubit_count, [operations], Wiring(), {"unitary"})
 
 
-def _bond_terms(model: Model) -> _Terms:
+def _bond_terms(model: SpinModel) -> _Terms:
     terms: _Terms = defaultdict(lambda: defaultdict(lambda: np.zeros(len(model.parts))))
     for number, part in enumerate(model.parts):
         for weight, string in part:
@@ -173,7 +173,7 @@ def _generator(term: _BondTerm, strings: _Strings) -> Array:
         first, *second = (MATRICES[letters.get(qubit, "I")] for qubit in term.core)
         return np.kron(first, *second) if second else np.kron(np.diag([1, 0]), first)
 
-    return np.sum([weights[:, None, None] * on_core(dict(each)) for each, weights in strings.items()], axis=0)
+    return np.asarray(sum(weights[:, None, None] * on_core(dict(each)) for each, weights in strings.items()))
 
 
 def _controlled(letter: str, flip: str) -> Array:

@@ -7,7 +7,7 @@ from typing import IO, Any
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.models.model import Model, Ramps
+from bondchain.circuit.models.model import SpinModel, Ramps
 from bondchain.circuit.models.splitting import as_circuit
 from bondchain.circuit.operations import RoutedGates
 from bondchain.circuit.options import CompileOptions, Written
@@ -19,7 +19,7 @@ from bondchain.reference.editing import staircase_bonds
 
 
 def write_model(
-    model: Model, file: IO[bytes], options: CompileOptions, compile_gates: Callable[..., Written]
+    model: SpinModel, file: IO[bytes], options: CompileOptions, compile_gates: Callable[..., Written]
 ) -> Written:
     if (
         options.noise

@@ -1,0 +1,39 @@
+# Ground states by imaginary time
+
+**The problem.** A quench needed a start from another program, whose DMRG took seven times as long as the quench.
+
+The gate takes exp(−τh) as it is, and the chain needs no new gauge on the way. So cooling is an ordinary program. It ends with two staircases of identities,
+which make the state canonical wherever it is kept. A checkpoint gets the same staircases when it is saved as a state.
+
+Later gates make up for each cut, so the sums of discarded weight say nothing of the state. They are cleared from it. Otherwise they would pass for the start's error in every bar of a quench.
+
+## The steps
+
+Heisenberg, 50 spins, cap 32, on one core of a busy host. An *angle* is a time in units of the energy scale, here 1.5.
+
+| Steps | Energy off by | Time |
+|---|---|---|
+| Second order at 0.75 for an angle of 100, then 10 of fourth order at 1 and 6 at 0.3 | 3.9e-6 | 7.3 s |
+| The same, ending with second order at 0.15 and 0.045 | 4.1e-6 | 6.5 s |
+| The same, ending with 8 of fourth order at 1.5 | 5.2e-6 | 6.1 s |
+| Second order for 96, fourth order at 2 for 54, and at 0.7 for 2.8 | 4.0e-6 | 1.0 s |
+
+The first three took a second job, as an angle of twice the length fell just short, and that job left for a cluster. So the angle is three times the length.
+
+They also judged convergence in the wrong place. Steps of second order settle 7e-3 above the ground state, and the short polish would not take out a slow mode that those have mixed in.
+Now the energy is watched under steps of fourth order, which have negative stages. Those do no harm at these lengths.
+
+With the last row, 36 drawn models of 4 to 10 qubits were within 6e-7, most within 4e-8. The exception had two close levels, was 3e-6 off after four jobs, and said so.
+Their states were still 1e-4 off in amplitude, so the long steps became 1.6, and the short ones got an angle of 6.
+
+## Sectors
+
+A start with a mirror symmetry can be orthogonal to the lowest state of its sector. Cooling would then end in an excited state with no variance.
+So weak fields along Z, with no pattern, act in the first eight steps. They keep every count and parity of the bits.
+
+A wide term is its core between controlled gates. Those conserve the count only if they are CZ, which serves a fermion's hop. With others, rounding would leak into a lower sector
+and grow exponentially, so such terms are refused if the Hamiltonian has a sector to keep.
+
+## The variance
+
+H² as Pauli strings has 11,000 terms at 50 spins, and passes the limit of a request at about 170. A walk with a branch for each pair of states of the operator needs 25 branches at any length.
