@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.models.model import SpinModel, Ramps
+from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription, storable

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bondchain.circuit.models.model import SpinModel, Ramps
+from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.circuit.operations import BLANK, NONE, Operations, Parsed, adjoint, distinct
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.tensor import Array

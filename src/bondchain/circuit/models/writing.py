@@ -7,7 +7,7 @@ from typing import IO, Any
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.models.model import SpinModel, Ramps
+from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.circuit.models.splitting import as_circuit
 from bondchain.circuit.operations import RoutedGates
 from bondchain.circuit.options import CompileOptions, Written
