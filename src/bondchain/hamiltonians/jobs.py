@@ -30,6 +30,7 @@ Jobs = Generator[JobDescription, Result, None]  # It is sent the result of each.
 
 NOT_SUPPORTED = {
     "noise_model": "run a circuit, to have noise.",
+    "method": "run a circuit, to have noise.",
     "trajectory": "leave it out, since nothing is drawn on the way.",
     "light_cone": "leave it out.",
     "every_layers": "leave it out: the times say when to read.",
