@@ -54,6 +54,12 @@ def test_the_largest_cap_gives_the_best_answer_if_the_tolerance_is_out_of_reach(
     assert "was not met" in result.warnings[-1] and "A cap of about" in result.warnings[-1]
 
 
+def test_a_climb_that_gets_no_bars_at_its_limit_ends_there_under_any_tolerance():
+    result = climb(circuit(12, 40, 1.0), Ladder((8,), 1e3))
+    assert result.tolerance_met is False and result.rungs[-1].largest_bar is None
+    assert len(result.rungs) <= 3
+
+
 def test_a_larger_cap_is_not_the_only_advice_if_the_cutoff_may_be_in_the_way():
     tight, loose = (climb(circuit(16, 24, 0.14), Ladder((40,), tolerance)) for tolerance in (1e-6, 1e-4))
     assert "What the cutoff takes may miss the tolerance" in tight.warnings[-1]

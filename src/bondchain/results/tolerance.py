@@ -207,6 +207,8 @@ class RungSearch:
             self._tolerance, miss.lasting / 4
         ):
             return True
+        if stage == "bars" and miss.error == math.inf and is_at_limit:  # Only a larger cap would give bars.
+            return cutting.share_of_cap > SPENT_SHARE
         return cutting.share_of_cap > SPENT_SHARE and self._is_beyond_limit(last, stage)
 
     def _is_beyond_limit(self, last: _EndedRung, stage: Trust) -> bool:
