@@ -261,6 +261,20 @@ def test_a_needed_machine_with_a_sick_disk_loads_a_checkpoint():
         cluster.until(lambda: cluster.run.phase == "done")
 
 
+def test_a_machine_whose_full_disk_only_keeps_the_program_is_given_no_sites():
+    with small_nodes(2.5, machine_count=3, grace_s=10.0, gate_s=0.25) as cluster:
+        cluster.machines["m1"].memory_bytes = 40 * STATE_BYTES
+        cluster.world.run_for(2)
+        cluster.only_keep_files("n2")
+        cluster.only_keep_files("n1")
+        cluster.world.run_for(3)
+        cluster.submit_workload(workload(depth=60), Tuning(checkpoint_every_s=25, run_ahead_layers=4))
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        cluster.machines["m1"].volume.refused_calls = ("create",)
+        cluster.crash(cluster.processes["n1"])
+        cluster.until(lambda: cluster.run.phase == "done", within_s=400)
+
+
 def test_a_run_takes_back_a_machine_with_a_sick_disk_once_it_has_grown():
     with run_that_needs_m1(small_states=1.5, share_done=0.0) as cluster:
         node = cluster.processes["n1"].core

@@ -17,6 +17,7 @@ from functools import partial
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import cannot_save, is_sick
+from bondchain.protocol.files import working_copy_of
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.memory import PLANNED_SHARE
 from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
@@ -111,11 +112,12 @@ def _is_withheld(worker: Worker, roster: Roster) -> bool:
 
 
 def _with_sick_disks(run: Run, workers: list[Worker], roster: Roster) -> list[Worker]:
-    """Those that could join these workers. They must have the program already, as they cannot fetch it."""
+    """Those that could join these workers. They must have working copies of the program and request."""
+    copies = list(map(working_copy_of, run.program_and_request))
     machines = {
         machine
         for machine in roster.excluded_machines()
-        if all(roster.machines.has(machine, name) for name in run.program_and_request)
+        if all(roster.machines.has(machine, name) for name in copies)
     } - run.failure_history.sick_machines
     if not machines or roster.links.are_workers_apart:
         return []
