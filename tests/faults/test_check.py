@@ -104,7 +104,8 @@ def name_racks(f: Forgery, holders: list[str]) -> None:
 
 
 def keep_quiet_about_one_rack(f: Forgery) -> None:
-    name_racks(f, [copy["machine"] for copy in f.shard["copies"]])
+    name_racks(f, holders := [copy["machine"] for copy in f.shard["copies"]])
+    f.drop(lambda line: line in f.sightings and line["machine"] not in holders)
     f.drop(lambda line: line.get("op") == "result")  # So that only the checkpoint can be the breach.
     f.later("status")["body"].update(state="running", saved_gate_index=f.saved["gate_index"])
 

@@ -103,6 +103,12 @@ def _has_lost_its_source(trial: Trial, submit: Line) -> bool:
     return any(source in (*fault.get("runs", ()), *fault.get("hidden", ())) for fault in faults)
 
 
+def _is_a_plain_run_under_way(trial: Trial, extension: Line) -> bool:
+    run = next(run for run, first in trial.submissions.items() if first["name"] == extension["name"])
+    earlier = (call["body"] for call in trial.statuses(run) if call["time"] < extension["began"])
+    return "member" not in trial.histories[run][0] and all(each["state"] != "done" for each in earlier)
+
+
 def _has_an_unconfirmed_heir(trial: Trial, call: Line) -> bool:
     """Whether a job had been sent, and not yet confirmed, that takes the state of this call's run."""
     first_of = {first["name"]: first for first in trial.submissions.values()}
@@ -124,8 +130,6 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
         return code != 500
     if op == "submit nonsense":
         return code == 422
-    if op == "submit" and code in (409, 422) and call["job"] == "one cap, then three":
-        return "error bars" in str(call["body"])  # A plain run lacks the readings for them.
     if op == "submit" and code in (404, 409, 422) and call.get("kept_by"):
         own = (name for name, first in trial.submissions.items() if first["name"] == call["name"])
         if _has_lost_its_source(trial, call) or any(
@@ -134,6 +138,8 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
             return True  # Faults have taken every copy, and a kept state cannot be sent again.
     if code == 409 and op in ("delete", "submit") and "is being copied" in str(call["body"]):
         return _has_an_unconfirmed_heir(trial, call)
+    if op == "submit" and call["intent"] == "extend" and "only once it is done" in str(call["body"]):
+        return code in (409, 422) and _is_a_plain_run_under_way(trial, call)
     if op == "submit":
         return (
             code in (409, 422) and "same key" in str(call["body"])

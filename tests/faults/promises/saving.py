@@ -212,14 +212,10 @@ def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:
     """While a run computes, status may warn that they are not. When the trial ends, they must be."""
     for racks in (line["racks"] for line in trial.lines["racks"]):
         rack_of = {machine: rack for rack, machines in racks.items() for machine in machines}
-        spread_at: dict[str, float] = {}  # When each file was first said to be in two racks.
-        for _, event in trial.events("checkpoint", "repaired"):
-            for each in event.get("shards") or event["files"]:
-                if len({rack_of[copy["machine"]] for copy in each["copies"]}) > 1:
-                    spread_at.setdefault(each["file"], event["time"] - trial.skew_s)
+        spread_at = _first_in_two_racks(trial, rack_of)
         for run, event in trial.events("checkpoint"):
             trial.counts["checkpoints among racks"] += 1
-            safe_at = max(spread_at.get(shard["file"], math.inf) for shard in event["shards"])
+            safe_at = max(spread_at[shard["file"]] for shard in event["shards"])
             for call in _statuses_while_newest(trial, run, event):
                 if call["time"] < safe_at and call["body"]["state"] == "running":
                     trial.counts["statuses with both copies in one rack"] += 1
@@ -228,6 +224,22 @@ def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:
         disks = {line["machine"]: line["files"] for line in trial.lines["inventory"]}
         for run in trial.short_of_two_copies(by_rack(disks, racks)):
             yield f"{run}: in the end, its circuit or its result is not in two racks"
+
+
+def _first_in_two_racks(trial: Trial, rack_of: dict[str, str]) -> dict[str, float]:
+    """By file. A third copy has no event, so it counts from when a witness saw it in another rack."""
+    times, first_rack = defaultdict[str, float](lambda: math.inf), {}
+    for _, event in trial.events("checkpoint", "repaired"):
+        for each in event.get("shards") or event["files"]:
+            file, racks = each["file"], {rack_of[copy["machine"]] for copy in each["copies"]}
+            if len(racks) > 1:
+                times[file] = min(times[file], event["time"] - trial.skew_s)
+            elif racks:
+                first_rack.setdefault(file, racks.pop())
+    for line in trial.lines["shard"]:
+        if (file := line["file"]) in first_rack and rack_of[line["machine"]] != first_rack[file]:
+            times[file] = min(times[file], line["time"] - SEEN_WITHIN_S - trial.skew_s)
+    return times
 
 
 def _statuses_while_newest(trial: Trial, run: str, checkpoint: Line) -> Iterator[Line]:

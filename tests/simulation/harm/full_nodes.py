@@ -28,6 +28,7 @@ def make_fillable(shape, random):
     states = STATES_THAT_SUFFICE * random.choice([1, 1, 1.3, 2])
     node_count = shape.machine_count * shape.nodes_per_machine
     shape.memory_bytes = int(states * STATE_BYTES / node_count) + NODE_BYTES_BESIDE
+    shape.odd_memory_bytes = shape.machine_count * shape.memory_bytes  # A run keeps to one arithmetic.
     shape.can_fill_memory, shape.kills_when_full = True, random.random() < 0.25
 
 
@@ -53,17 +54,27 @@ def _workload_beyond(qubit_count):
     return Workload(qubit_count, brickwork(qubit_count, 10), Request(), 4 * BOND)
 
 
+def _memory_of_all_nodes(cluster):
+    machines = (machine for name, machine in cluster.machine_of.items() if name.startswith("n"))
+    return sum(machine.memory_bytes or cluster.shape.memory_bytes for machine in machines)
+
+
 class Overreacher(Poisoner):
     """Submits a run whose sites alone take more than all nodes have. Nothing else is wrong with it."""
 
     def __init__(self, cluster):
-        all_bytes = sum(each.startswith("n") for each in cluster.machine_of) * cluster.shape.memory_bytes
+        all_bytes = _memory_of_all_nodes(cluster)
         workload = _workload_beyond(12 + 2 * (all_bytes // (32 * (4 * BOND) ** 2)))
-        assert sum(site.tensor.nbytes for site in workload.final_sites) > all_bytes
+        self._state_bytes = sum(site.tensor.nbytes for site in workload.final_sites)
+        assert self._state_bytes > all_bytes
         Researcher.__init__(self, cluster, workload, "mal", Tuning(checkpoint_every_s=0.5))
         # The kernel may kill its nodes before they measure anything, and its cuts may move in every attempt.
         poison = Poison("outgrows the memory", site=-1, is_measured=False)
         self._poison = cluster.observer.poisons[self._key] = poison
+
+    def _may_finish(self):
+        """Nodes that have joined since may have made room for it."""
+        return self._state_bytes <= _memory_of_all_nodes(self._cluster)
 
 
 class MemoryFaults(Faults):

@@ -100,11 +100,17 @@ class Poisoner(Researcher):
         self._world.tally["harmful runs that outlasted their kills"] += 1
         yield from super()._await_result()
 
+    def _may_finish(self):
+        return False
+
     def _await_failure(self):
         while True:
             yield 3 * POLL_S
             run = self._cluster.observer.ledger.runs[self.run]
-            require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
+            if run.phase == "done":
+                require(self._may_finish(), "a harmful run fails", f"{run.id} is done")
+                yield from super()._await_result()
+                return
             if run.phase == "failed" and run.reason.startswith(self._poison.reason):
                 self._world.tally[f"harmful runs that failed: {self._poison.harm}"] += 1
                 return

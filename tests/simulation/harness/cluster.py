@@ -20,6 +20,7 @@ class Shape:
     rack_count: int = 0  # Machines are dealt into them in turn. With 0, none names a rack.
     threads: tuple[int, ...] = (1,)  # Each node draws one of these.
     memory_bytes: int = 2**32
+    odd_memory_bytes: int | None = None  # Of a node with another arithmetic, if it differs.
     can_fill_memory: bool = False  # A node refuses its tasks while its runs hold more than that.
     kills_when_full: bool = False  # Or the kernel kills it, before it can.
     coordinator_count: int = 1
@@ -80,6 +81,8 @@ class Cluster:
     def add_machine(self, arithmetic="usual", guest=False):
         name = f"m{len(self.machines)}"
         self.machines[name] = machine = Machine(name, Volume(self.world, self.written), arithmetic, guest)
+        if arithmetic == "odd":
+            machine.memory_bytes = self.shape.odd_memory_bytes
         if not guest:
             machine.volume.format()
         if self.shape.rack_count:

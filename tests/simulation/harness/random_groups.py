@@ -43,7 +43,8 @@ class _Grouping:
         spell = f"{self._seed} {now_s // self._steady_s}"
         may_spread = self._balancer.may_spread and not self._balancer.is_spread
         able = [each for each in workers if may_spread and not each.is_guest]
-        members = [each.name for each in able if self._is_member(each, spell)][: len(workers) - 1]
+        # The workers come in the order of the last layout, which must not decide who is spared to own sites.
+        members = sorted(each.name for each in able if self._is_member(each, spell))[: len(workers) - 1]
         owners = [each for each in workers if each.name not in members]
         self._balancer.previous_layout = _without_members(self._balancer.previous_layout)
         checkpoint = checkpoint and checkpoint._replace(layout=_without_members(checkpoint.layout))

@@ -20,6 +20,7 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import Breach
 from tests.simulation.test_blame import begin, record_of
 
 QUBITS, BOND = 24, 8
@@ -107,6 +108,23 @@ def test_nobody_is_told_to_give_up_a_machine_that_is_only_avoided_for_a_broken_l
             reasons.add(cluster.status().reason)
         assert any("is cut off from" in each for each in reasons)
         assert not any("machine gone" in each for each in reasons)
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="a run keeps the arithmetic of its first node")
+def test_a_run_that_began_on_a_small_machine_of_another_arithmetic_is_not_failed():
+    with small_nodes(8.0, machine_count=2, odd_memory_bytes=STATE_BYTES // 2) as cluster:
+        cluster.add_machine("odd")
+        cluster.world.run_for(3)
+        usual = [cluster.processes[name].core for name in ("n0", "n1")]
+        identities = [core.identity for core in usual]
+        cluster.only_keep_files("n0")
+        cluster.only_keep_files("n1")
+        cluster.world.run_for(2)
+        cluster.submit_workload(workload(depth=30), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        for core, identity in zip(usual, identities, strict=True):
+            core.identity = identity
+        cluster.until(lambda: cluster.run.phase == "done", within_s=400)
 
 
 BY_THREADS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the machine is chosen by threads")

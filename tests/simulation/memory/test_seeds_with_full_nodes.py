@@ -4,9 +4,9 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.harness.simulation import FULL_NODES_FROM, simulate
+from tests.simulation.harness.simulation import FULL_NODES_FROM, WITH_GROUPS, simulate
 
-ONCE_FAILED = [24, 95, 100, 122, 161, 162, 640165, 640173, 660255]
+ONCE_FAILED = [24, 95, 100, 122, 161, 162, 640165, 640173, 660255, WITH_GROUPS + 17, WITH_GROUPS + 68]
 
 
 @pytest.mark.parametrize("number", ONCE_FAILED)
