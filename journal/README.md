@@ -228,6 +228,7 @@ Release 0.3 added these:
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [release-campaign.md](testing/release-campaign.md) | The fault campaign and the old reproductions before release 0.3, and what was not run |
 | [last-checks-of-0.3.md](testing/last-checks-of-0.3.md) | The long checks after the fixes to 7a6028b3, with every failure and what was not run |
+| [long-checks-of-0.4.md](testing/long-checks-of-0.4.md) | The same for release 0.4, with the cause of each failure |
 | [release-audit.md](testing/release-audit.md) | The audit of release 0.3, with every kind of fault |
 | [against-release-0.1.md](testing/against-release-0.1.md) | The timed runs on the way to 0.2, beside those of older commits |
 | [against-release-0.2.md](testing/against-release-0.2.md), [against release 0.3](testing/against-release-0.3.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |

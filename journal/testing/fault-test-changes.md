@@ -1381,3 +1381,16 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | `test_sick_disks.py`, `test_transcripts.py`, `test_full_store.py`, `test_ledger.py`, `test_local_readings.py`, `test_planted_bugs.py`, `poison.py`, `kept_runs.py` | They follow new names and rules | As strict |
 | `test_stalls.py`, `test_check.py` | A spinning gate's script became a test with the same 30 s. The checker may import `system.strict_json` | As strict. That module is no part of the cluster |
 | The audit's `partial_results_are_beginnings` | A rung is matched by its threshold too | As strict: it had compared different rungs of a climb, which share a cap. Read by another model than the rows above |
+
+## The long checks of 0.4
+
+[Those checks](long-checks-of-0.4.md) showed each of these to be wrong.
+
+| Test | Why it was wrong | Change |
+|---|---|---|
+| The simulator's run that fits nowhere | It was sized for the nodes of its day, and later ones made room (seeds 17·10¹⁸ + 17 and 7·10¹⁸ + 610,077) | It may finish only if the nodes now hold its sites, and must then give the right answer |
+| The seeds that fill memory | They promise room for every run, but a run keeps to one arithmetic, and a lone machine of another had too little (17·10¹⁸ + 68) | Such a machine has as much room as the first cluster. The failure itself is now a known issue, with a strict expected failure |
+| `random_groups.py` | If all nodes drew to be members, the last in the layout's order became the owner. So all sites moved at every tick, and no node kept them for long enough to report all their pages (10016000000000000610012) | The order is by name, so members change only as often as the seed says |
+| The campaign's `copies_are_in_two_racks` | A third copy has no event | It counts from when a witness saw it in another rack |
+| The audit's `_is_fair_answer` | It knew the refusal of more caps by words that are gone, and took it at any time | Only a plain run that has not been seen done may refuse them |
+| The audit's drains | After a fault had damaged every copy of a cancelled run's file, a drain rightly waited for the operator | The operator removes that file, as the guide says, and no other. The 120 s stay |

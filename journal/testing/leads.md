@@ -126,5 +126,4 @@ From the trials of groups and of the climb in the threshold. None of these has a
 - After a lack of memory, a looser repeat that is still unmet reports the old tolerance. If the bars finish just after Ctrl-C with `--dir`, the advised repeat is refused.
 - Losses without a trace count as "in a row" until the slowest site has passed the layer that the fastest had reached. In a narrow chain that is 15 layers or more.
 - A gate whose cost is underestimated shows "100% done" for most of its time.
-- Seed 17000000000000000017 finishes a run that its scene meant not to fit. Seed 17000000000000000068 failed a run for memory on one node at da7e8f67, for a cause not found.
 - The count of "bundles at rest" in `test_members.py` was once 64, where the test wants over 100.

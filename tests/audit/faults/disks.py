@@ -93,6 +93,7 @@ def destroy_both(
     runs = nemesis.load.operator().insist("runs", "GET", f"/runs?limit={ended_count}")["body"]
     doomed = [each["run"] for each in runs if each["owner"] not in ("gus", "fay")]
     nemesis.line.update(runs=doomed, how=how)
+    nemesis.destroyed.update(doomed)
     victim, disks = nemesis.pick("worker"), inventory(nemesis.cluster.folder / "disks")
     for run in doomed:
         names = {
