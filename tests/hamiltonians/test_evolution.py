@@ -169,7 +169,9 @@ def test_the_command_gives_what_python_does(tmp_path):
     found = json.loads((tmp_path / "out.json").read_text())
     hamiltonian = [exact.text(XXZ), (exact.text(FIELD), lambda t: math.sin(3 * t) ** 2)]
     assert found["state_digest"] == evolve(hamiltonian, [0, 1, 2], error_bars=True).state_digest
-    assert found["series"]["times"] == [0, 1, 2] and command("report", tmp_path / "out.json").returncode == 0
+    assert (
+        found["series"]["times"] == [0, 1, 2] and command("report", "out.json", cwd=tmp_path).returncode == 0
+    )
     for more, words in [
         (("--times", "0:1:0.3"), "times cannot be"),
         (("--times", 1, "--drive", "feild = t"), "must name lines"),

@@ -106,4 +106,4 @@ def test_the_command(tmp_path):
     result = bondchain.load(tmp_path / "out.json")
     assert result.state_digest == cool(heisenberg(6), 8, "010101").state_digest
     assert bondchain.State.of(result).read(terms.read_text()).values[0] == pytest.approx(result.energy)
-    assert command("report", tmp_path / "out.json").returncode == 0
+    assert command("report", "out.json", cwd=tmp_path).returncode == 0
