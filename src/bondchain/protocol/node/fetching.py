@@ -33,7 +33,7 @@ class _Awaited(Struct):
     take: TakeBlocks
     lacking_count: int  # Of excerpts.
     lacking_bytes: int  # Of those that other nodes hold.
-    urgency: float  # The most of any excerpt that somebody waits for.
+    urgency: float  # If somebody waits for it.
     refused_since_s: float | None = None
     sent_s: float = 0.0
     size_bytes: int = 0  # What was lacking then.
@@ -52,7 +52,7 @@ class BlockFetcher:
     def fetch(
         self,
         excerpts: Sequence[Excerpt],
-        urgencies: Sequence[float],
+        urgency: float,
         take: TakeBlocks,
         gathered: tuple[Bundle, ...] = (),
         lane: Lane = "blocks",
@@ -62,18 +62,13 @@ class BlockFetcher:
         for excerpt in excerpts:
             by_holder[excerpt.holder].append(excerpt)
         fetches = {
-            holder: FetchBlocks(
-                token,
-                tuple(by_holder[holder]),
-                tuple(urgencies[each.number] for each in by_holder[holder]),
-                names.get(holder, ()),
-                lane,
-            )
+            holder: FetchBlocks(token, tuple(by_holder[holder]), urgency, names.get(holder, ()), lane)
             for holder in (*by_holder, *names)
         }
         size_bytes = sum(each.size_bytes for each in excerpts if each.holder != self._node.name)
-        urgency = max(urgencies, default=-math.inf) if lane == "blocks" else -math.inf
-        wanted = _Awaited(fetches, take, len(excerpts), size_bytes, urgency)
+        wanted = _Awaited(
+            fetches, take, len(excerpts), size_bytes, urgency if lane == "blocks" else -math.inf
+        )
         if excerpts:
             self._wanted[token] = wanted
         if size_bytes > UNASKED_PAYLOAD_BYTES:

@@ -83,8 +83,7 @@ class Gathers:
             if not unasked:
                 del self._unasked[holder]
             if excerpts:
-                urgencies = [urgency] * len(gather.gathering.excerpts)
-                self._fetching.fetch(excerpts, urgencies, partial(self._take_asked, gather), lane="gathers")
+                self._fetching.fetch(excerpts, urgency, partial(self._take_asked, gather), lane="gathers")
 
     def make_whole(self, tracked: TrackedSite, is_urgent: bool) -> None:
         """If a gate waits for it, it does not join a `Gather`, which gives way to other cargoes."""
@@ -95,14 +94,12 @@ class Gathers:
             return
         gather = self._begin(SiteHeader(tracked.site, tracked.spread), partial(self._see_whole, tracked))
         excerpts = gather.gathering.excerpts
-        self._fetching.fetch(
-            excerpts, [1 - tracked.layer] * len(excerpts), partial(self._take_blocks, gather)
-        )
+        self._fetching.fetch(excerpts, 1 - tracked.layer, partial(self._take_blocks, gather))
 
     def move_here(self, tracked: TrackedSite, bundles: list[Bundle]) -> None:
         self.waiting[tracked.site.index], lacking = tracked, dict(enumerate(bundles))
         excerpts = [replace(excerpt_of_all(bundle), number=number) for number, bundle in lacking.items()]
-        self._fetching.fetch(excerpts, [math.inf] * len(excerpts), partial(self._see_moved, tracked, lacking))
+        self._fetching.fetch(excerpts, math.inf, partial(self._see_moved, tracked, lacking))
 
     @property
     def ready_count(self) -> int:
@@ -144,7 +141,7 @@ class Gathers:
         return gather
 
     def _tell_holders(self, kept: tuple[Bundle, ...]) -> None:
-        self._fetching.fetch((), (), lambda *_: None, kept)
+        self._fetching.fetch((), 0.0, lambda *_: None, kept)
 
     def _take_asked(self, gather: _Underway, number: int, blocks: list[Array]) -> None:
         excerpt = gather.gathering.excerpts[number]
