@@ -9,3 +9,5 @@ One host has neither the memory for its gates nor the cores, and its pretend lin
 2. After what that shows is mended: does the whole job agree with its exact answer, with four machines lost on the way, and take at most 1.25 times what the model says for the links and cores that we measure?
 
 A smaller question came from the first run's traces, in which one stream got 1.0 Gbit/s and four at once got twice that. Do two connections to the same peer carry more than one? Four machines answer it with plain TCP.
+
+Before the whole job, a third of it: with 40 qubits, 32 machines each have as much work. Do the new dealing, the streams side by side and the two writers gain on real links what their replays say, and what does a `kill -9` cost now?
