@@ -10,4 +10,5 @@ One host has neither the memory for its gates nor the cores, and its pretend lin
 
 A smaller question came from the first run's traces, in which one stream got 1.0 Gbit/s and four at once got twice that. Do two connections to the same peer carry more than one? Four machines answer it with plain TCP.
 
-Before the whole job, a third of it: with 40 qubits, 32 machines each have as much work. Do the new dealing, the streams side by side and the two writers gain on real links what their replays say, and what does a `kill -9` cost now?
+Before the whole job, the first run again: do the new dealing, the streams side by side and the two writers gain on real links what their replays say, and what does a `kill -9` cost now?
+A narrower chain on fewer machines is no cheaper, since 42 qubits need 102 layers to grow, where 64 need 68.
