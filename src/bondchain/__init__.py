@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from bondchain.frontend.run import load, run
     from bondchain.frontend.state import State
     from bondchain.gradients.gradient import gradient
+    from bondchain.hamiltonians.evolution import evolve
+    from bondchain.hamiltonians.ground import ground_state
     from bondchain.results.result import Result, Series
     from bondchain.results.weighted_sums import WeightedSum, weighted_sum
 
@@ -28,7 +30,9 @@ __all__ = [
     "State",
     "Unreachable",
     "WeightedSum",
+    "evolve",
     "gradient",
+    "ground_state",
     "load",
     "overlap",
     "plan",
@@ -37,6 +41,8 @@ __all__ = [
 ]
 _MODULES = {  # All other names are in frontend/run.py.
     "gradient": "gradients.gradient",
+    "evolve": "hamiltonians.evolution",
+    "ground_state": "hamiltonians.ground",
     "overlap": "frontend.overlap",
     "plan": "frontend.planning",
 }

@@ -8,10 +8,10 @@ does to the site just what saving it and starting from it would. So the bits are
 
 import io
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import IO
 
-from msgspec import UNSET, Struct, msgpack
+from msgspec import UNSET, Struct, UnsetType, msgpack
 from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, in_basis, in_users_basis
@@ -20,7 +20,7 @@ from bondchain.mps.site import Site, read_sites
 from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import BraSite
-from bondchain.reference.state import StateSurvey, check_needs_no_state, with_fresh_clocks
+from bondchain.reference.state import StateSurvey, check_needs_no_state, with_fresh_clocks, without_losses
 from bondchain.results.members import ListedCircuit
 
 NOTE_SUFFIX = ".note"
@@ -30,12 +30,14 @@ _MAGIC = b"bondchain note\n"
 class StateNote(Struct, frozen=True):
     survey: StateSurvey
     axes: tuple[Axis, ...] = ()  # The bases that the shards have their sites in. Empty for the user's.
+    was_cooled: bool | UnsetType = UNSET
 
     def encoded(self) -> bytes:
         return _MAGIC + msgpack.encode(self)
 
     def started(self, site: Site, start_axes: tuple[Axis, ...]) -> Site:
         """The site as a program with these `Header.start_axes` begins with it."""
+        site = without_losses(site) if self.was_cooled else site
         site = with_fresh_clocks(in_users_basis(site, self.axes[site.index]) if self.axes else site)
         return in_basis(site, start_axes[site.index]) if start_axes else site
 
@@ -47,7 +49,7 @@ def read_note(file: IO[bytes]) -> StateNote | None:
 
 
 def read_start(
-    files: Iterable[IO[bytes]], start_axes: tuple[Axis, ...], wanted: range | None = None
+    files: Iterable[IO[bytes]], start_axes: tuple[Axis, ...], wanted: Collection[int] | None = None
 ) -> list[Site]:
     """The sites in these files, in order. Without a note they are ready as they are. It closes each file."""
     sites, note = list[Site](), None
@@ -62,7 +64,7 @@ def read_start(
     return sorted(sites, key=lambda site: site.index)
 
 
-def read_bra(files: Iterable[IO[bytes]], wanted: range | None = None) -> list[BraSite]:
+def read_bra(files: Iterable[IO[bytes]], wanted: Collection[int] | None = None) -> list[BraSite]:
     """The same for a bra, which always has a note."""
     sites = deque(read_start(files, (), wanted))
     return [as_bra(sites.popleft()) for _ in range(len(sites))]  # So that few are in memory twice.
