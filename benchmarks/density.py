@@ -44,7 +44,7 @@ def speed(names):
             if (error := abs(result.values - exact[:count]).max()) <= within:
                 break
         print(
-            f"{name}: cap {cap}, {seconds:.2f} s, error {error:.1e}, estimate {result.estimated_errors.max():.1e}"
+            f"{name}: cap {cap}, {seconds:.2f} s, off by {error:.1e} of {result.estimated_errors.max():.1e}"
         )
         assert error <= within
 
@@ -57,9 +57,7 @@ def trajectories(shots):
     options = {"truncation": "compensated", "seed": 1, "threads": 1, "progress": False}
     result, seconds = timed(bondchain.run, make(), 32, "Z30", shots=shots, **options)
     scaled = seconds * (result.errors[0] / within) ** 2
-    print(
-        f"trajectories: {result.values[0]:.3f} ± {result.errors[0]:.3f} in {seconds:.1f} s; {scaled:.0f} s to {within}"
-    )
+    print(f"shots: {result.values[0]:.3f} ± {result.errors[0]:.3f} in {seconds:.1f} s, so {scaled:.0f} s")
 
 
 def paulis(term_counts):

@@ -135,7 +135,7 @@ def optimise(who, depth, iterations, within_s):
 
     found = minimize(timed, start, jac=True, method="L-BFGS-B", options={"maxiter": iterations})
     print(
-        f"{who} {depth}: F = {1 - found.fun:.6f}, {len(ends)} gradients, {ends[-1]:.1f} s, set-up {ready_s:.1f}"
+        f"{who} {depth}: F = {1 - found.fun:.6f}, {len(ends)} calls, {ends[-1]:.1f} s, set-up {ready_s:.1f}"
     )
 
 

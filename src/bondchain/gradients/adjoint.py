@@ -88,7 +88,8 @@ class WayBack:
             self.bra = with_gates(self.bra, undoing, truncation)
             found[[gate.number for gate in layer if gate.is_sloped]] = self._contract(layer, ket)
             on_layer(self.bra, len(layer))
-        return np.einsum("psa,qtb,gab->gpqst", _ENTRIES, _ENTRIES, found, optimize=True).reshape(-1, 4, 4)
+        entries: Array = np.einsum("psa,qtb,gab->gpqst", _ENTRIES, _ENTRIES, found, optimize=True)
+        return entries.reshape(-1, 4, 4)
 
     def _contract(self, layer: Sequence[SlopedGate], ket: Chain) -> Array:
         """Renew the environments of these gates' bonds. A sloped gate gets a number for any two operators."""

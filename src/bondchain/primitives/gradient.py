@@ -19,9 +19,10 @@ class GradientResult(NamedTuple):
 
 
 class EstimatorGradient:
-    """For the `gradient` of qiskit-algorithms' VQE. The arguments are those of `bondchain.gradient`."""
+    """For the `gradient` of qiskit-algorithms' VQE."""
 
     def __init__(self, max_bond: int, **options: Any) -> None:
+        """The options are those of `bondchain.gradient`, such as `start_bits`."""
         self._options: dict[str, Any] = {"max_bond": max_bond, "progress": False} | options
 
     def run(

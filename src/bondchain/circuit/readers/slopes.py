@@ -56,11 +56,11 @@ def read_slopes(circuit: QuantumCircuit, values: Array, options: CompileOptions)
             "a gradient needs a unitary circuit, and this one measures, resets or has noise before its end."
         )
         raise Refusal(problem, NOT_UNITARY_FIX) from None
-    point = _Point(dict(zip(circuit.parameters, values.tolist(), strict=True)))
+    point = _Binding(dict(zip(circuit.parameters, values.tolist(), strict=True)))
     return SlopedCircuit(*calls.at(point), wiring_of(circuit, calls, options))
 
 
-class _Point:
+class _Binding:
     def __init__(self, values: dict[Parameter, float]) -> None:
         self._values, self._columns = values, {parameter: at for at, parameter in enumerate(values)}
 
@@ -117,7 +117,7 @@ class _SlopeCollector(CallCollector):
         """All calls stay in one batch."""
         return []
 
-    def at(self, point: _Point) -> tuple[Operations, Array, Array, Array]:
+    def at(self, point: _Binding) -> tuple[Operations, Array, Array, Array]:
         self._calls.pop(library.GLOBAL_PHASE, None)
         placed, positions, columns, slopes = [], list[int](), list[int](), [NO_MATRICES]
         for gate, (calls, given, qubits) in self._calls.items():
