@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from bondchain.frontend.planning import plan
     from bondchain.frontend.run import load, run
     from bondchain.frontend.state import State
+    from bondchain.gradients.gradient import gradient
     from bondchain.hamiltonians.evolution import evolve
     from bondchain.hamiltonians.ground import ground_state
     from bondchain.results.result import Result, Series
@@ -30,6 +31,7 @@ __all__ = [
     "Unreachable",
     "WeightedSum",
     "evolve",
+    "gradient",
     "ground_state",
     "load",
     "overlap",
@@ -38,6 +40,7 @@ __all__ = [
     "weighted_sum",
 ]
 _MODULES = {  # All other names are in frontend/run.py.
+    "gradient": "gradients.gradient",
     "evolve": "hamiltonians.evolution",
     "ground_state": "hamiltonians.ground",
     "overlap": "frontend.overlap",
