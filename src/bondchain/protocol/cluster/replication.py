@@ -146,10 +146,6 @@ class Replicator:
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
 
-    def prefer(self, name: str, machine: str) -> None:
-        """Call it before `secure`, for a machine that has written the same file and has yet to list it."""
-        self._asked.setdefault(name, []).insert(0, machine)
-
     def copy_early(self, original: FileCopy, turn: int, ring: Ring) -> None:
         """Begin the copy that `secure` will ask for, while the original still waits for its disk."""
         (maker, name), machines = original, self._roster.machines

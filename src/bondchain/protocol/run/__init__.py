@@ -12,6 +12,7 @@
     work_by_layer.py  how much of its work lies beyond a checkpoint
     timeline.py      its bonds and cuts over time
     checkpoints.py   naming a checkpoint, and committing it
+    second_copies.py the second writer of a spread site
     interval.py      how often that is done, by its cost and by how often attempts are lost
     run_ahead.py     keeping the next checkpoint within reach
     disk_room.py     telling early that its checkpoints will not fit on the disks

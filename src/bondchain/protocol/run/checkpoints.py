@@ -26,7 +26,7 @@ from bisect import bisect_right
 from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
@@ -34,7 +34,6 @@ from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import Ring
 from bondchain.protocol.cluster.receivers import fetch_of
 from bondchain.protocol.cluster.replication import (
-    PROMPT_COPY_S,
     SLOWEST_COPY_BYTES_PER_S,
     Replicator,
     describe_checkpoint,
@@ -43,7 +42,7 @@ from bondchain.protocol.cluster.roster import DISK_TROUBLE_S, Roster
 from bondchain.protocol.cluster.saving_elsewhere import saves_elsewhere
 from bondchain.protocol.cluster.slowness import HUNG_WRITE_S
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.files import CheckpointName, folder_of, size_of
+from bondchain.protocol.files import CheckpointName, folder_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import (
     KEPT_MANIFESTS,
@@ -62,12 +61,12 @@ from bondchain.protocol.run.interval import LONGEST_INTERVAL_SHARE, Interval
 from bondchain.protocol.run.participants import Reports, Savings, saved_bytes
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
+from bondchain.protocol.run.second_copies import SecondCopies
 from bondchain.protocol.run.stalls import Stall, name_some, sick_machines_of, why_disks_are_awaited
 from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 
 COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the slowest write of a shard.
-YIELDING_COPY_BYTES_PER_S = 25e6  # On a busy link: see runtime/net/precedence.py.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
 MOST_TIMEOUTS = 8  # That double the time allowed.
@@ -103,7 +102,7 @@ class _Headway(Struct):
     below_computed_s: float = math.inf  # How long the run had computed when that site was last seen below it.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
-    written_s: dict[str, float] = {}  # When each shard was first seen to be ahead of its second copy.
+    second_copies: SecondCopies = field(default_factory=SecondCopies)
 
 
 class Checkpoints:
@@ -402,30 +401,18 @@ class Checkpoints:
 
         `turn` varies which machines are paired, from one checkpoint to the next.
         """
-        roster, coming = self._roster, set[int]()
-        for name, saving in savings.items():
-            machine = roster.machine_of(name)
-            for file in saving.second_copies:
-                self._replicator.prefer(file, machine)
-            if saving.seconds_due and roster.machines.counts(machine) and not roster.is_backed_off(machine):
-                coming.update(saving.seconds_due)
-        writers = {shard: name for name, saving in savings.items() for shard in saving.shards}
+        roster, awaited = self._roster, headway.second_copies.follow(savings, self._roster, self._replicator)
         originals = {
             shard.file: FileCopy(roster.machine_of(name), shard.file)
-            for shard, name in writers.items()
-            if coming.isdisjoint(shard.sites[:1]) or self._is_second_copy_late(shard.file, headway)
+            for name, saving in savings.items()
+            for shard in saving.shards
+            if shard.file not in awaited
         }
         copies, ring = self._replicator.secure_all(originals, turn), Ring(roster)
         for name, saving in savings.items():
             for file in saving.unsynced:
                 self._replicator.copy_early(FileCopy(self._roster.machine_of(name), file), turn, ring)
-        return copies if len(originals) == len(writers) else None
-
-    def _is_second_copy_late(self, file: str, headway: _Headway) -> bool:
-        """It is waited for as long as a copy of the first might take. Then that is made too."""
-        now_s = self._roster.clock.now_s
-        waited_s = now_s - headway.written_s.setdefault(file, now_s)
-        return waited_s > PROMPT_COPY_S + size_of(file) / YIELDING_COPY_BYTES_PER_S
+        return None if awaited else copies
 
     def _is_overdue(self, headway: _Headway, written: Collection[str], bytes_per_node: float) -> bool:
         """Has the checkpoint stood still for too long, although every site has passed its layer?

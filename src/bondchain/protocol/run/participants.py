@@ -6,17 +6,17 @@ later layout does not, it is *leaving*, but stays until nothing of the run is on
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from functools import cached_property, partial
-from itertools import islice, pairwise
+from functools import cached_property
+from itertools import pairwise
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.racks import Ring
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Participant, Run, Saved
 from bondchain.protocol.messages import CheckpointReport, RunReport
+from bondchain.protocol.run.second_copies import with_partners
 from bondchain.schemas.shards import Shard
 
 Reports = dict[str, RunReport]  # By the name of the node.
@@ -98,24 +98,16 @@ def load_ranges(layout: Layout, shards: Sequence[Shard], roster: Roster) -> dict
 
 def loads_in_groups(layout: Layout, shards: Sequence[Shard], roster: Roster) -> dict[str, set[int]]:
     """A large site is loaded by any node whose disk has it, since only its header has to go to its group."""
-    loads = {name: set[int]() for name in layout.range_of}
-    loader_of = {
-        site: name for name, own in load_ranges(layout.shared_out, shards, roster).items() for site in own
-    }
-    loaded_bytes, machine_of = Counter[str](), {name: roster.machine_of(name) for name in loads}
+    ranges, loaded_bytes = load_ranges(layout.shared_out, shards, roster), Counter[str]()
+    loader_of = {site: name for name, own in ranges.items() for site in own}
+    machine_of = {name: roster.machine_of(name) for name in layout.range_of}
     for file, site in ((each.file, each.sites[0]) for each in shards if len(each.sites) == 1):
-        holders, group = (
-            {copy.machine for copy in roster.machines.places(file)},
-            layout.range_of[loader_of[site]],
-        )
-        able = (
-            name
-            for name in loads
-            if machine_of[name] in holders and roster.machines.has(machine_of[name], file)
-        )
-        ranks = {name: (loaded_bytes[name], name not in group.group) for name in able}
+        able = (name for name, machine in machine_of.items() if roster.machines.has(machine, file))
+        group = layout.range_of[loader_of[site]].group
+        ranks = {name: (loaded_bytes[name], name not in group) for name in able}
         loader_of[site] = min(ranks, key=ranks.__getitem__, default=loader_of[site])
         loaded_bytes[loader_of[site]] += size_of(file)
+    loads = {name: set[int]() for name in layout.range_of}
     for site, name in loader_of.items():
         loads[name].add(site)
     return loads
@@ -126,30 +118,12 @@ def at_start(
 ) -> dict[str, Participant]:
     """The first participants of an attempt. Some nodes of groups may load no sites."""
     joined = {name: joining(name, version, roster, _ends_of(loads.get(name, ()))) for name in layout.range_of}
-    return _with_partners(joined, layout, roster)
+    return with_partners(joined, layout, roster)
 
 
 def _ends_of(sites: Collection[int]) -> tuple[int, ...]:
     """The start and the stop of each run of consecutive sites."""
     return tuple(sorted(set(sites) ^ {site + 1 for site in sites})) or (0, 0)
-
-
-def _with_partners(joined: dict[str, Participant], layout: Layout, roster: Roster) -> dict[str, Participant]:
-    """A node's partners are those of its group on which its second copies may lie, and one other node."""
-    ring, machine_of = Ring(roster), {name: roster.machine_of(name) for name in layout.range_of}
-    node_on = {machine: name for name, machine in machine_of.items()}
-
-    def partners_of(name: str) -> tuple[str, ...]:
-        if not layout.members or name not in machine_of:
-            return ()
-        is_fit = partial(ring.are_far_apart, machine_of[name])
-        mates = [each for each in layout.range_of[name].group if is_fit(machine_of[each])]
-        others = (
-            node_on[each] for each in ring.partners(machine_of[name], 0) if each in node_on and is_fit(each)
-        )
-        return (*mates, *islice(others, 1))
-
-    return {name: replace(each, partners=partners_of(name)) for name, each in joined.items()}
 
 
 def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
@@ -160,7 +134,7 @@ def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) 
         for name, each in plan.participants.items()
     }
     new = {name: joining(name, version, roster) for name in named if name not in present}
-    return _with_partners(present | new, layout, roster)
+    return with_partners(present | new, layout, roster)
 
 
 def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
