@@ -3,7 +3,7 @@
 python -m benchmarks.spread_layers u1 two_charges [--gbit 1 2 10] [--machines 5 6] [--slowest 0.7]
 
 The owners plan and deal, and the parts keep their agendas, just as on nodes. But a step only takes the time
-that its cost says, and links carry bytes as a fluid, the most urgent first. Each group has `--width`
+that its cost says, and links carry bytes as a fluid. Each group has `--width`
 gates in each layer. This shows what the dealing allows. It knows nothing of checkpoints, TCP or Python.
 """
 
@@ -20,7 +20,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.gate import SPREADS, TARGET_BONDS, charge_after, random_gate, sector_sizes
+from benchmarks.gate import TARGET_BONDS, random_gate, sector_sizes
 from bondchain.mps.cost import pair_cost_s, speedup
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -33,13 +33,14 @@ from bondchain.mps.spread.plan import Chosen, Finished, plan_gate
 from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.writer import write_program
-from bondchain.protocol.node.member import urgency
+from bondchain.runtime.net.encoding import PORTION_BYTES
+from bondchain.runtime.net.precedence import STUCK_AFTER_S
 
-THREADS, TICK_S, OWNER_S = 8, 0.02, 0.1
+THREADS, TICK_S, OWNER_S, STEADY_S = 8, 0.02, 0.1, 10.0
 USUAL_MACHINES = {"dense": [3, 4], "z2": [3, 4], "u1": [5, 6], "two_charges": [2]}
 SWAP, SWAPS_SHARE = np.eye(4, dtype=complex)[[0, 2, 1, 3]], 0.8  # That share is the U(1) job's.
 WARMING_LAYERS = 2
-SPREADS["u1"] = (1.85,)  # As in the U(1) job.
+SPREADS = {"u1": (1.85,), "two_charges": (1.35, 1.35)}  # The standard deviation of each charge on a bond.
 
 
 class NoArithmetic(part_module._Computation):
@@ -54,10 +55,11 @@ class NoArithmetic(part_module._Computation):
 
 
 class Links:
-    """Each sender serves its most urgent stream first. A reader's link is shared evenly by its senders."""
+    """Streams take turns as in runtime/net/precedence.py. Those that move share each link evenly."""
 
-    def __init__(self, bytes_per_s: float) -> None:
-        self.bytes_per_s, self.streams, self.carried_bytes = bytes_per_s, defaultdict(deque), 0
+    def __init__(self, bytes_per_s: float, stream_share: float) -> None:
+        self.bytes_per_s, self.stream_share, self.carried_bytes = bytes_per_s, stream_share, 0
+        self.streams, self.stuck = defaultdict(deque), set()
 
     def send(self, sender: str, reader: str, size_bytes: int, urgency: float, arrive) -> None:
         if sender == reader:
@@ -66,37 +68,45 @@ class Links:
         self.streams[sender, reader].append([size_bytes, urgency, arrive])
         self.carried_bytes += size_bytes
 
+    def _moving(self) -> list[tuple[str, str]]:
+        urgencies, highest = {ends: own[0][1] for ends, own in self.streams.items() if own}, {}
+        for sender, reader in sorted(urgencies.keys() - self.stuck, key=urgencies.__getitem__):
+            highest[sender] = urgencies[sender, reader]
+        return [ends for ends, own in urgencies.items() if own >= highest.get(ends[0], own)]
+
     def tick(self) -> None:
-        free = defaultdict(lambda: self.bytes_per_s * TICK_S)
-        while open_streams := [
-            (stream[0][1], sender, reader)
-            for (sender, reader), stream in self.streams.items()
-            if stream and min(free[sender, "out"], free[reader, "in"]) > 1
-        ]:
-            senders = defaultdict(list)
-            for sender, reader in {sender: reader for _, sender, reader in sorted(open_streams)}.items():
-                senders[reader].append(sender)
-            for reader, own in senders.items():
-                share_bytes = free[reader, "in"] / len(own)
-                for sender in own:
-                    cargo = (stream := self.streams[sender, reader])[0]
-                    moved_bytes = min(cargo[0], share_bytes, free[sender, "out"])
-                    cargo[0] -= moved_bytes
-                    free[sender, "out"] -= moved_bytes
-                    free[reader, "in"] -= moved_bytes
-                    if cargo[0] <= 0:
-                        stream.popleft()[2]()
+        link_bytes, moved = self.bytes_per_s * TICK_S, dict.fromkeys(self._moving(), 0.0)
+        free = defaultdict(lambda: link_bytes, dict.fromkeys(moved, self.stream_share * link_bytes))
+        ways = {ends: (ends, (ends[0], "out"), (ends[1], "in")) for ends in moved}
+        for _ in range(4):
+            ways = {ends: own for ends, own in ways.items() if min(map(free.__getitem__, own)) > 1}
+            counts = Counter(way for own in ways.values() for way in own)
+            shares = {ends: min(free[way] / counts[way] for way in own) for ends, own in ways.items()}
+            for ends, size_bytes in shares.items():
+                moved[ends] += size_bytes
+                for way in ways[ends]:
+                    free[way] -= size_bytes
+        self.stuck = {ends for ends, own in moved.items() if own / TICK_S * STUCK_AFTER_S < PORTION_BYTES}
+        for ends, size_bytes in moved.items():
+            stream = self.streams[ends]
+            while stream and stream[0][0] <= size_bytes:
+                size_bytes -= stream[0][0]
+                stream.popleft()[2]()
+            if stream:
+                stream[0][0] -= size_bytes
 
 
 class Chain:
     def __init__(self, kind: str, sizes: list[int], gbit: float, options: argparse.Namespace) -> None:
         self.kind, self.options, self.random = kind, options, Random(options.seed)
-        self.bond, self.links = options.bond or TARGET_BONDS[kind], Links(gbit * 1e9 / 8)
+        self.bond, self.links = options.bond or TARGET_BONDS[kind], Links(gbit * 1e9 / 8, options.stream)
         self.groups = [[f"{g}.{i}" for i in range(sizes[g % len(sizes)])] for g in range(options.groups)]
         speed = float(speedup(np.array(1e3), THREADS)) / options.pace
         self.speeds = {node: speed * self._drawn_speed() for group in self.groups for node in group}
         site_count = 2 * options.width * options.groups + 1
-        self.offsets = [self.random.random() for _ in range(site_count + 1)]
+        # Which charge each site carries. As in Hubbard's chain, like ones hop and unlike ones are swapped.
+        self.spins = [(index + 1) // 2 % 2 * (kind == "two_charges") for index in range(site_count)]
+        self.offsets = np.random.default_rng(options.seed).uniform(-0.25, 0.25, (site_count + 1, 2))
         self.charges = [list(self._sector_sizes(place)) for place in range(site_count + 1)]
         self.idle = {index: self._first_header(index) for index in range(site_count)}
         self.program = self._program(site_count)
@@ -106,19 +116,33 @@ class Chain:
     def _drawn_speed(self) -> float:
         return self.random.triangular(self.options.slowest, 1.0, 1.0)
 
+    def _speed_now(self, node: str) -> float:
+        """Nobody can foresee this."""
+        random = Random(f"{node} {self.now_s // STEADY_S}")
+        return self.speeds[node] * random.lognormvariate(0, self.options.noise)
+
     def _sector_sizes(self, place: int) -> dict:
         """No two bonds have quite the same."""
         if self.kind not in SPREADS:
             return sector_sizes(self.kind, self.bond, place)
-        sizes = sector_sizes(self.kind, self.bond, self.offsets[place] - 0.5 + place % 2)
-        return {(charge[0] + place // 2, *charge[1:]): size for charge, size in sizes.items()}
+        spreads = SPREADS[self.kind]
+        means = (np.bincount(self.spins[:place], minlength=2) / 2 + self.offsets[place])[: len(spreads)]
+        charges = list(product(*(range(int(mean) - 8, int(mean) + 10) for mean in means)))
+        shares = np.exp(-(((charges - means) / spreads) ** 2).sum(axis=1) / 2)
+        sizes = np.diff(np.round(self.bond * shares.cumsum() / shares.sum()), prepend=0)
+        return {charge: int(size) for charge, size in zip(charges, sizes, strict=True) if size}
+
+    def _charge_after(self, charge: tuple, qubit: int, site: int) -> tuple:
+        if self.kind not in SPREADS:
+            return charge if self.kind == "dense" else (charge[0] ^ qubit,)
+        return tuple(own + qubit * (spin == self.spins[site]) for spin, own in enumerate(charge))
 
     def _first_header(self, index: int) -> SiteHeader:
         left, right = self._sector_sizes(index), self._sector_sizes(index + 1)
         places = tuple(
             (sector, qubit, list(right).index(after))
             for (sector, charge), qubit in product(enumerate(left), (0, 1))
-            if (after := charge_after(self.kind, charge, qubit)) in right
+            if (after := self._charge_after(charge, qubit, index)) in right
         )
         pattern = Pattern(tuple(left.values()), tuple(right.values()), places)
         tensor = BlockTensor((self.bond, 2, self.bond), pattern.table(), np.empty(0, complex))
@@ -129,7 +153,11 @@ class Chain:
     def _program(self, site_count: int) -> Program:
         layers = range(WARMING_LAYERS + self.options.layers)
         gates = np.array([(layer, b) for layer in layers for b in range(layer % 2, site_count - 1, 2)])
-        slots = np.array([self.kind == "u1" and self.random.random() < SWAPS_SHARE for _ in gates], int)
+        spins, slots = list(self.spins), np.zeros(len(gates), int)
+        for number, (_, bond) in enumerate(gates):
+            is_drawn = self.kind == "u1" and self.random.random() < SWAPS_SHARE
+            slots[number] = is_drawn or spins[bond] != spins[bond + 1]
+            spins[bond], spins[bond + 1] = spins[bond + 1], spins[bond]
         matrices = np.array([random_gate(self.kind, (8, 8, 8), False)[2], SWAP])
         write_program(file := io.BytesIO(), site_count, *gates.T, slots, matrices, 0, ())
         return Program(file)
@@ -151,7 +179,7 @@ class Chain:
                 if (node := part.order.node) not in self.busy and (step := part.next_step()):
                     self.busy.add(node)
                     part.left_s -= scale * step.cost_s
-                    self.spent[gate.layer] += (took_s := scale * step.cost_s / self.speeds[node])
+                    self.spent[gate.layer] += (took_s := scale * step.cost_s / self._speed_now(node))
                     self.after(took_s - TICK_S / 2, partial(self.hand_on, part, gate, step.run(THREADS)))
         first, last = (np.mean(self.ends_s[each]) for each in (WARMING_LAYERS - 1, max(self.ends_s)))
         return (last - first) / self.options.layers
@@ -164,6 +192,7 @@ class Chain:
             if not (gate := plan_gate(self.program, left, right, Truncation(self.bond, precision="double"))):
                 continue
             del self.idle[bond], self.idle[bond + 1]
+            self.spins[bond], self.spins[bond + 1] = self.spins[bond + 1], self.spins[bond]
             gate.bond, gate.layer = bond, max(left.site.layer, right.site.layer)
             self.after(OWNER_S, partial(self.deal, gate, pair_cost_s(left.site.tensor, right.site.tensor)))
 
@@ -180,11 +209,9 @@ class Chain:
         for order in sorted(orders, key=lambda order: -order.weighing_s):
             self.parts[order.name] = (part := Part(order)), gate, scale
             part.left_s = scale * (order.weighing_s + order.writing_s)
-            for own, waiting_s in zip(order.excerpts, order.waiting_s, strict=True):
+            for own in order.excerpts:
                 arrive = partial(part.take_blocks, own.number, ())
-                self.links.send(
-                    own.holder, order.node, own.size_bytes, urgency(waiting_s, gate.layer), arrive
-                )
+                self.links.send(own.holder, order.node, own.size_bytes, -gate.layer, arrive)
 
     def _load_s(self, node: str) -> float:
         return sum(max(0.0, part.left_s) for part, *_ in self.parts.values() if part.order.node == node)
@@ -195,8 +222,7 @@ class Chain:
             gate.notes[part.order.name].append(f"{self.now_s - gate.dealt_s:.1f}{'!' * bool(made.report)}")
         for rows in made.rows:
             arrive = partial(self.parts[rows.to][0].take_rows, rows)
-            rank = urgency(rows.waiting_s, gate.layer)
-            self.links.send(part.order.node, rows.node, rows.numbers.nbytes, rank, arrive)
+            self.links.send(part.order.node, rows.node, rows.numbers.nbytes, -gate.layer, arrive)
         if (report := made.report) is None:
             return
         if isinstance(report, PartWeighed):
@@ -221,7 +247,7 @@ class Chain:
 
     def _charge_of(self, gate, component):
         sector, qubit = next(iter(component.row_strips))
-        return charge_after(self.kind, self.charges[gate.bond][sector], qubit)
+        return self._charge_after(self.charges[gate.bond][sector], qubit, gate.bond)
 
     def _weighings(self, gate, name) -> bytes:
         """Weights by which the new bond gets its sectors again."""
@@ -249,6 +275,8 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--pace", type=float, default=0.64, help="CPU seconds for one of mps/cost.py")
     parser.add_argument("--slowest", type=float, default=1.0, help="speeds are drawn from this up to 1")
+    parser.add_argument("--noise", type=float, default=0.0, help="of speeds; virtual machines had 0.17")
+    parser.add_argument("--stream", type=float, default=1.0, help="the share of a link that one can fill")
     parser.add_argument("--verbose", action="store_true", help="print each deal")
     options = parser.parse_args()
     print("| Gate | Gbit/s | Seconds a layer | Computing, for each machine | GB a gate | Ms to deal it |")
