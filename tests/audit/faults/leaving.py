@@ -1,6 +1,5 @@
 """Notice and drains, after which disks are wiped."""
 
-import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -75,18 +74,6 @@ def churn(nemesis: Nemesis) -> None:
         wait_for(lambda: all(nemesis.machine(name).get("reachable") for name in pair), 60, 1)  # noqa: B023
 
 
-def _give_up_what_was_destroyed(nemesis: Nemesis, machine: str) -> None:
-    """A drain waits for a file that has no intact copy, and nothing makes a cancelled run's again.
-
-    The operator then removes it, as the guide says. That is done only if a fault had damaged every copy.
-    """
-    if found := re.match(r"it cannot read (\S+),", nemesis.machine(machine).get("why_not_drained", "")):
-        file, run = found[1], found[1].partition("/")[0].partition("_")[0]
-        status = nemesis.load.operator().ask("status", run)
-        if run in nemesis.destroyed and status["code"] == 200 and status["body"]["state"] == "cancelled":
-            (nemesis.cluster.files(machine) / f"{file}.damaged").unlink(missing_ok=True)
-
-
 def drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
     """This goes by the file alone, as the operator who wipes a disk is told to."""
     before = nemesis.holders()
@@ -96,7 +83,7 @@ def drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
     def all_say_so() -> bool:
         late = [name for name in victims if not (nemesis.cluster.files(name) / "DRAINED").exists()]
         for name in late:
-            _give_up_what_was_destroyed(nemesis, name)
+            nemesis.give_up_what_was_destroyed(nemesis.machine(name))
         return not late
 
     if not wait_for(all_say_so, 120, 1):

@@ -1,5 +1,6 @@
 """Strikes one fault after another, and has what they all need: victims, and ways to harm them."""
 
+import re
 import signal
 import threading
 import time
@@ -110,6 +111,17 @@ class Nemesis:
         """As `machine list` shows it, or nothing if that lacks it."""
         machines = self.load.operator().insist("machines", "GET", "/machines")["body"]
         return next((each for each in machines if each["name"] == name), {})
+
+    def give_up_what_was_destroyed(self, machine: Line) -> None:
+        """A drain waits for a file that has no intact copy, and nothing makes a cancelled run's again.
+
+        The operator then removes it, as the guide says. That is done only if a fault had damaged every copy.
+        """
+        if found := re.match(r"it cannot read (\S+),", machine.get("why_not_drained", "")):
+            file, run = found[1], found[1].partition("/")[0].partition("_")[0]
+            status = self.load.operator().ask("status", run)
+            if run in self.destroyed and status["code"] == 200 and status["body"]["state"] == "cancelled":
+                (self.cluster.files(machine["name"]) / f"{file}.damaged").unlink(missing_ok=True)
 
     def ask_by_short_id(self, caller: Caller, run: str) -> None:
         """Its *namesakes* are the other jobs on the disks that have its number."""

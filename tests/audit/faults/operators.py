@@ -60,7 +60,10 @@ def drain(nemesis: Nemesis) -> None:
 
     def are_drained() -> bool:
         machines = operator.insist("machines", "GET", "/machines")["body"]
-        return all(each["drained"] for each in machines if each["name"] in victims)
+        late = [each for each in machines if each["name"] in victims and not each["drained"]]
+        for each in late:
+            nemesis.give_up_what_was_destroyed(each)
+        return not late
 
     for victim in victims:
         nemesis.drain(victim)
