@@ -3,7 +3,7 @@
     taskset -c 0 python -m benchmarks.hamiltonians CASE WHO [SETTING...]
 
 WHO is bondchain or tenpy. A quench's settings are a cap and a step, and for TeNPy an order. A ground state's
-are a cap. The true values come from `truth`, which takes far longer.
+are a cap, and for DMRG a number of sweeps. The true values come from `truth`, which takes far longer.
 Only `driven` and `heisenberg` were used in choosing the steps. Needs: physics-tenpy.
 """
 
@@ -108,10 +108,12 @@ def bits_of(case):
     return (case.bits * case.count)[: case.count]
 
 
-def by_dmrg(case, terms, cap):
+def by_dmrg(case, terms, cap, sweeps=None):
     model = tenpy_model(case, terms)
     mixer = not isinstance(model, NearestNeighborModel)
     options = {"trunc_params": {"chi_max": int(cap), "svd_min": 1e-8}, "mixer": mixer}
+    if sweeps:  # It ends only after more than `max_sweeps`.
+        options |= {"max_sweeps": sweeps - 1, "mixer_params": {"disable_after": max(1, sweeps - 2)}}
     return TwoSiteDMRGEngine(product_state(case, model), model, options).run()
 
 
