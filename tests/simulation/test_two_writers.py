@@ -81,10 +81,10 @@ def test_a_node_that_is_short_of_memory_writes_no_second_copy():
 def test_a_gather_asks_for_nothing_while_the_next_gate_waits_for_blocks():
     fetch, asked = BlockFetcher.fetch, []
 
-    def note_fetch(fetcher, excerpts, urgencies, *arguments, lane="blocks"):
+    def note_fetch(fetcher, excerpts, urgency, *arguments, lane="blocks"):
         if lane == "gathers":
-            asked.append((fetcher.most_urgency, urgencies[0]))
-        return fetch(fetcher, excerpts, urgencies, *arguments, lane=lane)
+            asked.append((fetcher.most_urgency, urgency))
+        return fetch(fetcher, excerpts, urgency, *arguments, lane=lane)
 
     with patch.object(BlockFetcher, "fetch", note_fetch), job(gbit_per_s=2.0):
         assert len(asked) > 50 and all(of_gates < own for of_gates, own in asked)
