@@ -18,6 +18,7 @@ from bondchain.client import Client
 from bondchain.frontend.job import JobDescription, write_sources
 from bondchain.hamiltonians.evolution import evolution_jobs
 from bondchain.hamiltonians.ground import cooling_jobs
+from bondchain.hamiltonians.jobs import Call
 from bondchain.mps.gate import Truncation
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
@@ -160,8 +161,8 @@ def test_drawn_jobs_on_a_cluster(shared):
 
 
 def test_no_upload_brings_other_matrices_or_settings(shared, tmp_path):
-    cooling = next(cooling_jobs("X0 X1 + Z0", 4, None, None, None, {}))
-    evolving = next(evolution_jobs("X0 X1 + Z0", [1], 4, None, None, None, {"error_bars": True}))
+    cooling = next(cooling_jobs(Call("X0 X1 + Z0", 4, None, {})))
+    evolving = next(evolution_jobs(Call("X0 X1 + Z0", 4, None, {"error_bars": True}), [1]))
 
     def refused(words, job, content, **changes):
         (tmp_path / "upload").write_bytes(content)

@@ -62,6 +62,13 @@ def test_it_cools_for_longer_while_the_energy_falls():
     )
 
 
+def test_a_long_chain_with_a_gap_needs_only_a_short_job():
+    terms = [("ZZ", [at, at + 1], -1.0) for at in range(99)] + [("X", [at], -2.0) for at in range(100)]
+    result, modes = cool(terms, 8, ""), np.linalg.svd(2 * np.eye(100) + np.eye(100, k=1), compute_uv=False)
+    assert result.converged and result.energy == pytest.approx(-modes.sum(), abs=1e-6)
+    assert not result.start_digest and result.series.times[-1] < 25
+
+
 def test_it_warns_of_a_start_that_it_cannot_leave():
     with pytest.warns(UserWarning, match="start bits are an eigenstate"):
         assert cool(heisenberg(4), 4, "").energy == pytest.approx(3)

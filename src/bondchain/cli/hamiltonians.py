@@ -23,15 +23,14 @@ from bondchain.frontend.text_files import read_observables
 from bondchain.hamiltonians.evolution import evolution_jobs
 from bondchain.hamiltonians.files import parse_times, read_hamiltonian
 from bondchain.hamiltonians.ground import REFUSED, cooling_jobs
-from bondchain.hamiltonians.jobs import NOT_SAVED, NOT_SUPPORTED, Jobs, last_result
+from bondchain.hamiltonians.jobs import NOT_SAVED, NOT_SUPPORTED, Call, JobsOf, last_result
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
 
 TermsFile = Annotated[
     Path, Argument(metavar="TERMS", help='A file whose lines, such as "0.5 Z0 Z1", add up.')
 ]
-_JobsOf = Callable[..., Jobs]  # From `max_bond`, `observables`, `connect` and `options`.
-_Launch = Callable[[Path, _JobsOf, dict[str, Any]], None]
+_Launch = Callable[[JobsOf, Path, list[str], dict[str, Any]], None]
 _on_cluster = partial(Option, rich_help_panel="On a shared cluster")
 
 
@@ -64,14 +63,13 @@ def _make_launch(
         raise BadInput("--key, --priority and --keep-state are for a shared cluster.", "add --submit.")
     host = replace(host, folder=folder, new_arithmetic=new_arithmetic, keep_program=keep_program)
 
-    def launch(path: Path, jobs_of: _JobsOf, given: dict[str, Any]) -> None:
+    def launch(jobs_of: JobsOf, path: Path, drives: list[str], given: dict[str, Any]) -> None:
+        hamiltonian = read_hamiltonian(path, drives)
         client: Connect = cache(partial(connect, folder if submit else None, None))
         texts = [*(observe or ()), *(text for each in observables or () for text in read_observables(each))]
         caps = None if max_bond is None else options.parse_caps(max_bond)
         given = options.with_single_files(given) | {"keep_state": keep_state}
-        jobs = jobs_of(
-            max_bond=caps, observables=texts or None, connect=client, options=given, name=path.name
-        )
+        jobs = jobs_of(Call(hamiltonian, caps, texts or None, given, client, path.name, is_only_job=submit))
         if submit:
             job = next(jobs)
             own_key = secrets.token_hex(12) if key is None else key
@@ -115,8 +113,7 @@ def evolve(
     ] = None,
 ) -> None:
     """Evolve a state under a Hamiltonian. Error bars and tolerances include the error of the step."""
-    jobs_of = partial(evolution_jobs, read_hamiltonian(terms, drive or ()), parse_times(times), step=step)
-    launch(terms, jobs_of, given)
+    launch(partial(evolution_jobs, times=parse_times(times), step=step), terms, drive or [], given)
 
 
 def ground_state(
@@ -126,4 +123,4 @@ def ground_state(
     cooling_time: Annotated[float | None, Option(help="Default: for as long as the energy falls.")] = None,
 ) -> None:
     """Cool in imaginary time, to a Hamiltonian's lowest state in the sector of the start bits."""
-    launch(terms, partial(cooling_jobs, read_hamiltonian(terms), time=cooling_time), given)
+    launch(partial(cooling_jobs, time=cooling_time), terms, [], given)

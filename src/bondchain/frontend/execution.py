@@ -27,7 +27,7 @@ from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import Compiled, JobDescription, compile_job, storable
-from bondchain.frontend.own_threads import OwnThreads
+from bondchain.frontend.own_threads import MOST_THREADS, OwnThreads
 from bondchain.frontend.state import KeptState, SavedState, State
 from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
 from bondchain.launch.copies import wait_for_second_copies
@@ -69,6 +69,7 @@ HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 CLUSTER_POINT_S = 7e-4  # For each point of a series, at least: journal/readout/series-in-the-loop.md.
+COOLING_PATIENCE_S = 30.0  # Its pace is steady and its bonds stay small, so only more threads would help it.
 SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 TELL_OF_OUTAGE_S = 20.0
@@ -468,6 +469,8 @@ class Execution:
             if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
                 program = Program(file)
                 patience_s += CLUSTER_POINT_S * len(series_layers(job.request, program.header))
+                if program.header.is_cooling and (threads or usable_cores()) <= MOST_THREADS:
+                    patience_s = COOLING_PATIENCE_S
                 with OwnThreads(threads or usable_cores(), lambda done: on_gate(done, ())) as own:
                     for_gates, for_readings = (_Patience(patience_s, clock=own.clock_s) for _ in range(2))
                     loops: dict[str, Any] = {"run_layers": own.run_layers, "read": own.read}

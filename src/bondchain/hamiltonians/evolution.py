@@ -4,7 +4,6 @@ import dataclasses
 import math
 from collections.abc import Iterable
 from functools import partial
-from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -13,8 +12,15 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.keywords import keywords_in_errors
-from bondchain.frontend.state import Connect
-from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
+from bondchain.hamiltonians.jobs import (
+    NOT_SUPPORTED,
+    Call,
+    Jobs,
+    checked_time,
+    described,
+    run_for_python,
+    with_model,
+)
 from bondchain.hamiltonians.steps import MOST_STEPS, Stepper
 from bondchain.readout.request import MAX_POINTS, parse_observables
 from bondchain.results.cooling import energy_scale
@@ -26,6 +32,7 @@ from bondchain.results.tolerance import MARGIN
 USUAL_ANGLE, LONGEST_ANGLE = 0.5, 1.0  # Of a step: by default, and for a loose tolerance.
 # A guess at a Pauli string's estimate: this, times the step's angle to the fourth, times the whole angle.
 ERROR_FACTOR = 1.5e-5
+CAUTION = 5  # On that guess, if no second job can follow. It costs half as many steps again.
 STEP_SHARE = 0.25  # Of a tolerance, which the step aims at.
 MOST_JOBS, MOST_SHORTENING = 3, 8
 
@@ -53,30 +60,20 @@ def evolve(
         step: The longest step in time. By default it follows from the weights, or from the `tolerance`.
         **options: Those of `run`, but for noise, light cones, sweeps, `after`, and when to read or stop.
     """
-    return run_for_python(partial(evolution_jobs, hamiltonian, times, max_bond, observables, step), options)
+    call = Call(hamiltonian, max_bond, observables, options)
+    return run_for_python(partial(evolution_jobs, times=times, step=step), call)
 
 
-def evolution_jobs(
-    given: Any,
-    times: Any,
-    max_bond: Any,
-    observables: Any,
-    step: Any,
-    connect: Connect,
-    options: dict[str, Any],
-    name: str = "Hamiltonian",
-) -> Jobs:
-    times = _checked_times(times)
-    if step is not None and (
-        isinstance(step, bool) or not (isinstance(step, Real) and 0 < float(step) < math.inf)
-    ):
-        raise BadInput(f"the step cannot be {step!r}.", "give a time above 0, or leave it out.")
-    hamiltonian, job = described(given, max_bond, observables, connect, options, NOT_SUPPORTED, name)
+def evolution_jobs(call: Call, times: Any, step: Any = None) -> Jobs:
+    times, step = _checked_times(times), checked_time("step", step)
+    hamiltonian, job = described(call, NOT_SUPPORTED)
     stepper = Stepper(hamiltonian, times, bool(job.ladder))
     driven = zip(stepper.typical_drives.tolist(), hamiltonian.parts, strict=True)
     scale = energy_scale((drive * weight, string) for drive, part in driven for weight, string in part)
     if (ladder := job.ladder) and ladder.tolerance:
-        angle = _angle_for(job, hamiltonian.qubit_count, scale * times[-1])
+        angle = _angle_for(
+            job, hamiltonian.qubit_count, scale * times[-1] * (CAUTION if call.is_only_job else 1)
+        )
         step = min(step or math.inf, angle / scale if scale else math.inf)
     step = min(float(step or (USUAL_ANGLE / scale if scale else math.inf)), times[-1] or 1.0)
     job = dataclasses.replace(job, ladder=ladder and replace(ladder, has_longer_step=True))

@@ -8,7 +8,6 @@ import dataclasses
 import math
 from functools import partial
 from itertools import accumulate
-from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -17,8 +16,15 @@ from msgspec.structs import replace
 from bondchain.circuit.models.model import Ramps
 from bondchain.errors import BadInput
 from bondchain.frontend.keywords import keywords_in_errors
-from bondchain.frontend.state import Connect
-from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
+from bondchain.hamiltonians.jobs import (
+    NOT_SUPPORTED,
+    Call,
+    Jobs,
+    checked_time,
+    described,
+    run_for_python,
+    with_model,
+)
 from bondchain.hamiltonians.steps import FOURTH_ORDER, MOST_STEPS, SECOND_ORDER
 from bondchain.hamiltonians.terms import as_text
 from bondchain.mps.tensor import Array
@@ -32,7 +38,7 @@ ANGLE_PER_QUBIT, LEAST_ANGLE = 3.0, 90.0  # Of all the cooling. A critical chain
 WATCHED_SHARE = 0.36  # Of that, in long steps.
 LAST_ANGLE = 6.0  # Of all short steps.
 FIELD_SHARE, FIELD_STEPS = 0.02, 8  # Of the energy scale.
-MOST_JOBS = 4  # Each cools twice as long as the last.
+MOST_DOUBLINGS = 3  # Of the time, each in a further job.
 _LADDERS = dict.fromkeys(("error_bars", "tolerance", "trust"), "compare two caps, and look at the variance.")
 REFUSED = NOT_SUPPORTED | _LADDERS | {"threshold": "give a bond cap.", "truncation": "leave it out."}
 
@@ -52,28 +58,14 @@ def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **option
             `observables`, and `cooling_time`: how long to cool. By default, while the energy falls.
     """
     observables, time = options.pop("observables", None), options.pop("cooling_time", None)
-    jobs_of = partial(cooling_jobs, hamiltonian, max_bond, observables, time)
-    return run_for_python(jobs_of, options | {"start_bits": start_bits})
+    call = Call(hamiltonian, max_bond, observables, options | {"start_bits": start_bits})
+    return run_for_python(partial(cooling_jobs, time=time), call)
 
 
-def cooling_jobs(
-    given: Any,
-    max_bond: Any,
-    observables: Any,
-    time: Any,
-    connect: Connect,
-    options: dict[str, Any],
-    name: str = "Hamiltonian",
-) -> Jobs:
-    if time is not None and (
-        isinstance(time, bool) or not (isinstance(time, Real) and 0 < float(time) < math.inf)
-    ):
-        raise BadInput(f"the cooling time cannot be {time!r}.", "give a time above 0, or leave it out.")
-    if options.get("precision") in (None, "auto"):
-        options = options | {"precision": "double"}
-    hamiltonian, job = described(
-        given, max_bond, observables, connect, options | {"keep_state": True}, REFUSED, name
-    )
+def cooling_jobs(call: Call, time: Any = None) -> Jobs:
+    time = checked_time("cooling time", time)
+    precision = "double" if (asked := call.options.get("precision")) in (None, "auto") else asked
+    hamiltonian, job = described(call, REFUSED, keep_state=True, precision=precision)
     if hamiltonian.drives:
         raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
     _check_keeps_sector(terms := hamiltonian.parts[0])
@@ -81,19 +73,23 @@ def cooling_jobs(
     # These numbers have no pattern, and are the same on every machine.
     shares = (np.random.PCG64(0).random_raw(count) / 2**63 - 1).tolist()
     fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
-    angle = float(time) * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
+    angle = time * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
     if angle > MOST_STEPS * ROUGH_ANGLE:
         raise BadInput(f"cooling would take more than {MOST_STEPS:,} steps.", "give a shorter cooling time.")
 
-    for number in range(1 if time else MOST_JOBS):
-        steps = _steps(angle * 2**number, scale, is_first=not job.start_state)
+    plans = [(angle * 2**at, not (at or job.start_state)) for at in range(1 if time else MOST_DOUBLINGS + 1)]
+    if angle >= 3 * LEAST_ANGLE and not (time or call.is_only_job):  # With a gap, a long chain needs no more.
+        plans.insert(0, (LEAST_ANGLE, not job.start_state))
+
+    for number, (angle, is_rough) in enumerate(plans):
+        steps = _steps(angle, scale, is_rough, has_fields=not job.start_state)
         result = yield with_model(job, number, parts=[terms, fields], cools=True, **steps)
         if not any(each.startswith(STILL_FALLING) for each in result.warnings):
             return
         job = dataclasses.replace(job, start_state=result.state, request=replace(job.request, start_bits=""))
 
 
-def _steps(angle: float, scale: float, is_first: bool) -> dict[str, Any]:
+def _steps(angle: float, scale: float, is_rough: bool, has_fields: bool) -> dict[str, Any]:
     """The fields of a model. Its readings are those that results/cooling.py expects."""
 
     def ramps(formula: Array, whole: float, longest: float) -> Array:
@@ -101,11 +97,11 @@ def _steps(angle: float, scale: float, is_first: bool) -> dict[str, Any]:
         return np.tile(formula * whole / count / scale, count)
 
     interval = ramps(FOURTH_ORDER, WATCHED_SHARE * angle / 3, LONG_ANGLE)
-    first = (SECOND_ORDER, ROUGH_ANGLE) if is_first else (FOURTH_ORDER, LONG_ANGLE)
+    first = (SECOND_ORDER, ROUGH_ANGLE) if is_rough else (FOURTH_ORDER, LONG_ANGLE)
     rough = ramps(first[0], (1 - WATCHED_SHARE) * angle, first[1])
     parts = [np.append(rough, interval), interval, interval, ramps(FOURTH_ORDER, LAST_ANGLE, SHORT_ANGLE)]
     lengths, readings = np.concatenate(parts).tolist(), [0, *accumulate(map(len, parts))]
-    field_count = min(2 * FIELD_STEPS, len(rough)) * is_first
+    field_count = min(2 * FIELD_STEPS, len(rough)) * has_fields
     drives = [[1.0, float(at < field_count)] for at in range(len(lengths))]
     times = tuple(math.fsum(lengths[:at]) for at in readings)
     return {"ramps": Ramps(lengths, drives, drives, readings), "times": times, "step": LONG_ANGLE / scale}

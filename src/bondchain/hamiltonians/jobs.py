@@ -8,8 +8,9 @@ import warnings
 from collections.abc import Callable, Generator
 from contextlib import suppress
 from functools import cache, partial
+from numbers import Real
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -43,35 +44,52 @@ NOT_SAVED = "The final state is not saved."
 _DEFAULTS = {option.name: option.default for option in JOB_OPTIONS}
 
 
-def described(
-    given: Any,
-    max_bond: Any,
-    observables: Any,
-    connect: Connect,
-    options: dict[str, Any],
-    refused: dict[str, str],
-    name: str,
-) -> tuple[Hamiltonian, JobDescription]:
+class Call(NamedTuple):
+    """What a user has asked for, from Python or by a command."""
+
+    hamiltonian: Any
+    max_bond: Any
+    observables: Any
+    options: dict[str, Any]
+    connect: Connect = Client.from_environment
+    name: str = "Hamiltonian"
+    is_only_job: bool = False  # Nobody waits for its result, so no other can follow.
+
+
+JobsOf = Callable[[Call], Jobs]
+
+
+def described(call: Call, refused: dict[str, str], **fixed: Any) -> tuple[Hamiltonian, JobDescription]:
     """The job's model has no steps yet. `refused` has a fix for each option that it does not take."""
-    options = dict(options)
+    options = call.options | fixed
     for option, fix in refused.items():
         value = options.pop(option, None)
         if not (value is None or (np.isscalar(value) and value == _DEFAULTS.get(option))):
             raise BadInput(f"`{option}` is not supported with this use of a Hamiltonian.", fix)
     start, bits = options.get("start_state"), options.get("start_bits")
     if start is not None:
-        options["start_state"] = start = state_named(start, connect)
+        options["start_state"] = start = state_named(start, call.connect)
     if not isinstance(bits, str) and np.iterable(bits):
         options["start_bits"] = bits = list(bits)
         if any(map(np.iterable, bits)):
             raise BadInput("a Hamiltonian takes one string of bits to start from.", "call it once for each.")
     hamiltonian = Hamiltonian.of(
-        given, start.qubit_count if start else len(bits) if isinstance(bits, str | list) else 0
+        call.hamiltonian, start.qubit_count if start else len(bits) if isinstance(bits, str | list) else 0
     )
     model = SpinModel(
-        storable(name), hamiltonian.qubit_count, hamiltonian.parts, (0.0,), 0.0, Ramps([], [], [], [0])
+        storable(call.name), hamiltonian.qubit_count, hamiltonian.parts, (0.0,), 0.0, Ramps([], [], [], [0])
     )
-    return hamiltonian, describe_job(model, max_bond, observables, connect, at_barriers=True, **options)
+    return hamiltonian, describe_job(
+        model, call.max_bond, call.observables, call.connect, at_barriers=True, **options
+    )
+
+
+def checked_time(name: str, time: Any) -> float | None:
+    if time is not None and (
+        isinstance(time, bool) or not (isinstance(time, Real) and 0 < float(time) < np.inf)
+    ):
+        raise BadInput(f"the {name} cannot be {time!r}.", "give a time above 0, or leave it out.")
+    return time and float(time)
 
 
 def with_model(job: JobDescription, number: int, **fields: Any) -> JobDescription:
@@ -104,13 +122,14 @@ def last_result(jobs: Jobs, run: Callable[[JobDescription], Result], save_state:
     return whole.with_state(result.state) if result.has_state else whole
 
 
-def run_for_python(jobs_of: Callable[[Connect, dict[str, Any]], Jobs], options: dict[str, Any]) -> Result:
-    """`options` are the keywords of `bondchain.run`."""
+def run_for_python(jobs_of: JobsOf, call: Call) -> Result:
+    """Its options are the keywords of `bondchain.run`."""
+    options = call.options
     names = "server", "token", "on_series", "save_state", "nodes", "threads", "memory", "dir"
     server, token, on_series, save_state, *of_host = (options.pop(name, None) for name in names)
     host = describe_host(*of_host, *(options.pop(name, False) for name in ("new_arithmetic", "keep_program")))
     progress = options.pop("progress", True)
-    jobs = jobs_of(cache(partial(Client.from_environment, server=server, token=token)), options)
+    jobs = jobs_of(call._replace(connect=cache(partial(Client.from_environment, server=server, token=token))))
     run = partial(execute, host=host, server=server, token=token, progress=progress, on_series=on_series)
     result = last_result(jobs, run, None if save_state is None else Path(save_state))
     for warning in result.warnings:
