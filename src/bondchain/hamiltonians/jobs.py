@@ -89,7 +89,7 @@ def checked_time(name: str, time: Any) -> float | None:
         isinstance(time, bool) or not (isinstance(time, Real) and 0 < float(time) < np.inf)
     ):
         raise BadInput(f"the {name} cannot be {time!r}.", "give a time above 0, or leave it out.")
-    return time and float(time)
+    return None if time is None else float(time)
 
 
 def with_model(job: JobDescription, number: int, **fields: Any) -> JobDescription:
