@@ -3,7 +3,7 @@
     taskset -c 0 python -m benchmarks.hamiltonians CASE WHO [SETTING...]
 
 WHO is bondchain or tenpy. A quench's settings are a cap and a step, and for TeNPy an order. A ground state's
-are a cap, and for DMRG a number of sweeps. The true values come from `truth`, which takes far longer.
+are a cap, and for DMRG a number of sweeps.
 Only `driven` and `heisenberg` were used in choosing the steps. Needs: physics-tenpy.
 """
 
@@ -64,8 +64,14 @@ CASES = {
     "critical": Case(64, ising(64, 1), "parity", "0"),
     "long": Case(200, xxz(200, 1), "Sz"),
     "frustrated": Case(40, xxz(40, 1) + xxz(40, 1, 2, 0.4), "Sz"),
+    "stiff": Case(40, xxz(40, 1) + xxz(2, 1, 1, 20), "Sz"),
     "glassy": Case(40, xxz(40, 1) + field("Z", DISORDER[:40]), "Sz"),
 }
+# Ising's energies are exact. The others are DMRG's at caps from 96 on, for `glassy` from our own state.
+TRUE_VALUES = {"heisenberg": -21.972110281, "frustrated": -15.195227222, "glassy": -27.676278366}
+TRUE_VALUES |= {"gapped": -167.008614476, "critical": -81.125980123}
+# These are our own, at a larger cap and with shorter steps. TeNPy's values approach them.
+TRUE_VALUES |= {"driven": -0.2154448, "tilted": 0.3674363, "disordered": 0.8050201, "ions": 0.711516}
 
 
 def as_text(terms, case):
@@ -162,8 +168,6 @@ def measure(name, who, *settings):
     seconds, error = time.perf_counter() - began_s, abs(value - TRUE_VALUES.get(name, np.nan))
     print(name, who, *settings, f"{seconds:.2f} s, off by {error:.1e}: {value:.10f}", remark)
 
-
-TRUE_VALUES = {"heisenberg": -21.972110281}
 
 if __name__ == "__main__":
     logging.disable(logging.WARNING)

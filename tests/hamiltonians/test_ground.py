@@ -35,6 +35,13 @@ def test_it_stays_in_the_sector_of_its_start_bits(bits):
     assert result.values.sum() == pytest.approx(8 - 2 * bits.count("1")) and result.reading == "traversed"
 
 
+def test_it_leaves_a_false_vacuum():
+    terms = [("ZZ", [at, at + 1], -1.0) for at in range(13)]
+    terms += [(letter, [at], weight) for at in range(14) for letter, weight in (("X", 0.15), ("Z", 0.01))]
+    lowest, _ = exact.lowest_in_sector(exact.operator(terms, 14), "0" * 14)
+    assert cool(terms, 16, "").energy == pytest.approx(lowest, abs=1e-6)
+
+
 def test_a_mirror_does_not_hide_the_lowest_state():
     hops = [(pair, at, w) for at, w in (([0, 1], 0.3), ([1, 2], 0.3), ([0, 2], 1.0)) for pair in ("XX", "YY")]
     assert cool(hops, 4, "010").energy == pytest.approx(-2, abs=1e-6)  # It is (100 - 001) / √2.

@@ -1,7 +1,8 @@
 """`bondchain.ground_state`, and its steps in imaginary time. journal/hamiltonians/cooling.md has the trials.
 
-Steps of second order do most of it. Ever shorter ones of fourth order take out their error. At first,
-weak fields along Z break every symmetry but those of the start bits. A mirror could hide the lowest state.
+Steps of second order do most of it, and ever shorter ones of fourth order take out their error. The first steps
+*mix*: they spread the start over its sector, as the lowest state may be far from it. Their Hamiltonian has no
+valleys to be caught in, and no mirror or other symmetry but those of the start bits.
 """
 
 import dataclasses
@@ -37,7 +38,8 @@ ROUGH_ANGLE, LONG_ANGLE, SHORT_ANGLE = 0.75, 1.6, 0.75  # Of a step: of second o
 ANGLE_PER_QUBIT, LEAST_ANGLE = 3.0, 90.0  # Of all the cooling. A critical chain's gap falls with its length.
 WATCHED_SHARE = 0.36  # Of that, in long steps.
 LAST_ANGLE = 6.0  # Of all short steps.
-FIELD_SHARE, FIELD_STEPS = 0.02, 8  # Of the energy scale.
+MIXING_SHARE = 0.25  # Of the steps of second order.
+FIELD_SHARE = 0.02  # Of the energy scale.
 MOST_DOUBLINGS = 3  # Of the time, each in a further job.
 _LADDERS = dict.fromkeys(("error_bars", "tolerance", "trust"), "compare two caps, and look at the variance.")
 REFUSED = NOT_SUPPORTED | _LADDERS | {"threshold": "give a bond cap.", "truncation": "leave it out."}
@@ -70,9 +72,7 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
         raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
     _check_keeps_sector(terms := hamiltonian.parts[0])
     scale, count = energy_scale(terms) or 1.0, hamiltonian.qubit_count
-    # These numbers have no pattern, and are the same on every machine.
-    shares = (np.random.PCG64(0).random_raw(count) / 2**63 - 1).tolist()
-    fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
+    parts = [terms, _mixer(terms, scale, count)]
     angle = time * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
     if angle > MOST_STEPS * ROUGH_ANGLE:
         raise BadInput(f"cooling would take more than {MOST_STEPS:,} steps.", "give a shorter cooling time.")
@@ -82,14 +82,22 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
         plans.insert(0, (LEAST_ANGLE, not job.start_state))
 
     for number, (angle, is_rough) in enumerate(plans):
-        steps = _steps(angle, scale, is_rough, has_fields=not job.start_state)
-        result = yield with_model(job, number, parts=[terms, fields], cools=True, **steps)
+        steps = _steps(angle, scale, is_rough, mixes=not job.start_state)
+        result = yield with_model(job, number, parts=parts, cools=True, **steps)
         if not any(each.startswith(STILL_FALLING) for each in result.warnings):
             return
         job = dataclasses.replace(job, start_state=result.state, request=replace(job.request, start_bits=""))
 
 
-def _steps(angle: float, scale: float, is_rough: bool, has_fields: bool) -> dict[str, Any]:
+def _mixer(terms: PauliSum, scale: float, qubit_count: int) -> PauliSum:
+    """The terms that flip bits, as strong as the whole, and weak fields that are the same on every machine."""
+    flips = [(weight, string) for weight, string in terms if any(letter != "Z" for _, letter in string)]
+    shares, own_scale = (np.random.PCG64(0).random_raw(qubit_count) / 2**63 - 1).tolist(), energy_scale(flips)
+    fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
+    return [*((weight / own_scale * scale, string) for weight, string in flips), *fields]
+
+
+def _steps(angle: float, scale: float, is_rough: bool, mixes: bool) -> dict[str, Any]:
     """The fields of a model. Its readings are those that results/cooling.py expects."""
 
     def ramps(formula: Array, whole: float, longest: float) -> Array:
@@ -101,8 +109,8 @@ def _steps(angle: float, scale: float, is_rough: bool, has_fields: bool) -> dict
     rough = ramps(first[0], (1 - WATCHED_SHARE) * angle, first[1])
     parts = [np.append(rough, interval), interval, interval, ramps(FOURTH_ORDER, LAST_ANGLE, SHORT_ANGLE)]
     lengths, readings = np.concatenate(parts).tolist(), [0, *accumulate(map(len, parts))]
-    field_count = min(2 * FIELD_STEPS, len(rough)) * has_fields
-    drives = [[1.0, float(at < field_count)] for at in range(len(lengths))]
+    mixing_count = 2 * math.ceil(MIXING_SHARE * len(rough) / 2) * mixes
+    drives = [[0.0, 1.0] if at < mixing_count else [1.0, 0.0] for at in range(len(lengths))]
     times = tuple(math.fsum(lengths[:at]) for at in readings)
     return {"ramps": Ramps(lengths, drives, drives, readings), "times": times, "step": LONG_ANGLE / scale}
 
