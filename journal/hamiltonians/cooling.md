@@ -26,10 +26,21 @@ Now the energy is watched under steps of fourth order, which have negative stage
 With the last row, 36 drawn models of 4 to 10 qubits were within 6e-7, most within 4e-8. The exception had two close levels, was 3e-6 off after four jobs, and said so.
 Their states were still 1e-4 off in amplitude, so the long steps became 1.6, and the short ones got an angle of 6.
 
-## Sectors
+On one core a cluster costs 2.3 to 3 s and gains nothing, so a search of up to 30 s stays in the caller's process.
+A chain with a gap needs no longer for being long. So from 90 qubits on, a job of the least angle goes first: 100 Ising spins took 1.0 s for 2.3.
 
-A start with a mirror symmetry can be orthogonal to the lowest state of its sector. Cooling would then end in an excited state with no variance.
-So weak fields along Z, with no pattern, act in the first eight steps. They keep every count and parity of the bits.
+## A wrong answer, and the mixer
+
+A start with a mirror symmetry can be orthogonal to the lowest state of its sector. The first cure was weak fields along Z in the first eight steps.
+
+That was not enough. On a disordered Heisenberg chain of 40 spins we ended 1e-7 *below* TeNPy's DMRG, at any cap and with its mixer too. DMRG from our state then fell by another 0.023.
+Both had been caught in an excited eigenstate near the Néel start, and we had called it converged. A ferromagnet of 14 spins stayed in its false vacuum likewise, 0.28 too high.
+None of 200 drawn models had shown this, nor did 40 more of 14 spins that were drawn to: a far valley needs a long chain or a weak field.
+
+Now the first quarter of the rough steps cools under only the terms that flip bits, and the weak fields. That spreads the state over its sector, so every valley gets weight, and one
+that is lower shows as an energy that falls. Both cases are now right. The disordered chain takes three jobs and 20 s, and the others cost the same as before.
+
+## Wide terms
 
 A wide term is its core between controlled gates. Those conserve the count only if they are CZ, which serves a fermion's hop. With others, rounding would leak into a lower sector
 and grow exponentially, so such terms are refused if the Hamiltonian has a sector to keep.
