@@ -11,6 +11,8 @@
      slice ── SliceRows ───> slice
        any ── Release ─────> holder     No header names these bundles any more.
        any ── Gather ──────> any        Make this site whole, and save it or read it.
+    dealer ── ReadTerms ───> holder     Its share of a local reading.
+           <─ TermRows ─────
 
 All are payloads of an attempt's links (node/link.py), so each comes exactly once. They come in any order.
 """
@@ -21,9 +23,10 @@ from msgspec import Struct
 
 from bondchain.mps.site import Site
 from bondchain.mps.spread.bundles import Excerpt
-from bondchain.mps.spread.header import BundleName, Spread
+from bondchain.mps.spread.header import BundleName, SiteHeader, Spread
 from bondchain.mps.spread.orders import PartChoice, PartName, PartOrder, Report, SharedRows
 from bondchain.mps.tensor import Array
+from bondchain.readout.by_blocks import Term
 
 # Two nodes have a link and a stream for each lane, so that nothing waits behind what is larger or less
 # urgent: sites and readings; all small payloads of groups; the cargoes that gates wait for; and those of
@@ -125,6 +128,19 @@ class Gather(_Payload, frozen=True):
     reading_layers: tuple[int, ...]
 
 
+class ReadTerms(_Payload, frozen=True):
+    token: int  # The dealer's.
+    layer: int
+    headers: tuple[SiteHeader, ...]
+    terms: dict[int, Term]
+
+
+class TermRows(_Payload, frozen=True):
+    token: int
+    rows: bytes
+    cpu_s: float
+
+
 class Knock(_Payload, frozen=True):
     """It only has to be acknowledged."""
 
@@ -132,4 +148,4 @@ class Knock(_Payload, frozen=True):
 Carrier = Blocks | SliceRows
 GroupPayload = (
     Standing | Compute | PartReport | WriteParts | Drop | FetchBlocks | Carrier | Release | Gather | Knock
-)
+) | (ReadTerms | TermRows)

@@ -119,6 +119,13 @@ class RunReadingSteps(ComputeTask):
     threads: int
 
 
+class ReadBlocks(ComputeTask):
+    """A step of a reading of spread sites: see node/spread_readings.py. Gives its CPU time."""
+
+    work: Callable[[int], None]  # It takes the count of threads.
+    threads: int
+
+
 class RunControl(ComputeTask):
     """Run a harmless program from its first gate to its reading. Gives `Advanced`, with none of its sites."""
 

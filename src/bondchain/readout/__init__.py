@@ -14,6 +14,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     How it is computed
     short_strings.py  all that one site or two can tell: short Pauli strings, entropies, the errors so far
     local.py          the same from those sites alone, with no traversal. This is the default
+    by_blocks.py      the same for spread sites, where their blocks are
     pauli_strings.py  longer Pauli strings, sums of strings, and correlation tables
     walks.py          what is carried along the chain from site to site; and amplitudes
     samples.py        samples, which share the work of their common beginnings

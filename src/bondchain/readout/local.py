@@ -36,7 +36,7 @@ from bondchain.mps.native import kernel
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.mps.views import INDEX, RECORD, SCHMIDT, Found, Wanted, site_of
+from bondchain.mps.views import INDEX, RECORD, SCHMIDT, Found, SiteView, Wanted, site_of
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.short_strings import (
     SUMMARY_COLUMNS,
@@ -57,8 +57,8 @@ _DISCARDED = SUMMARY_COLUMNS.index("discarded")
 _SITE_ROW = np.dtype(
     [("index", float), ("entropy", float), ("axis", float, 3), ("summary", float, 1 + len(RUNNING_TOTALS))]
 )
-_BLOCK_ROW = np.dtype([("index", np.int32), ("rest", "V36")])
-_PAIR_ROW = np.dtype([("index", float), ("density", complex, (2, 2, 2, 2))])
+BLOCK_ROW = np.dtype([*((name, np.int32) for name in ("index", "left", "right", "qubit")), ("sums", "V24")])
+PAIR_ROW = np.dtype([("index", float), ("density", complex, (2, 2, 2, 2))])
 _DOUBLE = struct.Struct("d")
 _KETS, _BRAS = [0, 1, 1, 0], [0, 1, 0, 1]  # The entries of a density matrix that are the means of the parts.
 
@@ -88,19 +88,25 @@ class LocalReader(ShortStrings):
     def read_views(self, views: Views, threads: int) -> StepDone:
         alone, pairs = views.alone, zip(views.lefts, views.rights, strict=True)
         given = alone + [view for pair in pairs for view in pair]
-        *rows, failure = kernel.on_a_core(
-            threads, kernel.read_views, given, len(alone), self.wanted, threads, granted_bytes()
-        )
-        raise_if_failed(failure)
-        found = results_of(Found(*rows))
-        found += self._cuts_of((view[INDEX], cuts_in(view[RECORD])) for view in alone)
+        found = results_of(rows_of(given, len(alone), self.wanted, threads))
+        return StepDone(found=found + self._beside_rows(alone))
+
+    def of_header(self, view: SiteView, block_rows: bytes) -> list[PartialResult]:
+        """For a spread site before the last layer, whose blocks were read elsewhere (by_blocks.py)."""
+        index, _, _, schmidt, record, axis = view
+        blank = BlockTensor.of_matrix(np.zeros((len(schmidt) // 8, 1)))
+        rows = rows_of([(index, blank.table, blank.data, schmidt, record, axis)], 1, self.wanted, 1)
+        return results_of(rows._replace(of_blocks=block_rows)) + self._beside_rows([view])
+
+    def _beside_rows(self, alone: list[SiteView]) -> list[PartialResult]:
+        found = self._cuts_of((view[INDEX], cuts_in(view[RECORD])) for view in alone)
         for view in alone if self._takes_digests else ():
             found.append(PartialResult(Topic.DIGESTS, view[INDEX], 0, site_digest(site_of(view))))
         for view in alone if self._spectrum_bonds else ():
             if view[INDEX] - 1 in self._spectrum_bonds:
                 descending = sorted(np.frombuffer(view[SCHMIDT]).tolist(), reverse=True)
                 found.append(PartialResult(Topic.SCHMIDT_VALUES, view[INDEX], 0, msgpack.encode(descending)))
-        return StepDone(found=found)
+        return found
 
     def gather(self, found: Mapping[Topic, list[bytes]]) -> OfSites:
         sites = _in_order(found[Topic.SUMMARIES], _SITE_ROW)
@@ -116,7 +122,7 @@ class LocalReader(ShortStrings):
         )
 
     def _means(self, found: Mapping[Topic, list[bytes]], sites: Array) -> tuple[Array, Array]:
-        blocks, axes = _in_order(found[Topic.QUBITS], _BLOCK_ROW), sites["axis"]
+        blocks, axes = _in_order(found[Topic.QUBITS], BLOCK_ROW), sites["axis"]
         anchors = ANCHOR_FACTOR * np.square(sites["summary"][:, _DISCARDED])
         densities = np.zeros((2, len(axes), 2, 2), complex)
         arrays = anchors.ctypes.data, (address := densities.ctypes.data), address + densities.nbytes // 2
@@ -125,7 +131,7 @@ class LocalReader(ShortStrings):
         followed[np.isnan(plain)] = np.nan
         pairs, shifts = np.empty((0, 4, 4)), np.empty(0)
         if self.pairs:
-            rows = _in_order(found[Topic.PAIRS], _PAIR_ROW)
+            rows = _in_order(found[Topic.PAIRS], PAIR_ROW)
             assert np.array_equal(rows["index"], self._pair_sites), "a pair was read twice"
             pairs = _pair_paulis(rows["density"])
         if self._probed_bonds:
@@ -133,6 +139,15 @@ class LocalReader(ShortStrings):
             by_site = np.sqrt(x * x + y * y + z * z) / 2  # As a weight, which moves a Pauli by twice itself.
             shifts = np.maximum(by_site[self._probed_sites], by_site[self._probed_sites + 1])
         return self._in_one_row(followed[self._qubit_sites], pairs, axes[self._qubit_sites], shifts)
+
+
+def rows_of(views: list[SiteView], alone_count: int, wanted: Wanted, threads: int) -> Found:
+    """The first so many views are read alone, and the rest in pairs."""
+    *rows, failure = kernel.on_a_core(
+        threads, kernel.read_views, views, alone_count, wanted, threads, granted_bytes()
+    )
+    raise_if_failed(failure)
+    return Found(*rows)
 
 
 def results_of(rows: Found) -> list[PartialResult]:
@@ -143,7 +158,7 @@ def results_of(rows: Found) -> list[PartialResult]:
         results.append(PartialResult(Topic.SUMMARIES, first, count, rows.of_sites))
         results.append(PartialResult(Topic.QUBITS, first, 0, rows.of_blocks))
     if rows.of_pairs:
-        first, count = int(_DOUBLE.unpack_from(rows.of_pairs)[0]), len(rows.of_pairs) // _PAIR_ROW.itemsize
+        first, count = int(_DOUBLE.unpack_from(rows.of_pairs)[0]), len(rows.of_pairs) // PAIR_ROW.itemsize
         results.append(PartialResult(Topic.PAIRS, first, count, rows.of_pairs))
     return results
 

@@ -129,9 +129,11 @@ class Reader:
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The first pieces, from a site that has had exactly its gates below `layer`. Takes little time."""
+        return self.reading(self.purpose_at(layer), layer).begin(layer, site)
+
+    def purpose_at(self, layer: int) -> Purpose:
         may_stop = self._least_fidelity is not None and layer < self._depth
-        purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
-        return self.reading(purpose, layer).begin(layer, site)
+        return Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
 
     def begin_all(self, layer: int, sites: Iterable[Site]) -> list[Piece]:
         """The same for many sites, in fewer pieces."""
@@ -274,8 +276,8 @@ class Reading:
                 (self._late_sites if is_late else self._walk_counts).update(walk.sites)
 
         self.item_count = plan.short.item_count + len(plan.walks)  # With so many, the point can be made.
-        self._site_steps = sum(len(traversal.sites) for traversal in self._traversals) + sum(self._visits)
-        self._site_steps += is_local * plan.short.item_count
+        self.site_steps = sum(len(traversal.sites) for traversal in self._traversals) + sum(self._visits)
+        self.site_steps += is_local * plan.short.item_count
         # What the reading keeps for a site that is not large, as a multiple of the site. Each traversal
         # leaves a half there, as large as the site (environment.py). Usually only the first is kept, until
         # the other comes. Both are kept for a long walk. Schmidt values need an environment kept too.
@@ -474,10 +476,10 @@ class Reading:
     def progress(self, step: Step, done: StepDone) -> float:
         """The step's share of the reading. All steps' shares add up to 1."""
         if isinstance(moving := step.piece.body, Views):
-            return (len(moving.alone) + len(moving.lefts)) / self._site_steps
+            return (len(moving.alone) + len(moving.lefts)) / self.site_steps
         if isinstance(moving, steps.LargeSiteReading):  # Which sites are large was not known beforehand.
             return 0.0
-        return (len(done.crossed) + sum(done.visits)) / self._site_steps
+        return (len(done.crossed) + sum(done.visits)) / self.site_steps
 
 
 def _grouped_by_width(walks: Iterable[Walk]) -> Iterable[list[Walk]]:

@@ -84,7 +84,7 @@ class ShortStrings:
         self._header = header
         # Z on both qubits needs only the diagonal of a pair's density matrix. X and Y flip their qubit.
         pair_letters = {letter for string in strings if len(string) == 2 for _, letter in string}
-        self._flips_pairs = self._has_bases or bool(pair_letters - {"Z"} or self._probed_bonds)
+        self.flips_pairs = self._has_bases or bool(pair_letters - {"Z"} or self._probed_bonds)
         # How many items its partial results have between them.
         of_each_site = header.site_count * (1 + takes_digests + self._takes_bits)
         self.item_count = of_each_site + len(qubits) + len(pairs) + len(self.schmidt_bonds)
@@ -109,10 +109,10 @@ class ShortStrings:
         for resting in qubits:
             site, (left_half, right_half) = resting.site, resting.halves
             if left_parts:
-                right_parts = _parts(work, site.tensor, right_half, RIGHT, self._flips_pairs)
+                right_parts = _parts(work, site.tensor, right_half, RIGHT, self.flips_pairs)
                 pair_joins.append(_join_parts(work, left_parts, right_parts))
             begins_pair = site.index in self.pairs and site.index + 1 < stop
-            left_parts = _parts(work, site.tensor, left_half, LEFT, self._flips_pairs) if begins_pair else []
+            left_parts = _parts(work, site.tensor, left_half, LEFT, self.flips_pairs) if begins_pair else []
         results = work.run(threads)
 
         done = StepDone()
@@ -140,10 +140,10 @@ class ShortStrings:
     def close_pair(self, pair: OpenPair, resting: Resting, threads: int) -> StepDone:
         """Finish a pair whose left site was read in another step."""
         work, tensor, half = Contractions(), resting.site.tensor, resting.halves[RIGHT]
-        flips = self._flips_pairs and not (is_large(tensor) and _flips_vanish(pair, tensor, half))
+        flips = self.flips_pairs and not (is_large(tensor) and _flips_vanish(pair, tensor, half))
         left_parts = _parts(work, pair.tensor, pair.half, LEFT, flips)
         joins = _join_parts(work, left_parts, _parts(work, tensor, half, RIGHT, flips))
-        joined = np.zeros((5 if self._flips_pairs else 1, 2, 2), complex)
+        joined = np.zeros((5 if self.flips_pairs else 1, 2, 2), complex)
         joined[: len(joins)] = work.run(threads).numbers[joins]
         found = PartialResult(Topic.PAIRS, resting.site.index - 1, 1, joined.tobytes())
         return StepDone(found=[found], visits=[1])
@@ -190,7 +190,7 @@ class ShortStrings:
         summaries = np.frombuffer(b"".join(found[Topic.SUMMARIES])).reshape(-1, len(SUMMARY_COLUMNS))
         rows = np.frombuffer(b"".join(found[Topic.QUBITS]), _QUBIT_ROW)
         joins = np.frombuffer(b"".join(found[Topic.PAIRS]), complex)
-        pairs = _pair_paulis(joins.reshape(-1, 5 if self._flips_pairs else 1, 2, 2))
+        pairs = _pair_paulis(joins.reshape(-1, 5 if self.flips_pairs else 1, 2, 2))
         reweightings = rows["reweighting"][self._rows_of(self._probed_bonds) + 1]
         of_bonds = map(msgpack.decode, found[Topic.SCHMIDT_VALUES])
         by_bond = dict(zip(sorted(self.schmidt_bonds), of_bonds, strict=True))

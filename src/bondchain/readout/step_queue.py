@@ -64,10 +64,11 @@ class StepQueue:
         self._serials = count()
         self.bra: dict[int, BraSite] = {}  # Those of the bra's sites that are here.
         self.leaving: list[Piece] = []  # The caller takes these, and sends each to the owner of its site.
+        self.with_headers: list[Piece] = []  # It also takes these views, which lack their entries.
 
     @property
     def is_empty(self) -> bool:
-        return not self._held
+        return not (self._held or self.with_headers)
 
     @property
     def ready_count(self) -> int:
@@ -116,6 +117,10 @@ class StepQueue:
     def _add_views(self, held: _HeldReading, views: Views) -> None:
         for site, leaving in held.views.add(views, self._owned):
             self.leaving.append(Piece(held.layer, held.reading.purpose, site, leaving))
+        while held.views.spread_pairs:
+            self.with_headers.append(
+                Piece(held.layer, held.reading.purpose, 0, held.views.spread_pairs.pop())
+            )
         self._offer_views(held)
         if not held.step_count and not held.item_count:
             self._tidy(held)

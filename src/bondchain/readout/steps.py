@@ -22,6 +22,7 @@ from msgspec import Struct
 
 from bondchain.mps.basis import Axis
 from bondchain.mps.site import Site
+from bondchain.mps.spread.header import SiteHeader
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.mps.views import ENTRIES, INDEX, SiteView
 from bondchain.readout.environment import Environment
@@ -164,6 +165,7 @@ class Views(_Body):
     alone: list[SiteView] = []
     lefts: list[SiteView] = []  # Each is to be read with its right neighbour,
     rights: list[SiteView] = []  # or with its left one.
+    headers: dict[int, SiteHeader] = {}  # By index, for those of them that have no entries: see by_blocks.py.
 
     @property
     def nbytes(self) -> int:

@@ -7,6 +7,7 @@ neighbours have come as far.
 
 from collections.abc import Container
 
+from bondchain.mps.spread.header import SiteHeader
 from bondchain.mps.views import ENTRIES, INDEX, SiteView
 from bondchain.readout.steps import Views
 
@@ -20,6 +21,8 @@ class ViewPool:
         self._pairs, self._ready = pairs, Views()
         self._lefts: dict[int, SiteView] = {}  # These two wait for the other site of their pair.
         self._rights: dict[int, SiteView] = {}
+        self._headers: dict[int, SiteHeader] = {}
+        self.spread_pairs: list[Views] = []  # No step can read these. The caller takes them.
 
     @property
     def has_work(self) -> bool:
@@ -45,16 +48,17 @@ class ViewPool:
                 leaving.append((view[INDEX], Views(alone=[view])))
         if not self._pairs:
             return leaving
+        self._headers |= views.headers
         for view in views.lefts + [view for view in new if view[INDEX] in self._pairs]:
             if (index := view[INDEX]) + 1 not in owned:
-                leaving.append((index + 1, Views(lefts=[view])))
+                leaving.append((index + 1, self._with_headers([view], [])))
             elif right := self._rights.pop(index, None):
                 self._add_pair(view, right)
             else:
                 self._lefts[index] = view
         for view in views.rights + [view for view in new if view[INDEX] - 1 in self._pairs]:
             if (index := view[INDEX]) not in owned:
-                leaving.append((index, Views(rights=[view])))
+                leaving.append((index, self._with_headers([], [view])))
             elif left := self._lefts.pop(index - 1, None):
                 self._add_pair(left, view)
             else:
@@ -62,8 +66,15 @@ class ViewPool:
         return leaving
 
     def _add_pair(self, left: SiteView, right: SiteView) -> None:
-        self._ready.lefts.append(left)
-        self._ready.rights.append(right)
+        if left[ENTRIES].size and right[ENTRIES].size:
+            self._ready.lefts.append(left)
+            self._ready.rights.append(right)
+        else:
+            self.spread_pairs.append(self._with_headers([left], [right]))
+
+    def _with_headers(self, lefts: list[SiteView], rights: list[SiteView]) -> Views:
+        blank = (view[INDEX] for view in lefts + rights if not view[ENTRIES].size)
+        return Views([], [], lefts, rights, {index: self._headers[index] for index in blank})
 
     def take(self, one_only: bool) -> Views:
         """The work of one step. Its `lefts` and `rights` make pairs, in order."""
@@ -85,7 +96,7 @@ class ViewPool:
     def _everything(self) -> Views:
         ready = self._ready
         lefts, rights = [*ready.lefts, *self._lefts.values()], [*ready.rights, *self._rights.values()]
-        return Views([], ready.alone, lefts, rights)
+        return Views([], ready.alone, lefts, rights, self._headers)
 
 
 def _count_within(views: list[SiteView], most_entries: int) -> int:

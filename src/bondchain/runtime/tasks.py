@@ -94,6 +94,10 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             gathering.place(number, blocks)
         case tasks.RunReadingSteps(reader, steps, threads):
             return [reader.run(step, threads) for step in steps]
+        case tasks.ReadBlocks(work, threads):
+            began_s = kernel.cpu_s()
+            work(threads)
+            return max(0.0, kernel.cpu_s() - began_s)
         case tasks.RunMember(opened):
             return opened.take_turn(task)
         case tasks.RunControl():

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from bondchain.mps.spread.plan import Finished
 from bondchain.mps.watch import Stopped
 from bondchain.protocol.node import spread_gates
-from bondchain.protocol.tasks import PlaceBlocks, RunGate, RunStep, StepTaken, TaskDone
+from bondchain.protocol.tasks import PlaceBlocks, ReadBlocks, RunGate, RunStep, StepTaken, TaskDone
 from bondchain.schemas.link_speed import LinkSpeed
 from tests.mps.spread.dealt import deal_at_random
 from tests.simulation.harness import cluster as clusters
@@ -84,13 +84,14 @@ class GroupNode(NodeProcess):
         self._link = LinkSpeed(self.cluster.network.latency_s, 10 ** random.uniform(6, 10))
 
     def _carry_out(self, effect):
-        if not isinstance(effect, RunStep | PlaceBlocks | RunGate):
+        if not isinstance(effect, RunStep | PlaceBlocks | ReadBlocks | RunGate):
             return super()._carry_out(effect)
         trouble, self.next_task = self.next_task, None
         if isinstance(effect, RunStep):
             self.world.tally["groups: steps of members" if effect.is_lent else "groups: steps of owners"] += 1
             require(not self.machine.guest, "no guest is in a group", f"{self.name} computes a part")
         self.world.tally["groups: excerpts that were gathered"] += isinstance(effect, PlaceBlocks)
+        self.world.tally["groups: readings of blocks"] += isinstance(effect, ReadBlocks)
         self._computing += trouble != "hangs"
         self.tasks_under_way[effect] = None
         if trouble not in ("hangs", "spins"):
@@ -102,7 +103,7 @@ class GroupNode(NodeProcess):
 
     def _count_work(self, task, step_s, trouble):
         watch, count = task.watch, task.watch.term_count - task.watch._terms_before_try
-        if watch.is_stopped and count and not isinstance(task, PlaceBlocks):
+        if watch.is_stopped and count and not isinstance(task, PlaceBlocks | ReadBlocks):
             self.world.tally[f"groups: {type(task).__name__} was stopped"] += 1
             self._computing -= 1
             del self.tasks_under_way[task]
@@ -119,4 +120,6 @@ class GroupNode(NodeProcess):
             result = super()._perform(task)
         except Stopped as error:
             return error
+        if isinstance(task, ReadBlocks):
+            return task.cost_s
         return result._replace(cpu_s=task.cost_s) if isinstance(result, StepTaken) else result

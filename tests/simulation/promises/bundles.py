@@ -92,6 +92,8 @@ def _is_at_rest(share):
     if not (share.sites and share.group_links.are_settled):
         return False
     group = share.sites.group
+    if not (group.readings.is_empty and share.sites.readings.queue.is_empty and share.links.are_settled):
+        return False
     return not (
         group.member.parts or group.spread_gates.dealt or group.gathers.under_way or group.gathers.waiting
     )

@@ -24,6 +24,7 @@ to a site, at a cut and elsewhere.
           │  ├─ Parts        member.py        computes parts
           │  ├─ Bundles      bundles.py       holds what those have written, and serves it
           │  ├─ BlockFetcher fetching.py      gets blocks from their holders
+          │  ├─ SpreadReadings  spread_readings.py  reads spread sites where their blocks are
           │  └─ Gathers      gathering.py     makes spread sites whole
           ├─ Readings   readings.py     makes the tasks that read the state
           ├─ Points     points.py       writes what was read

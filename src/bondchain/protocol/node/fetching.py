@@ -23,6 +23,7 @@ from bondchain.protocol.tasks import FindRoomForBlocks
 
 LEAST_TIMED_S = 0.5  # The clock moves by ticks.
 FADING = 0.95
+UNMEASURED_BYTES_PER_S = 1.25e9  # Links are measured within seconds of a node's start, unless it is busy.
 
 TakeBlocks = Callable[[int, list[Array]], None]  # Of the excerpt with this number.
 
@@ -114,6 +115,11 @@ class BlockFetcher:
     def tick(self) -> None:
         refused, self._refused = self._refused, []
         self._node.effects += refused
+
+    @property
+    def link_bytes_per_s(self) -> float:
+        link = self._node.link
+        return max(link.bytes_per_s, self.bytes_per_s) if link else UNMEASURED_BYTES_PER_S
 
     @property
     def is_waiting_for_room(self) -> bool:

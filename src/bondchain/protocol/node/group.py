@@ -29,13 +29,13 @@ from bondchain.protocol.node.member import Parts
 from bondchain.protocol.node.readings import Readings
 from bondchain.protocol.node.saving import Saver, Snapshot
 from bondchain.protocol.node.spread_gates import SpreadGates
-from bondchain.protocol.tasks import NEARLY_DONE_S, PlaceBlocks, RunStep
+from bondchain.protocol.node.spread_readings import SpreadReadings
+from bondchain.protocol.tasks import NEARLY_DONE_S, PlaceBlocks, ReadBlocks, RunStep
 
 TELL_EVERY_S, TELL_IDLE_EVERY_S = 0.1, 2.0  # A member's standing: while it has work, and otherwise.
 # Parts are dealt only while they leave a node's memory no fuller than this.
 PARTS_UP_TO_SHARE = 0.8
 LEAST_KEPT_BYTES = 2**22  # The gates of a smaller site are likely to run whole.
-UNMEASURED_BYTES_PER_S = 1.25e9  # Links are measured within seconds of a node's start, unless it is busy.
 
 
 class GroupWork:
@@ -53,6 +53,7 @@ class GroupWork:
         self.bundles, self.fetching = Bundles(links), BlockFetcher(attempt.node, attempt.run, links)
         self.member = Parts(attempt, links, self.bundles, self.fetching)
         self.gathers = Gathers(attempt, self.bundles, self.fetching)
+        self.readings = SpreadReadings(attempt, links, self.fetching, self.gathers, readings)
         self.spread_gates = SpreadGates(attempt, program, gates, links, self.bundles)
         self._hurried: tuple[str, ...] = ()
         self._must_rest = False
@@ -65,6 +66,7 @@ class GroupWork:
     def send_to_be_gathered(self, tracked: TrackedSite) -> None:
         """For the checkpoints and the readings that have just been offered this site, and want it."""
         serials, layers = self._saver.take_wishes(), self._readings.take_wishes()
+        layers = tuple(layer for layer in layers if self.readings.begin(tracked, layer))
         if tracked.spread and (serials or layers):
             tracked.gather_count += 1
             order = Gather(tracked.site, tracked.spread, serials, layers)
@@ -108,6 +110,8 @@ class GroupWork:
                 spread_gates.add(self._gates.for_group.pop(0))
             while spread_gates.to_make_whole:
                 self.gathers.make_whole(spread_gates.to_make_whole.pop(), is_urgent=True)
+            while self._readings.queue.with_headers:
+                self.readings.take_piece(self._readings.queue.with_headers.pop())
             if inbox:
                 self._hear(*inbox.popleft())
             elif spread_gates.done or self.gathers.done:
@@ -139,6 +143,10 @@ class GroupWork:
                 self.member.write(payload)
             case groups.Drop(name):
                 self.member.drop(name)
+            case groups.ReadTerms():
+                self.readings.take_terms(sender, payload)
+            case groups.TermRows():
+                self.readings.take_rows(payload)
             case groups.Gather(checkpoint_serials=serials, reading_layers=layers):
                 snapshots = self._saver.expect(serials)
                 take = partial(self._give, snapshots, layers) if snapshots or layers else None
@@ -147,7 +155,7 @@ class GroupWork:
     def _give(self, snapshots: list[Snapshot], layers: tuple[int, ...], site: Site) -> None:
         self._saver.give_expected(snapshots, site)
         for layer in layers:
-            self._readings.begin(layer, site)
+            self.readings.take_whole(layer, site)
 
     def follow(self, assignment: Assignment) -> None:
         self._hurried, self._must_rest = assignment.hurried, assignment.must_rest
@@ -176,7 +184,7 @@ class GroupWork:
         return Standing(
             self._serial,
             node.pace.speed,
-            max(node.link.bytes_per_s, self.fetching.bytes_per_s) if node.link else UNMEASURED_BYTES_PER_S,
+            self.fetching.link_bytes_per_s,
             node.other_work_s,
             free_bytes + self.member.held_bytes(owner),
             self._is_emptying or self.member.held_bytes() > self.member.held_bytes(owner),
@@ -186,21 +194,26 @@ class GroupWork:
     @property
     def _is_emptying(self) -> bool:
         has_task = any(task.run == self._attempt.run for task in self._node.running)
-        return bool(has_task or self._saver.pinned_bytes or self.gathers.under_way)
+        return bool(
+            has_task or self._saver.pinned_bytes or self.gathers.under_way or not self.readings.is_empty
+        )
 
     def close(self) -> None:
         """Fetches and gathers refer back to it, so its entries would wait for the garbage collector."""
         self.fetching.call_off_all()
         self.gathers.call_off_all()
+        self.readings.call_off_all()
 
     # Its tasks.
 
     @property
     def ready_count(self) -> int:
-        return self.gathers.ready_count + self.member.ready_count
+        return self.gathers.ready_count + self.readings.ready_count + self.member.ready_count
 
-    def next_task(self) -> PlaceBlocks | RunStep:
-        """Placing is brief, and frees memory."""
+    def next_task(self) -> PlaceBlocks | ReadBlocks | RunStep:
+        """Placing and reading are brief, and free memory."""
+        if self.readings.ready_count:
+            return self.readings.next_task()
         return self.gathers.next_task() if self.gathers.ready_count else self.member.next_task()
 
     # What is here.
@@ -213,17 +226,19 @@ class GroupWork:
 
     @property
     def is_empty(self) -> bool:
-        return not (self.bundles.held or self.member.parts or self.gathers.under_way or self.gathers.waiting)
+        is_gathering = self.gathers.under_way or self.gathers.waiting
+        return self.readings.is_empty and not (self.bundles.held or self.member.parts or is_gathering)
 
     def held_bytes(self) -> int:
-        return self.bundles.size_bytes + self.member.held_bytes() + self.gathers.held_bytes()
+        at_work = self.member, self.gathers, self.readings
+        return self.bundles.size_bytes + sum(each.held_bytes() for each in at_work)
 
     @property
     def waiting_for(self) -> str:
         """Why it has no task ready. Empty if it waits for nothing."""
         if self.member.parts:
             return self.member.waiting_for
-        if self.gathers.waiting or self.gathers.under_way:
+        if self.gathers.waiting or self.gathers.under_way or not self.readings.is_empty:
             return "gathers"
         if self.spread_gates.waiting or self.spread_gates.dealt:
             return "members"

@@ -11,18 +11,19 @@ from msgspec.structs import astuple
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import RUNNING_TOTALS, Site
+from bondchain.mps.spread.header import Spread
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.bounds import MOST_BOND, MOST_LAYERS, check_range
 from bondchain.protocol.groups import GroupPayload
-from bondchain.protocol.messages import OldValues, TrackedSite
-from bondchain.readout.steps import Piece
+from bondchain.protocol.messages import OldValues
+from bondchain.readout.steps import Piece, Views
 
 LARGEST_TOTAL = 1e60  # Of a site's running totals. Those of a start state are below 1e30.
 
 
 def check_payload(part: object, program: Program) -> None:
     """Raises ValueError. It goes through all parts of a payload."""
-    if isinstance(part, GroupPayload) or (isinstance(part, TrackedSite) and part.spread):
+    if isinstance(part, GroupPayload | Spread) or (isinstance(part, Views) and part.headers):
         raise ValueError("a guest has spoken as if it were in a group")
     match part:
         case Site():

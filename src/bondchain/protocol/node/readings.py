@@ -49,7 +49,7 @@ SHORT_OF_MEMORY_SHARE = 0.8  # Beyond this, a reading also keeps less, and takes
 
 class Readings:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
-        self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
+        self._attempt, self._links, self._program, self.reader = attempt, links, program, reader
         self.layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
         self.are_local = reader.is_local
         self._suspect_layers = range(*attempt.plan.suspect_layers)
@@ -120,9 +120,9 @@ class Readings:
         """
         site = tracked.site
         is_small = not (tracked.spread or is_large(site.tensor))
-        needs_only_view = is_small and site.index not in self._reader.resting_sites
+        needs_only_view = is_small and site.index not in self.reader.resting_sites
         if not is_small and site.index in self._read_sites:
-            self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
+            self._large_bytes[site.index] = 2 * site.tensor.nbytes + self.reader.kept_bytes(site.tensor)
         elif self._large_bytes:
             self._large_bytes.pop(site.index, None)
         horizon = min(horizon, self.last_layer_with_room)
@@ -131,7 +131,7 @@ class Readings:
             if layer > tracked.layer or layer > horizon:
                 break
             if needs_only_view and layer < self._program.depth:  # As those that the native loop keeps.
-                self._offered_views[tracked.read_count].append(self._reader.view_of(site))
+                self._offered_views[tracked.read_count].append(self.reader.view_of(site))
                 tracked.read_count += 1
                 continue
             if tracked.read_count > self._saved_count:
@@ -145,20 +145,20 @@ class Readings:
         return horizon
 
     def take_wishes(self) -> tuple[int, ...]:
-        """The layers of the readings that want the spread site which was just offered: see group.py."""
+        """The layers of the readings that want the spread site just offered: see spread_readings.py."""
         wishes, self._wishes = self._wishes, []
         return tuple(wishes)
 
     def begin(self, layer: int, site: Site) -> None:
-        self.add(self._reader.begin(layer, site))
+        self.add(self.reader.begin(layer, site))
 
     def end_offers(self) -> None:
         if self._offered_views:
             offered, self._offered_views = self._offered_views, defaultdict(list)
-            self.add(self._reader.begin_with_views(self.layers[at], views) for at, views in offered.items())
+            self.add(self.reader.begin_with_views(self.layers[at], views) for at, views in offered.items())
 
     def _count_memory(self, layer: int, site: Site) -> None:
-        reader, before = self._reader, self._widest.get(layer, Extent())
+        reader, before = self.reader, self._widest.get(layer, Extent())
         size_bytes = site.tensor.nbytes + reader.kept_bytes(site.tensor)
         if bra := self.queue.bra.get(site.index):  # A half between two sites is no larger than their sum.
             size_bytes += bra.nbytes
@@ -174,7 +174,12 @@ class Readings:
 
     def add_found(self, by_layer: dict[int, Found]) -> None:
         """From the native loop. Its views are read at once, so they are not counted as memory."""
-        self.add(piece for layer, found in by_layer.items() for piece in self._reader.pieces_of(layer, found))
+        self.add(piece for layer, found in by_layer.items() for piece in self.reader.pieces_of(layer, found))
+
+    def add_read(self, layer: int, purpose: Purpose, results: PartialResults) -> None:
+        """Of one spread site, or one pair of them."""
+        self.done_share += (purpose == Purpose.FINAL) / self.reader.reading(purpose, layer).site_steps
+        self.add([Piece(layer, purpose, 0, results)])
 
     def add_bra(self, sites: Iterable[tuple[int, BraSite]]) -> None:
         self.queue.add_bra(sites)
@@ -185,11 +190,11 @@ class Readings:
         node, queue, run = self._attempt.node, self.queue, self._attempt.run
         is_memory_short = sum(self._large_bytes.values()) > SHORT_OF_MEMORY_SHARE * node.memory_bytes
         is_suspect = queue.next_layer in self._suspect_layers
-        task = RunReadingSteps(self._reader, [], node.threads, run=run)
+        task = RunReadingSteps(self.reader, [], node.threads, run=run)
         worth_s = 0.0
         while True:
             task.steps.append(step := queue.take(is_suspect, is_memory_short))
-            reading = self._reader.reading(step.piece.purpose, step.piece.layer)
+            reading = self.reader.reading(step.piece.purpose, step.piece.layer)
             task.memory_bytes += reading.workspace_bytes(step)
             task.cost_s += (cost_s := reading.cost_s(step))
             worth_s += cost_s * (POINT_SHARE if isinstance(step.piece.body, PartialResults) else 1)
@@ -209,7 +214,7 @@ class Readings:
         for step, done in zip(steps, results, strict=True):
             self.queue.finish(step, done)
             if step.piece.purpose == Purpose.FINAL:
-                self.done_share += self._reader.reading(Purpose.FINAL, step.piece.layer).progress(step, done)
+                self.done_share += self.reader.reading(Purpose.FINAL, step.piece.layer).progress(step, done)
         self._send_off()
         return [done.point for done in results if done.point]
 
@@ -223,4 +228,8 @@ class Readings:
         """Send the pieces whose sites belong to other nodes."""
         leaving, self.queue.leaving = self.queue.leaving, []
         for piece in leaving:
-            self._links.send(self.layout.owner(piece.site), PieceMessage(piece))
+            owner, has_headers = self.layout.owner(piece.site), getattr(piece.body, "headers", None)
+            if has_headers and self._attempt.plan.participants[owner].guest:
+                self.queue.with_headers.append(piece)
+            else:
+                self._links.send(owner, PieceMessage(piece))

@@ -180,6 +180,9 @@ class NodeSites:
             case tasks.PlaceBlocks():
                 self.finished_tasks += 1
                 self.group.gathers.finish(task)
+            case tasks.ReadBlocks():
+                self.finished_tasks += 1
+                self.group.readings.finish(task, result)
             case tasks.RunReadingSteps(steps=steps):
                 self.finished_tasks += 1
                 for point in self.readings.finish(steps, result):
