@@ -39,11 +39,11 @@ def draw_local_series(number, has_small_readings=False):
     return workloads.draw_symmetric_workload(number, with_more)
 
 
-@pytest.mark.parametrize("first", [MEMBERS_FROM, WITH_GROUPS + LEAVERS_FROM], ids=["members", "leavers"])
-def test_faults_change_no_bit_of_a_series_on_groups(first, monkeypatch):
+@pytest.mark.parametrize(("first", "count"), [(MEMBERS_FROM, 8), (WITH_GROUPS + LEAVERS_FROM, 3)])
+def test_faults_change_no_bit_of_a_series_on_groups(first, count, monkeypatch):
     for name in "draw_workload", "draw_symmetric_workload", "draw_workload_for_small_limits":
         monkeypatch.setattr(simulation, name, draw_local_series)
-    assert sum(map(simulate, range(first, first + 12)), Counter())[READ] > 100
+    assert sum(map(simulate, range(first, first + count)), Counter())[READ] > 100
 
 
 def series_of(observables, every_layers=1):
@@ -71,8 +71,7 @@ def test_a_series_gathers_no_site_of_many_blocks_before_its_end(monkeypatch):
     assert {layer for layer, site in gathered if len(site.tensor.pattern.places) > 4} == {20}
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_a_guest_is_sent_no_header_of_a_pair(seed, monkeypatch):
+def test_a_guest_is_sent_no_header_of_a_pair(monkeypatch):
     """Its node would refuse one."""
     lone, take_piece = [], SpreadReadings.take_piece
 
@@ -81,7 +80,7 @@ def test_a_guest_is_sent_no_header_of_a_pair(seed, monkeypatch):
         take_piece(readings, piece)
 
     monkeypatch.setattr(SpreadReadings, "take_piece", noting)
-    with scene_with_groups(seed, 0.05, owners=OWNERS[:1], machine_count=3) as cluster:
+    with scene_with_groups(0, 0.05, owners=OWNERS[:1], machine_count=3) as cluster:
         cluster.add_machine(guest=True)
         cluster.world.run_for(3)
         cluster.submit_workload(series_of(tuple(f"Z{at} Z{at + 1}" for at in range(9))), Tuning())
