@@ -77,7 +77,7 @@ def joined(headers: Sequence[SiteHeader], terms: list[Term], rows: bytes) -> byt
     return blocks[np.lexsort((blocks["right"], blocks["qubit"], blocks["left"]))].tobytes()
 
 
-class Wave(NamedTuple):
+class TermWave(NamedTuple):
     terms: dict[int, Term]
     targets: list[dict[Place, Located]]  # For each site: the blocks that no earlier wave has needed.
     excerpts: list[Excerpt]
@@ -91,11 +91,11 @@ class TermReader:
     def __init__(self, headers: Sequence[SiteHeader], terms: Mapping[int, Term], node: str) -> None:
         self._headers, self._catalogues = headers, list(map(Catalogue, headers))
         self._views = [view_of(header.site, (0.0, 0.0, 1.0)) for header in headers]
-        self.waves, self.excerpts = deque[Wave](), list[Excerpt]()
+        self.waves, self.excerpts = deque[TermWave](), list[Excerpt]()
         self.rows = b""
         self._come: dict[int, Sequence[Array]] = {}  # By the number of the excerpt.
         self._blocks: _Blocks = {}
-        self._last_waves: dict[tuple[int, Place], Wave] = {}  # That needs each block.
+        self._last_waves: dict[tuple[int, Place], TermWave] = {}  # That needs each block.
         lacking = [each.bytes_lacking_at(node) for each in self._catalogues]
         sizes = {number: _size_bytes(headers, term) for number, term in terms.items()}
         least_bytes = max(LEAST_WAVE_BYTES, sum(sizes.values()) // WAVE_COUNT)
@@ -110,7 +110,9 @@ class TermReader:
 
     def _add_wave(self, terms: dict[int, Term], size_bytes: int) -> None:
         needed = {block for term in terms.values() for block in _blocks_of(term)}
-        wave = Wave(terms, [], [], sum(_cost_s(self._headers, term) for term in terms.values()), size_bytes)
+        wave = TermWave(
+            terms, [], [], sum(_cost_s(self._headers, term) for term in terms.values()), size_bytes
+        )
         for position, catalogue in enumerate(self._catalogues):
             targets, start = {}, 0
             for own in sorted(own for at, own in needed - self._last_waves.keys() if at == position):
