@@ -59,6 +59,7 @@ class Readings:
         self._read_sites = range(0)
         self._running_tasks = 0
         self._saved_count = 0  # How many of `layers` are saved.
+        self._has_held_back = False  # Since then, for lack of room.
         # By layer, for the readings behind the oldest that is not saved: the memory that each may come to
         # take here, and how large the sites are that it has been given.
         self._later_bytes, self._widest = Counter[int](), dict[int, Extent]()
@@ -95,7 +96,7 @@ class Readings:
         return self.layers[self._saved_count + 1] - 1 if is_full else NEVER
 
     def see_saved(self, read_through: int) -> bool:
-        """Returns whether that is news."""
+        """Returns whether sites may now go further."""
         saved_count = bisect_right(self.layers, read_through)
         if saved_count <= self._saved_count:
             return False
@@ -103,8 +104,8 @@ class Readings:
             self._later_total_bytes -= self._later_bytes[layer]
             del self._later_bytes[layer]
             self._widest.pop(layer, None)
-        self._saved_count = saved_count
-        return True
+        self._saved_count, had_no_room, self._has_held_back = saved_count, self._has_held_back, False
+        return had_no_room
 
     def adopt_plan(self) -> None:
         owned = self._read_sites = self.layout.by_node.get(self._attempt.node.name, range(0))
@@ -125,7 +126,8 @@ class Readings:
             self._large_bytes[site.index] = 2 * site.tensor.nbytes + self.reader.kept_bytes(site.tensor)
         elif self._large_bytes:
             self._large_bytes.pop(site.index, None)
-        horizon = min(horizon, self.last_layer_with_room)
+        if (last_layer := self.last_layer_with_room) < horizon:
+            horizon, self._has_held_back = last_layer, True
         while tracked.read_count < len(self.layers):
             layer = self.layers[tracked.read_count]
             if layer > tracked.layer or layer > horizon:

@@ -244,8 +244,10 @@ class Progress:
         )
         last_reading_allowed = unsaved_readings[min(further_readings, len(unsaved_readings) - 1)]
         wanted = min(self.slowest + lead, last_reading_allowed)
-        is_worth_an_order = wanted - self.horizon >= lead // 8  # Each step costs a message to every node.
-        if is_worth_an_order or wanted == last_reading_allowed:
+        # Each step costs a message to every node, and Python's time for each site that has waited.
+        is_half_used = self.horizon <= unsaved_readings[min(further_readings // 2, len(unsaved_readings) - 1)]
+        is_due = wanted == unsaved_readings[-1] or (wanted == last_reading_allowed and is_half_used)
+        if is_due or wanted - self.horizon >= lead // 8:
             self.horizon = max(self.horizon, wanted)
 
 
