@@ -92,6 +92,19 @@ def test_a_hang_inside_a_long_gate_is_found_in_a_time_that_does_not_grow_with_th
         finish(cluster)
 
 
+IN_LAPACK = pytest.mark.xfail(reason="LAPACK counts no work", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("uncounted_s", [0.0, pytest.param(GATE_S / 4, marks=IN_LAPACK)])
+def test_a_step_of_a_reading_that_spins_is_found_as_soon_as_a_gate_would_be(uncounted_s, monkeypatch):
+    monkeypatch.setattr("bondchain.readout.reading.Reading.uncounted_s", lambda *_: uncounted_s)
+    with long_run(depth=4) as cluster:
+        wait_until_inside(cluster, "n1", "reading", layer=2)
+        cluster.processes["n1"].next_task = "spins"
+        cluster.until(lambda: cluster.run.attempt == 2, 210)
+        finish(cluster)
+
+
 def test_a_cancellation_stops_the_gates_under_way():
     with long_run() as cluster:
         wait_until_inside(cluster, "n1")

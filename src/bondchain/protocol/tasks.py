@@ -117,6 +117,7 @@ class RunReadingSteps(ComputeTask):
     reader: Reader
     steps: list[Step]
     threads: int
+    uncounted_s: float = 0.0  # The part of its cost during which its watch may stand still.
 
 
 class ReadBlocks(ComputeTask):

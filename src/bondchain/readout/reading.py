@@ -449,9 +449,14 @@ class Reading:
         body, site_s = step.piece.body, 2 * product_cost_s(step.widest_bond, largest)
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)
-        elif isinstance(body, steps.WindowReading | steps.LargeSiteReading) and self.plan.short.schmidt_bonds:
-            site_s += 2.5e-9 * step.widest_bond**3
-        return len(step.sites) * site_s
+        return len(step.sites) * site_s + self.uncounted_s(step)
+
+    def uncounted_s(self, step: Step) -> float:
+        """The part of that which may be in LAPACK, for Schmidt values. All else counts its work."""
+        if not isinstance(step.piece.body, steps.WindowReading | steps.LargeSiteReading):
+            return 0.0
+        bond_count = sum(each.site.index in self.plan.short.schmidt_bonds for each in step.sites)
+        return 2.5e-9 * bond_count * step.widest_bond**3
 
     def workspace_bytes(self, step: Step) -> int:
         """The memory that the step begins with. A small step gets all that it could need if it were dense.

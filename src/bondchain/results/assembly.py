@@ -291,7 +291,9 @@ def _series(points: Sequence[Point], request: Request) -> Series:
         entries = [getattr(point, name) for point in points]
         if not isinstance(getattr(_NOTHING_READ, name), dict):
             return entries
-        return {key: [entry[key] for entry in entries] for key in (entries[-1] if entries else ())}
+        keys = list(entries[-1] if entries else ())
+        rows = (each.values() if list(each) == keys else map(each.__getitem__, keys) for each in entries)
+        return dict(zip(keys, map(list, zip(*rows, strict=True)), strict=True))
 
     columns = {field: over_time(name) for field, name in _namesakes(Series, Point)}
     columns["plain_correlations"] = {

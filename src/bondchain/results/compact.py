@@ -101,6 +101,9 @@ class _PointValues(Mapping[str, float]):
     def __len__(self) -> int:
         return len(self._places)
 
+    def values(self) -> Any:
+        return self._values
+
 
 def for_series(points: Iterable[Point], has_probes: bool, shrink: Callable[[Point], Point]) -> list[Point]:
     """The points of a run, in order. Those whose values a later one follows keep only what a series needs."""
@@ -135,8 +138,8 @@ def compacted(value: T) -> T:
         found = {key: compacted(each) for key, each in value.items()}
     elif isinstance(value, list) and _holds_containers(value):
         found = list(map(compacted, value))
-    elif isinstance(value, list) and len(value) >= SHORTEST_ROW and set(map(type, value)) == {float}:
-        found = array("d", value)
+    elif isinstance(value, list) and len(value) >= SHORTEST_ROW and isinstance(value[0], float):
+        found = array("d", value) if set(map(type, value)) == {float} else value
     result: T = found
     return result
 

@@ -89,7 +89,7 @@ class Reported(NamedTuple):
         return cls(without_unsure_verdict(status, ledger), ended, FinalPoint.of(ledger, status.id))
 
 
-LONG_SERIES_SITES = 2**12  # Of all points so far. Whoever watches these will soon want a large result.
+LONG_SERIES_SITES = 2**9  # Of all points so far. Whoever watches these will soon want a large result.
 
 
 class Queries:

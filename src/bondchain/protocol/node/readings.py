@@ -199,6 +199,7 @@ class Readings:
             reading = self.reader.reading(step.piece.purpose, step.piece.layer)
             task.memory_bytes += reading.workspace_bytes(step)
             task.cost_s += (cost_s := reading.cost_s(step))
+            task.uncounted_s += reading.uncounted_s(step)
             worth_s += cost_s * (POINT_SHARE if isinstance(step.piece.body, PartialResults) else 1)
             wants_more = self.are_local and worth_s < LEAST_LOCAL_TASK_S and not is_suspect
             if not (wants_more and queue.ready_count and queue.next_layer not in self._suspect_layers):

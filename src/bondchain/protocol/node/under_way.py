@@ -16,6 +16,7 @@ from bondchain.protocol.tasks import (
     NEARLY_DONE_S,
     ComputeTask,
     LoadSites,
+    ReadBlocks,
     RunGate,
     RunReadingSteps,
     RunStep,
@@ -83,13 +84,16 @@ class TasksUnderWay:
                 )
 
     def is_stuck(self, task: ComputeTask) -> bool:
-        """A reading may spend its whole cost in one call of LAPACK, which counts nothing."""
+        """A reading of Schmidt values may spend long in one call of LAPACK, which counts nothing."""
         entry, waited_s = self._entries[task], self._clock.waited_s
         patience_s, stepped_s = entry.share.assignment.patience_s, max(entry.stepped_s, entry.share.stepped_s)
         step_s = min(task.cost_s, LONGEST_STEP_S)
         if waited_s(max(stepped_s, self._worked_s)) > patience_s + OVERDUE_PER_COST * step_s:
             return True
-        uncounted_s = step_s if isinstance(task, RunGate | RunStep) else task.cost_s
+        is_counted = isinstance(task, RunGate | RunStep | RunReadingSteps | ReadBlocks)
+        uncounted_s = step_s if is_counted else task.cost_s
+        if isinstance(task, RunReadingSteps):
+            uncounted_s += task.uncounted_s
         allowed_s = patience_s + OVERDUE_PER_COST * uncounted_s
         is_spinning = entry.spun_s > max(allowed_s, LEAST_SPIN_S) + SPINNING_SHARE * task.cost_s
         return is_spinning or waited_s(stepped_s) > COMPUTING_FACTOR * allowed_s
