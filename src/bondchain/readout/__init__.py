@@ -23,6 +23,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     bra.py            the overlap and the matrix elements with a second state
     tiers.py          what amplitudes and overlaps carry, where its entries span more than a float can
     traversal.py      the two environments that all other readings need
+    by_sectors.py     how they cross large sites on several nodes at once
     environment.py    an environment, and what follows from one or two of them
 
     How it is spread over threads and nodes, whatever is read

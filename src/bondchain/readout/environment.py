@@ -3,7 +3,7 @@
 Truncation leaves the chain only roughly canonical, so nothing here assumes that an environment is diagonal.
 
     +--[ B ]-- ket        ket --[ B ]--+
-    L    |                        |    R         L[bra, ket] and R[ket, bra] are Hermitian, with trace 1.
+    L    |                        |    R         L[bra, ket] and R[ket, bra] are Hermitian, of trace near 1.
     +--[ B*]-- bra        bra --[ B*]--+
 
 Each crosses a site in two products. What lies between the two, a *half*, has a site's shape. Joining a left

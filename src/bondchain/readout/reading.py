@@ -28,6 +28,7 @@ from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.mps.views import ENTRIES, INDEX, SCHMIDT, Found, SiteView, view_of
 from bondchain.readout import steps
+from bondchain.readout.by_sectors import environment_of
 from bondchain.readout.environment import OUTERMOST, product_cost_s
 from bondchain.readout.local import LocalReader, own_halves, results_of
 from bondchain.readout.memory import Keeping, allows_large_sites, is_large
@@ -44,6 +45,7 @@ from bondchain.readout.steps import (
     Piece,
     Purpose,
     Resting,
+    Sectors,
     Step,
     StepDone,
     Views,
@@ -232,7 +234,7 @@ class Reading:
         self.plan = plan = ReadoutPlan(
             program, request, quantities, order, purpose == Purpose.FINAL, is_local
         )
-        self._traversals = [Traversal(side, plan) for side in (LEFT, RIGHT)]
+        self.traversals = [Traversal(side, plan) for side in (LEFT, RIGHT)]
 
         # Walks take turns, because each may carry much memory. All long ones wait in one line, and short
         # ones in a line for each part of the chain.
@@ -276,7 +278,7 @@ class Reading:
                 (self._late_sites if is_late else self._walk_counts).update(walk.sites)
 
         self.item_count = plan.short.item_count + len(plan.walks)  # With so many, the point can be made.
-        self.site_steps = sum(len(traversal.sites) for traversal in self._traversals) + sum(self._visits)
+        self.site_steps = sum(len(traversal.sites) for traversal in self.traversals) + sum(self._visits)
         self.site_steps += is_local * plan.short.item_count
         # What the reading keeps for a site that is not large, as a multiple of the site. Each traversal
         # leaves a half there, as large as the site (environment.py). Usually only the first is kept, until
@@ -308,7 +310,7 @@ class Reading:
         index, axis = site.index, self._program.axis(site.index, site.clock)
         bodies: list[steps.PieceBody] = []
         if index in self.resting_sites:
-            crossed = [_NOT_YET_CROSSED if index in t.sites else _NEVER_CROSSED for t in self._traversals]
+            crossed = [_NOT_YET_CROSSED if index in t.sites else _NEVER_CROSSED for t in self.traversals]
             bodies.append(resting := Resting(site, axis, self._visits[index], crossed))
         if self.plan.is_local:
             bodies += (Views([view_of(site, axis)]), *self._short_walks_from.get(index, ()))
@@ -319,7 +321,7 @@ class Reading:
             early_walk_count = 0 if resting.has_late_readers else self._walk_counts[index]
             resting.early_readers = self.plan.short.visits(index) + early_walk_count
             bodies.append(steps.LargeSiteReading())
-        bodies += (Pass(side, OUTERMOST) for side, t in enumerate(self._traversals) if index in t.sites[:1])
+        bodies += (Pass(side, OUTERMOST) for side, t in enumerate(self.traversals) if index in t.sites[:1])
         bodies += self._short_walks_from.get(index, ())
         if index % WINDOW_SITES == 0:
             bodies.append(steps.WindowReading())
@@ -330,7 +332,7 @@ class Reading:
 
     def is_ready(self, piece: Piece, resting: Resting, has_bra: bool) -> bool:
         """Can the moving piece's next step take in this site, which is its own or a later one?"""
-        if isinstance(moving := piece.body, Pass):
+        if isinstance(moving := piece.body, Pass | Sectors):
             return True
         if isinstance(moving, WalkState):
             walk = self.plan.walks[moving.walk]
@@ -349,7 +351,7 @@ class Reading:
         index = piece.site
         match piece.body:
             case Pass(side):
-                sites = self._traversals[side].sites
+                sites = self.traversals[side].sites
                 return range(index, sites.stop, sites.step)[:WINDOW_SITES]
             case WalkState(walk):
                 sites = self.plan.walks[walk].sites
@@ -367,6 +369,11 @@ class Reading:
                 return self.plan.short.read_views(views, threads)
             case Pass() as moving:
                 return self._cross(moving, step, threads)
+            case Sectors(side, widest, lost, near, is_by_sectors=False):
+                whole = environment_of(near, step.sites[0].site.tensor.pattern, side)
+                return self._cross(Pass(side, whole, widest, lost), step, threads)
+            case Sectors(side) as sectors:
+                return self.traversals[side].cross_sectors(sectors, step, threads)
             case WalkState() as state:
                 return self._walk(state, step, threads)
             case steps.OpenPair() as pair:
@@ -386,10 +393,10 @@ class Reading:
 
     def _with_halves(self, resting: Resting, threads: int) -> Resting:
         """A copy that has both, if they were not kept."""
-        return replace(resting, crossed=[each.with_half(resting, threads) for each in self._traversals])
+        return replace(resting, crossed=[each.with_half(resting, threads) for each in self.traversals])
 
     def _cross(self, moving: Pass, step: Step, threads: int) -> StepDone:
-        traversal = self._traversals[moving.side]
+        traversal = self.traversals[moving.side]
         done, moving = traversal.cross(moving, step, threads)
         if moving.side == LEFT and not done.onward:  # Only now is the widest bond known.
             done.onward += self._start_long_walks(moving.widest)
@@ -449,6 +456,8 @@ class Reading:
         body, site_s = step.piece.body, 2 * product_cost_s(step.widest_bond, largest)
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)
+        elif isinstance(body, Sectors) and body.unclosed:
+            site_s *= min(1.0, body.nbytes / largest.nbytes)
         return len(step.sites) * site_s + self.uncounted_s(step)
 
     def uncounted_s(self, step: Step) -> float:
@@ -470,7 +479,7 @@ class Reading:
                 dense_bytes = 2**12 * bool(lefts) + 256 * max(
                     (view[ENTRIES].size for view in lefts), default=0
                 )
-            case Pass():  # A half and an environment for each site, and the kernel's scratch.
+            case Pass() | Sectors():  # A half and an environment for each site, and the kernel's scratch.
                 dense_bytes = 16 * (3 * step.bond_squares + 7 * step.widest_bond**2)
             case WalkState(walk):
                 dense_bytes = self.plan.walks[walk].workspace_bytes(step)

@@ -26,6 +26,7 @@ from bondchain.readout.steps import (
     Piece,
     Purpose,
     Resting,
+    Sectors,
     Step,
     StepDone,
     Views,
@@ -199,7 +200,7 @@ class StepQueue:
 
     def finish(self, step: Step, done: StepDone) -> None:
         piece, held = step.piece, self._held_for(step.piece)
-        if isinstance(piece.body, Pass):
+        if isinstance(piece.body, Pass | Sectors):
             for resting, crossed in zip(step.sites, done.crossed, strict=False):
                 resting.crossed[piece.body.side] = crossed
         for resting, visits in zip(step.sites, done.visits, strict=False):
@@ -240,10 +241,18 @@ class StepQueue:
         return held.reading.is_ready(piece, resting, has_bra=index in self.bra)
 
     def _run_or_wait(self, held: _HeldReading, piece: Piece) -> None:
-        if self._is_ready(held, piece, piece.site):
-            self._make_ready(held, piece)
-        else:
+        if not self._is_ready(held, piece, piece.site):
             held.waiting.setdefault(piece.site, []).append(piece)
+            return
+        body, resting, traversals = piece.body, held.resting[piece.site], held.reading.traversals
+        if isinstance(body, Pass) and len(self._owned) < self._reader.site_count:  # Other nodes wait for it.
+            body = traversals[body.side].in_sectors(body, resting.site) or body
+        if isinstance(body, Sectors) and not body.is_step:
+            if not (step := traversals[body.side].take_sectors(body, resting)):
+                held.results.cpu_s += piece.cpu_s
+                return
+            piece = replace(piece, body=step)
+        self._make_ready(held, piece)
 
     def _wake_waiting(self, held: _HeldReading, index: int) -> None:
         for piece in held.waiting.pop(index, ()):
@@ -295,7 +304,8 @@ def _rank(held: _HeldReading, piece: Piece) -> int:
         return -1
     if isinstance(body, steps.WalkState):
         return 2 + body.walk
-    return 0 if isinstance(body, Pass) else 1
+    is_awaited = isinstance(body, Sectors) and (body.unclosed or not body.is_by_sectors)
+    return 0 if is_awaited or isinstance(body, Pass) else 1
 
 
 def read(

@@ -7,7 +7,7 @@ site to site: environments, Pauli strings, samples. Both are *pieces*, and chang
     Piece: a layer, a purpose, a site, and one of these bodies
       Resting                                     the site itself, with what the traversals have made of it
       BraSite                                     a site of the bra, which rests for all readings (bra.py)
-      Pass                                        an environment on its way
+      Pass, Sectors                               an environment on its way, or some of its blocks
       WindowReading, LargeSiteReading,            what reads the sites, once both traversals have come
         OpenPair, WalkState
       Views                                       sites for a local reading, which rest only for its walks
@@ -98,6 +98,7 @@ class Resting(_Body):
     is_open: bool = True
     early_readers: int = 0  # How many have yet to come.
     has_late_readers: bool = False
+    sectors: dict[int, "Sectors"] = {}  # By side, until it is settled: what has come of an environment.
 
     @property
     def is_settled(self) -> bool:
@@ -113,7 +114,7 @@ class Resting(_Body):
     def nbytes(self) -> int:
         kept = sum(_size_bytes(each.half, each.arrived or each.on_right_bond) for each in self.crossed)
         of_bra = sum(half.tensor.nbytes for half in self.bra_halves)
-        return self.site.tensor.nbytes + kept + of_bra
+        return self.site.tensor.nbytes + kept + of_bra + sum(each.nbytes for each in self.sectors.values())
 
 
 class BraSite(_Body):
@@ -133,10 +134,28 @@ class Pass(_Body):
     side: int
     environment: Environment
     widest: Extent = Extent()  # Of the sites so far.
+    lost: float = 0.0  # What their bonds have discarded, since the environment was last rescaled.
 
     @property
     def nbytes(self) -> int:
         return _size_bytes(self.environment)
+
+
+class Sectors(_Body):
+    """Blocks of an environment, on the two bonds of a site. See by_sectors.py."""
+
+    side: int
+    widest: Extent  # These two are as in a `Pass`.
+    lost: float
+    near: dict[int, Array] = {}  # Without any, it says that a step on its own site has ended.
+    far: dict[int, Array] = {}  # Kept only where Schmidt values are wanted.
+    unclosed: list[int] = []  # Far sectors. A step closes these, or with none it settles the site.
+    is_step: bool = False  # Or, where it rests: one is ready or under way.
+    is_by_sectors: bool = False  # Otherwise the site waits for all, and is then crossed whole.
+
+    @property
+    def nbytes(self) -> int:
+        return sum(block.nbytes for block in (*self.near.values(), *self.far.values()))
 
 
 class WindowReading(_Body):
@@ -233,6 +252,7 @@ class PartialResults(_Body):
 PieceBody = (
     Resting
     | Pass
+    | Sectors
     | WindowReading
     | LargeSiteReading
     | OpenPair
