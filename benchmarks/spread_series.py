@@ -23,6 +23,8 @@ class SteppedQuench(HeldQuench):
         while self._depths[self._middle] < depth:
             self.step_ends.append(len(self.gates))
             self._apply(self.step(SMALL_STEP))
+        # A short chain may overshoot its bond by far, and the check goes by this.
+        self.tail = max(self.tail, self._weight_beyond_the_bond(self._modes_across(self._middle - 1)))
 
     def qasm(self) -> str:
         lines = super().qasm().splitlines()

@@ -18,6 +18,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.refusals import Refusal, check_qubit_count
 from bondchain.circuit.shape import MAGIC, Shape, decode_shape
+from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
@@ -104,6 +105,8 @@ def at_point(path: Path, name: str, values: Array) -> "QuantumCircuit":
 def check_member(data: bytes, request: Request, ladder: Ladder | None) -> None:
     """Raises BadInput unless the program suits the rest."""
     program = Program(io.BytesIO(data))
+    if program.header.times:
+        raise BadInput("a Hamiltonian cannot be one of a list.", "submit it by itself.")
     Reader(program, replace(request, probes=True) if ladder else request)
     if ladder:
         ladder.check_size(request, program.header)

@@ -43,6 +43,11 @@ class _Begun(Struct, eq=False):
     total_s: float = 0.0  # An estimate of the cost of all its steps.
 
     @property
+    def urgency(self) -> float:
+        """Of its cargoes. Those of `Gather`s lie between two layers."""
+        return 0.5 - self.compute.layer
+
+    @property
     def progress(self) -> PartProgress:
         task_s, left_s = (self.task.cost_s, self.task.left_s) if self.task else (0.0, 0.0)
         later_s = 0.0 if self.is_chosen else self.compute.scale * self.order.writing_s
@@ -74,7 +79,7 @@ class Parts:
             begun.total_s = compute.scale * (order.weighing_s + order.writing_s)
             begun.lacking_count = len(order.excerpts)
             begun.token = self._fetching.fetch(
-                order.excerpts, _urgencies(order, compute.layer), partial(self._take_blocks, begun)
+                order.excerpts, begun.urgency, partial(self._take_blocks, begun)
             )
             self._go_on(begun)
         self._forget_rows_up_to(name)
@@ -121,10 +126,8 @@ class Parts:
         for name, entries in made.bundles.items():
             self._bundles.hold(name, entries, TryName.of(task.name))
         for rows in made.rows:
-            message = SliceRows(
-                replace(rows, numbers=_NO_NUMBERS), Cargo([rows.numbers], 1 - begun.compute.layer)
-            )
-            self._links.send(rows.node, message, "blocks")
+            cargo = Cargo([rows.numbers], begun.urgency)
+            self._links.send(rows.node, SliceRows(replace(rows, numbers=_NO_NUMBERS), cargo), "blocks")
         if made.report:
             self._links.send(begun.owner, PartReport(made.report))
             begun.is_weighed = True
@@ -177,8 +180,3 @@ class Parts:
             name for name in self._early_rows if name.bond == last.bond and TryName.of(name) <= last
         ]:
             del self._early_rows[name]
-
-
-def _urgencies(order: PartOrder, layer: int) -> list[float]:
-    """For each excerpt. The lowest layer goes first, and in it whatever the most work waits for."""
-    return [each_s / (1 + each_s) - layer for each_s in order.waiting_s]

@@ -162,7 +162,7 @@ class SpreadReadings:
         self._add_task(join, dealt.layer, dealt.headers, partial(self._hand_in, token))
 
     def _let_go(self, spread: Spread) -> None:
-        self._fetching.fetch((), (), lambda *_: None, spread.bundles)
+        self._fetching.fetch((), 0.0, lambda *_: None, spread.bundles)
 
     def _hand_in(self, token: int, cpu_s: float) -> None:
         dealt = self._dealt.pop(token)
@@ -174,8 +174,7 @@ class SpreadReadings:
         """Their blocks go after those of the sites' next gates."""
         reader = TermReader(order.headers, order.terms, self._node.name)
         self._here.append(here := _TermsHere(dealer, order, reader))
-        urgencies = [-order.layer] * len(reader.excerpts)
-        self._fetching.fetch(reader.excerpts, urgencies, partial(self._take_blocks, here))
+        self._fetching.fetch(reader.excerpts, -order.layer, partial(self._take_blocks, here))
 
     def _take_blocks(self, here: _TermsHere, number: int, blocks: list[Array]) -> None:
         here.reader.take_blocks(number, blocks)

@@ -1,7 +1,7 @@
 """In which order sites, cargoes and the copies of checkpoints use a node's one link.
 
-TCP would share the link evenly, so all cargoes would arrive late, and those of the longest parts last. So
-each gives way to any that is more urgent (protocol/node/member.py), for as long as that keeps moving.
+A cargo gives way to any that is more urgent, for as long as that keeps moving. Those of one layer's gates are
+equally urgent, and go side by side, since one stream often fills only half of a link.
 
 A gate waits for each site and cargo, and nothing waits for a checkpoint. So its copies give way to both. They
 never stand still, or a link that is always busy would keep the run from being saved.
@@ -31,7 +31,7 @@ class Precedence:
 
         def give_way() -> None:
             with self._has_ended:
-                while (wait_s := self._more_urgent_moved_s(key) + STUCK_AFTER_S - time.monotonic()) > 0:
+                while (wait_s := self._more_urgent_moved_s(urgency) + STUCK_AFTER_S - time.monotonic()) > 0:
                     self._has_ended.wait(wait_s)
                 self._moved_s[key] = time.monotonic()
 
@@ -42,8 +42,8 @@ class Precedence:
                 self._moved_s.pop(key, None)
                 self._has_ended.notify_all()
 
-    def _more_urgent_moved_s(self, key: tuple[float, int]) -> float:
-        return max((moved_s for other, moved_s in self._moved_s.items() if other > key), default=-math.inf)
+    def _more_urgent_moved_s(self, urgency: float) -> float:
+        return max((at_s for (other, _), at_s in self._moved_s.items() if other > urgency), default=-math.inf)
 
 
 class RightOfWay:
