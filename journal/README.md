@@ -85,6 +85,7 @@ Release 0.3 added these:
 | [sums.md](readout/sums.md) | Estimate a sum by how its terms' errors add, and a sum of runs by what cancels between them |
 | [series-in-the-loop.md](readout/series-in-the-loop.md) | Where a series' time went, and reading its pairs in the native loop |
 | [local-reading.md](readout/local-reading.md) | Read local values from their own sites, follow the sectors so that charges add up, and keep a series out of the gates' way |
+| [spread-sites.md](readout/spread-sites.md) | Read spread sites where their blocks are, and send environments on sector by sector |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
 | [tables-and-samples.md](readout/tables-and-samples.md) | A string stops once it has faded, and samples go in single precision |
 | [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |

@@ -85,6 +85,5 @@ Twice the speed of 0.3 needs 1.25 s. That is less than the last two rows, so no 
 
 - **Whether groups gain with no symmetry.** At e323e4e1 we ran `BONDCHAIN_LINK=3,0.2 python -m benchmarks.large_bonds strong --qubits 26 --bond 2048 --layers 4 -- --nodes 16 --threads 2` once, and stopped it after 150 s, which include writing the circuit.
   It had used 2,546 s of CPU time, or 17 of the 32 cores. Release 0.3 was not run beside it, and is known only to take over 150 s too. The aim is a gain of 1.5.
-- **A series** gathers every spread site at every point, which is half a layer's traffic or more. Z and ZZ are sums over blocks, so holders could report their shares instead.
 - **Shards of blocks** would spare a checkpoint its gather, which is a third of its bytes and of its time.
 - **A part that is late is waited for.** Only the next gate's dealing knows that its node is slow.

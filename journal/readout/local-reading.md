@@ -91,7 +91,7 @@ Nothing on one host. Processor seconds of the last reading of all Z, on the same
 | 400 × 16, cap 256 | 47 | 9.3 | 0.2 |
 
 An exact traversal has only two sites under way, though. So a traversed run on many machines waits for it again, as [it once did for 190 s](stretches.md#the-problem).
-Sending an environment sector by sector is **not built.** Its rescaling to trace 1 waits for all sectors, so doing without that changes a traversal's bits, and a site would hold a part of an environment while it may have to move.
+Large environments with a charge have since come to go [sector by sector](spread-sites.md#traversals-sectors).
 
 ## On a quiet host
 

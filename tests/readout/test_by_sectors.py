@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import zero_site
+from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import memory, traversal
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.step_queue import read
@@ -51,3 +52,22 @@ def test_any_order_of_sectors_gives_the_point_of_one_process(kind, max_bond, lar
     assert np.allclose(whole.entropies, rescaled.entropies, atol=1e-9)
     logs = [[each.log_magnitude or 0 for each in point.amplitudes.values()] for point in (whole, rescaled)]
     assert np.allclose(*logs, atol=1e-12)
+
+
+@pytest.mark.parametrize("emptied", [{0}, {1}, {1, 2}, set(range(9))])
+def test_sectors_to_which_no_block_leads_hold_nothing_up(emptied, monkeypatch):
+    program, sites = state_of("U(1)", 40)
+    tensor = sites[7].tensor
+    blocks = [own for own in tensor.blocks() if own.right not in emptied]
+    blocks = blocks or [next(own._replace(matrix=0 * own.matrix) for own in tensor.blocks())]
+    sites[7] = replace(sites[7], tensor=BlockTensor.from_blocks(*tensor.pattern[:2], blocks))
+    monkeypatch.setattr(traversal, "LEAST_UNSCALED_BOND", 8)
+    monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 0)
+    reader, absent = Reader(program, everything(QUBITS), WalkRoom(2**16, 40)), []
+
+    def watch(step):
+        if isinstance(body := step.piece.body, Sectors) and body.unclosed:
+            absent.extend(not block.size for block in body.near.values())
+
+    whole = untimed(read(reader, program.depth, sites))
+    assert read_in_any_order(reader, program.depth, sites, 0, watch) == whole and any(absent)

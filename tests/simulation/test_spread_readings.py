@@ -1,4 +1,4 @@
-"""Spread sites are read where their blocks are. The observer compares each point with the reference's."""
+"""Spread sites are read where their blocks are, and environments go by sectors: with the same bits."""
 
 from collections import Counter
 from functools import cache
@@ -8,10 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.protocol.node.spread_readings import SpreadReadings
+from bondchain.readout import traversal
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness import simulation, workloads
-from tests.simulation.harness.simulation import LEAVERS_FROM, MEMBERS_FROM, WITH_GROUPS, simulate
+from tests.simulation.harness.simulation import (
+    LEAVERS_FROM,
+    MEMBERS_FROM,
+    SYMMETRIC_FROM,
+    WITH_GROUPS,
+    simulate,
+)
 from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.test_spread_gates import OWNERS, scene_with_groups
 
@@ -86,3 +93,23 @@ def test_a_guest_is_sent_no_header_of_a_pair(monkeypatch):
         cluster.submit_workload(series_of(tuple(f"Z{at} Z{at + 1}" for at in range(9))), Tuning())
         cluster.finish()
     assert any(lone)
+
+
+@cache
+def draw_traversed_series(number):
+    def with_more(request, qubit_count):
+        return replace(request, observables=("Z0", f"X1 X{qubit_count - 1}"), exact_readout=True)
+
+    return workloads.draw_symmetric_workload(number, with_more)
+
+
+def test_faults_change_no_bit_of_environments_that_go_by_sectors(monkeypatch):
+    steps, cross = Counter(), traversal.Traversal.cross_sectors
+    monkeypatch.setattr(traversal, "LEAST_UNSCALED_BOND", 3)
+    monkeypatch.setattr(
+        traversal.Traversal, "cross_sectors", lambda *given: steps.update("+") or cross(*given)
+    )
+    monkeypatch.setattr(simulation, "draw_symmetric_workload", draw_traversed_series)
+    for seed in range(SYMMETRIC_FROM, SYMMETRIC_FROM + 12):
+        simulate(seed)
+    assert steps.total() > 100

@@ -50,7 +50,7 @@ def deal_terms(
 ) -> dict[str, dict[int, Term]]:
     """The costliest first, each to the node that would end it soonest. Gives them by their numbers."""
     catalogues, costs_s = list(map(Catalogue, headers)), [_cost_s(headers, term) for term in terms]
-    lacking = {node: [each.bytes_lacking_at(node) for each in catalogues] for node in nodes}
+    lacking = {node: [dict(each.bytes_lacking_at(node)) for each in catalogues] for node in nodes}
     loads_s, dealt = dict.fromkeys(nodes, 0.0), defaultdict[str, dict[int, Term]](dict)
     for number in sorted(range(len(terms)), key=lambda number: -costs_s[number]):
         blocks = _blocks_of(terms[number])

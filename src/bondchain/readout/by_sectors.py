@@ -10,7 +10,6 @@ only two of those on the *near* bond, so it is *closed* and sent on as soon as t
 Each block has the bits that it has in a whole crossing. See journal/readout/spread-sites.md.
 """
 
-from collections import defaultdict
 from collections.abc import Collection, Mapping
 
 import numpy as np
@@ -22,32 +21,34 @@ from bondchain.readout.steps import LEFT, Sectors
 from bondchain.system.claims import claim, spend
 
 STEPS_PER_SITE = 12  # About so many. Fewer leave nodes waiting, and more have more overhead.
+ABSENT = np.empty(0, complex)  # For a sector to which truncation has left no way.
 
 
 def near_sectors(pattern: Pattern, side: int) -> dict[int, list[int]]:
-    """Those that each far sector needs. Empty unless each has a block, and the far bond's is diagonal too."""
-    needed = defaultdict(list)
+    """Those that each far sector needs. Empty if the far bond's environment would not be diagonal."""
+    needed: dict[int, list[int]] = {far: [] for far in range(len(pattern[1 - side]))}
     for place in pattern.places:
         needed[place[2 - 2 * side]].append(place[2 * side])
     is_diagonal = len({(place[2 * side], place[1]) for place in pattern.places}) == len(pattern.places)
-    return dict(sorted(needed.items())) if is_diagonal and len(needed) == len(pattern[1 - side]) else {}
+    return needed if is_diagonal else {}
 
 
 def blocks_of(environment: Environment) -> dict[int, Array]:
     """By sector. Empty if it has any off its diagonal."""
-    blocks = list(environment.blocks())
-    return {own.left: own.matrix for own in blocks} if all(own.left == own.right for own in blocks) else {}
+    blocks, sectors = list(environment.blocks()), range(len(environment.pattern.left_sizes))
+    by_sector = dict.fromkeys(sectors, ABSENT) | {own.left: own.matrix for own in blocks}
+    return by_sector if all(own.left == own.right for own in blocks) else {}
 
 
 def environment_of(blocks: Mapping[int, Array], pattern: Pattern, side: int) -> Environment:
     """On that side of a site with this pattern."""
     sizes = pattern[:2][side]
-    claim(size_bytes := sum(block.nbytes for block in blocks.values()))
-    entries = np.concatenate([blocks[sector] for sector in sorted(blocks)], axis=None)
+    there = {sector: blocks[sector] for sector in sorted(blocks) if blocks[sector].size}
+    there = there or {0: np.zeros(sizes[0] ** 2, complex)}
+    claim(size_bytes := sum(block.nbytes for block in there.values()))
+    entries = np.concatenate([*there.values()], axis=None)
     spend(size_bytes)
-    return BlockTensor.from_table(
-        Pattern(sizes, sizes, tuple((a, 0, a) for a in sorted(blocks))).table(), entries
-    )
+    return BlockTensor.from_table(Pattern(sizes, sizes, tuple((a, 0, a) for a in there)).table(), entries)
 
 
 def part_of(tensor: BlockTensor, side: int, far: Collection[int]) -> BlockTensor:
@@ -67,7 +68,7 @@ def next_step(held: Sectors, pattern: Pattern) -> Sectors | None:
     costs = {far: sum(near_widths[near] for near in needed[far]) * widths[far] ** 2 for far in needed}
     room = sum(costs.values()) / STEPS_PER_SITE
     for far in held.unclosed:
-        if room > 0 and all(near in held.near for near in needed[far]):
+        if (room > 0 or not closed) and all(near in held.near for near in needed[far]):
             closed.append(far)
             room -= costs[far]
     held.unclosed = [far for far in held.unclosed if far not in closed]

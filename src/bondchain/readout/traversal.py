@@ -93,8 +93,7 @@ class Traversal:
         if not self._closed_one_by_one(site, moving.lost):
             return None
         near = by_sectors.blocks_of(moving.environment)
-        is_complete = len(near) == len(site.tensor.pattern[self._side])
-        return Sectors(self._side, moving.widest, moving.lost, near) if is_complete else None
+        return Sectors(self._side, moving.widest, moving.lost, near) if near else None
 
     def _closed_one_by_one(self, site: Site, lost: float) -> list[int]:
         return (
@@ -125,11 +124,17 @@ class Traversal:
             made = replace(self._with_half(made, site.tensor, threads), arrived=None)
             beyond = by_sectors.environment_of(moving.far, pattern, RIGHT) if keeps_far else None
             return StepDone(crossed=[self._kept(made, resting, arrived, beyond, step.is_memory_short)])
-        part = by_sectors.part_of(site.tensor, side, moving.unclosed)
-        closed = (work.close_left if side == LEFT else work.close_right)(
-            self._half(work, arrived, part), part
+        needed, far = (
+            by_sectors.near_sectors(pattern, side),
+            dict.fromkeys(moving.unclosed, by_sectors.ABSENT),
         )
-        far = by_sectors.blocks_of(work.run(threads).tensor(closed))
+        if reached := [own for own in far if any(moving.near[near].size for near in needed[own])]:
+            part = by_sectors.part_of(site.tensor, side, reached)
+            closed = (work.close_left if side == LEFT else work.close_right)(
+                self._half(work, arrived, part), part
+            )
+            blocks = by_sectors.blocks_of(work.run(threads).tensor(closed))
+            far |= {own: blocks[own] for own in reached}
         widest = moving.widest | Extent(site.tensor.shape[2], site.tensor.data.size)
         onward = Sectors(side, widest, moving.lost + site.discarded, far)
         ended = Sectors(side, widest, moving.lost, far=far if keeps_far else {})
