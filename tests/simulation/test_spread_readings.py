@@ -46,7 +46,7 @@ def draw_local_series(number, has_small_readings=False):
     return workloads.draw_symmetric_workload(number, with_more)
 
 
-@pytest.mark.parametrize(("first", "count"), [(MEMBERS_FROM, 8), (WITH_GROUPS + LEAVERS_FROM, 3)])
+@pytest.mark.parametrize(("first", "count"), [(MEMBERS_FROM, 8), (WITH_GROUPS + LEAVERS_FROM, 12)])
 def test_faults_change_no_bit_of_a_series_on_groups(first, count, monkeypatch):
     for name in "draw_workload", "draw_symmetric_workload", "draw_workload_for_small_limits":
         monkeypatch.setattr(simulation, name, draw_local_series)

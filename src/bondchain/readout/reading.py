@@ -457,7 +457,7 @@ class Reading:
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)
         elif isinstance(body, Sectors) and body.unclosed:
-            site_s *= min(1.0, body.nbytes / largest.nbytes)
+            site_s *= min(1.0, (1 + body.nbytes) / largest.nbytes)
         return len(step.sites) * site_s + self.uncounted_s(step)
 
     def uncounted_s(self, step: Step) -> float:
