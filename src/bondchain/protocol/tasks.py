@@ -117,6 +117,14 @@ class RunReadingSteps(ComputeTask):
     reader: Reader
     steps: list[Step]
     threads: int
+    uncounted_s: float = 0.0  # The part of its cost during which its watch may stand still.
+
+
+class ReadBlocks(ComputeTask):
+    """A step of a reading of spread sites: see node/spread_readings.py. Gives its CPU time."""
+
+    work: Callable[[int], None]  # It takes the count of threads.
+    threads: int
 
 
 class RunControl(ComputeTask):
