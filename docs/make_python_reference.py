@@ -33,6 +33,7 @@ FIRST = [
     "plan",
     "load",
     "overlap",
+    "gradient",
     "weighted_sum",
     "Result",
     "Series",
@@ -40,6 +41,7 @@ FIRST = [
     "State",
     "Plan",
     "Estimator",
+    "EstimatorGradient",
     "Sampler",
     "Backend",
 ]

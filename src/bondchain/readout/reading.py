@@ -28,6 +28,7 @@ from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.mps.views import ENTRIES, INDEX, SCHMIDT, Found, SiteView, view_of
 from bondchain.readout import steps
+from bondchain.readout.by_sectors import environment_of
 from bondchain.readout.environment import OUTERMOST, product_cost_s
 from bondchain.readout.local import LocalReader, own_halves, results_of
 from bondchain.readout.memory import Keeping, allows_large_sites, is_large
@@ -44,6 +45,7 @@ from bondchain.readout.steps import (
     Piece,
     Purpose,
     Resting,
+    Sectors,
     Step,
     StepDone,
     Views,
@@ -129,9 +131,11 @@ class Reader:
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The first pieces, from a site that has had exactly its gates below `layer`. Takes little time."""
+        return self.reading(self.purpose_at(layer), layer).begin(layer, site)
+
+    def purpose_at(self, layer: int) -> Purpose:
         may_stop = self._least_fidelity is not None and layer < self._depth
-        purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
-        return self.reading(purpose, layer).begin(layer, site)
+        return Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
 
     def begin_all(self, layer: int, sites: Iterable[Site]) -> list[Piece]:
         """The same for many sites, in fewer pieces."""
@@ -230,7 +234,7 @@ class Reading:
         self.plan = plan = ReadoutPlan(
             program, request, quantities, order, purpose == Purpose.FINAL, is_local
         )
-        self._traversals = [Traversal(side, plan) for side in (LEFT, RIGHT)]
+        self.traversals = [Traversal(side, plan) for side in (LEFT, RIGHT)]
 
         # Walks take turns, because each may carry much memory. All long ones wait in one line, and short
         # ones in a line for each part of the chain.
@@ -274,8 +278,8 @@ class Reading:
                 (self._late_sites if is_late else self._walk_counts).update(walk.sites)
 
         self.item_count = plan.short.item_count + len(plan.walks)  # With so many, the point can be made.
-        self._site_steps = sum(len(traversal.sites) for traversal in self._traversals) + sum(self._visits)
-        self._site_steps += is_local * plan.short.item_count
+        self.site_steps = sum(len(traversal.sites) for traversal in self.traversals) + sum(self._visits)
+        self.site_steps += is_local * plan.short.item_count
         # What the reading keeps for a site that is not large, as a multiple of the site. Each traversal
         # leaves a half there, as large as the site (environment.py). Usually only the first is kept, until
         # the other comes. Both are kept for a long walk. Schmidt values need an environment kept too.
@@ -306,7 +310,7 @@ class Reading:
         index, axis = site.index, self._program.axis(site.index, site.clock)
         bodies: list[steps.PieceBody] = []
         if index in self.resting_sites:
-            crossed = [_NOT_YET_CROSSED if index in t.sites else _NEVER_CROSSED for t in self._traversals]
+            crossed = [_NOT_YET_CROSSED if index in t.sites else _NEVER_CROSSED for t in self.traversals]
             bodies.append(resting := Resting(site, axis, self._visits[index], crossed))
         if self.plan.is_local:
             bodies += (Views([view_of(site, axis)]), *self._short_walks_from.get(index, ()))
@@ -317,7 +321,7 @@ class Reading:
             early_walk_count = 0 if resting.has_late_readers else self._walk_counts[index]
             resting.early_readers = self.plan.short.visits(index) + early_walk_count
             bodies.append(steps.LargeSiteReading())
-        bodies += (Pass(side, OUTERMOST) for side, t in enumerate(self._traversals) if index in t.sites[:1])
+        bodies += (Pass(side, OUTERMOST) for side, t in enumerate(self.traversals) if index in t.sites[:1])
         bodies += self._short_walks_from.get(index, ())
         if index % WINDOW_SITES == 0:
             bodies.append(steps.WindowReading())
@@ -328,7 +332,7 @@ class Reading:
 
     def is_ready(self, piece: Piece, resting: Resting, has_bra: bool) -> bool:
         """Can the moving piece's next step take in this site, which is its own or a later one?"""
-        if isinstance(moving := piece.body, Pass):
+        if isinstance(moving := piece.body, Pass | Sectors):
             return True
         if isinstance(moving, WalkState):
             walk = self.plan.walks[moving.walk]
@@ -347,7 +351,7 @@ class Reading:
         index = piece.site
         match piece.body:
             case Pass(side):
-                sites = self._traversals[side].sites
+                sites = self.traversals[side].sites
                 return range(index, sites.stop, sites.step)[:WINDOW_SITES]
             case WalkState(walk):
                 sites = self.plan.walks[walk].sites
@@ -365,6 +369,11 @@ class Reading:
                 return self.plan.short.read_views(views, threads)
             case Pass() as moving:
                 return self._cross(moving, step, threads)
+            case Sectors(side, widest, lost, near, is_by_sectors=False):
+                whole = environment_of(near, step.sites[0].site.tensor.pattern, side)
+                return self._cross(Pass(side, whole, widest, lost), step, threads)
+            case Sectors(side) as sectors:
+                return self.traversals[side].cross_sectors(sectors, step, threads)
             case WalkState() as state:
                 return self._walk(state, step, threads)
             case steps.OpenPair() as pair:
@@ -384,10 +393,10 @@ class Reading:
 
     def _with_halves(self, resting: Resting, threads: int) -> Resting:
         """A copy that has both, if they were not kept."""
-        return replace(resting, crossed=[each.with_half(resting, threads) for each in self._traversals])
+        return replace(resting, crossed=[each.with_half(resting, threads) for each in self.traversals])
 
     def _cross(self, moving: Pass, step: Step, threads: int) -> StepDone:
-        traversal = self._traversals[moving.side]
+        traversal = self.traversals[moving.side]
         done, moving = traversal.cross(moving, step, threads)
         if moving.side == LEFT and not done.onward:  # Only now is the widest bond known.
             done.onward += self._start_long_walks(moving.widest)
@@ -447,9 +456,16 @@ class Reading:
         body, site_s = step.piece.body, 2 * product_cost_s(step.widest_bond, largest)
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)
-        elif isinstance(body, steps.WindowReading | steps.LargeSiteReading) and self.plan.short.schmidt_bonds:
-            site_s += 2.5e-9 * step.widest_bond**3
-        return len(step.sites) * site_s
+        elif isinstance(body, Sectors) and body.unclosed:
+            site_s *= min(1.0, (1 + body.nbytes) / largest.nbytes)
+        return len(step.sites) * site_s + self.uncounted_s(step)
+
+    def uncounted_s(self, step: Step) -> float:
+        """The part of that which may be in LAPACK, for Schmidt values. All else counts its work."""
+        if not isinstance(step.piece.body, steps.WindowReading | steps.LargeSiteReading):
+            return 0.0
+        bond_count = sum(each.site.index in self.plan.short.schmidt_bonds for each in step.sites)
+        return 2.5e-9 * bond_count * step.widest_bond**3
 
     def workspace_bytes(self, step: Step) -> int:
         """The memory that the step begins with. A small step gets all that it could need if it were dense.
@@ -463,7 +479,7 @@ class Reading:
                 dense_bytes = 2**12 * bool(lefts) + 256 * max(
                     (view[ENTRIES].size for view in lefts), default=0
                 )
-            case Pass():  # A half and an environment for each site, and the kernel's scratch.
+            case Pass() | Sectors():  # A half and an environment for each site, and the kernel's scratch.
                 dense_bytes = 16 * (3 * step.bond_squares + 7 * step.widest_bond**2)
             case WalkState(walk):
                 dense_bytes = self.plan.walks[walk].workspace_bytes(step)
@@ -474,10 +490,10 @@ class Reading:
     def progress(self, step: Step, done: StepDone) -> float:
         """The step's share of the reading. All steps' shares add up to 1."""
         if isinstance(moving := step.piece.body, Views):
-            return (len(moving.alone) + len(moving.lefts)) / self._site_steps
+            return (len(moving.alone) + len(moving.lefts)) / self.site_steps
         if isinstance(moving, steps.LargeSiteReading):  # Which sites are large was not known beforehand.
             return 0.0
-        return (len(done.crossed) + sum(done.visits)) / self._site_steps
+        return (len(done.crossed) + sum(done.visits)) / self.site_steps
 
 
 def _grouped_by_width(walks: Iterable[Walk]) -> Iterable[list[Walk]]:
