@@ -69,7 +69,12 @@ CASES = {
 }
 # Ising's energies are exact. The others are DMRG's at caps from 96 on, for `glassy` from our own state.
 TRUE_VALUES = {"heisenberg": -21.972110281, "frustrated": -15.195227222, "glassy": -27.676278366}
-TRUE_VALUES |= {"gapped": -167.008614476, "critical": -81.125980123, "stiff": -32.414169761}
+TRUE_VALUES |= {
+    "gapped": -167.008614476,
+    "critical": -81.125980123,
+    "stiff": -32.414169761,
+    "long": -88.441555,
+}
 # These are our own, at a larger cap and with shorter steps. TeNPy's values approach them.
 TRUE_VALUES |= {"driven": -0.2154448, "tilted": 0.3674363, "disordered": 0.8050201, "ions": 0.711516}
 

@@ -121,6 +121,7 @@ def test_evolutions_survive_a_restart(shared, tmp_path):
         )
         hamiltonian = [exact.text(drawn.still), (exact.text(drawn.moving), np.sin)]
         here = bondchain.evolve(hamiltonian, times, 32, start_bits=drawn.bits, progress=False, **options)
+        assert result.program_digest == here.program_digest
         assert (result.state_digest, result.step_error) == (here.state_digest, here.step_error)
         assert result.plain_series == here.plain_series and result.tolerance_met == here.tolerance_met
         still, moving = (exact.operator(each, drawn.count) for each in (drawn.still, drawn.moving))

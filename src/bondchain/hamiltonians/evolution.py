@@ -32,7 +32,6 @@ from bondchain.results.tolerance import MARGIN
 USUAL_ANGLE, LONGEST_ANGLE = 0.5, 1.0  # Of a step: by default, and for a loose tolerance.
 # A guess at a Pauli string's estimate: this, times the step's angle to the fourth, times the whole angle.
 ERROR_FACTOR = 1.5e-5
-CAUTION = 5  # On that guess, if no second job can follow. It costs half as many steps again.
 STEP_SHARE = 0.25  # Of a tolerance, which the step aims at.
 MOST_JOBS, MOST_SHORTENING = 3, 8
 
@@ -71,9 +70,7 @@ def evolution_jobs(call: Call, times: Any, step: Any = None) -> Jobs:
     driven = zip(stepper.typical_drives.tolist(), hamiltonian.parts, strict=True)
     scale = energy_scale((drive * weight, string) for drive, part in driven for weight, string in part)
     if (ladder := job.ladder) and ladder.tolerance:
-        angle = _angle_for(
-            job, hamiltonian.qubit_count, scale * times[-1] * (CAUTION if call.is_only_job else 1)
-        )
+        angle = _angle_for(job, hamiltonian.qubit_count, scale * times[-1])
         step = min(step or math.inf, angle / scale if scale else math.inf)
     step = min(float(step or (USUAL_ANGLE / scale if scale else math.inf)), times[-1] or 1.0)
     job = dataclasses.replace(job, ladder=ladder and replace(ladder, has_longer_step=True))

@@ -1,6 +1,6 @@
 """`bondchain.ground_state`, and its steps in imaginary time. journal/hamiltonians/cooling.md has the trials.
 
-Steps of second order do most of it, and ever shorter ones of fourth order take out their error. The first steps
+Steps of second order do most of it, and ever shorter ones of fourth order take out their error. The first
 *mix*: they spread the start over its sector, as the lowest state may be far from it. Their Hamiltonian has no
 valleys to be caught in, and no mirror or other symmetry but those of the start bits.
 """
@@ -90,7 +90,7 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
 
 
 def _mixer(terms: PauliSum, scale: float, qubit_count: int) -> PauliSum:
-    """The terms that flip bits, as strong as the whole, and weak fields that are the same on every machine."""
+    """The terms that flip bits, as strong as the whole, and weak fields, the same on every machine."""
     flips = [(weight, string) for weight, string in terms if any(letter != "Z" for _, letter in string)]
     shares, own_scale = (np.random.PCG64(0).random_raw(qubit_count) / 2**63 - 1).tolist(), energy_scale(flips)
     fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
