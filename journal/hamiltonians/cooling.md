@@ -45,6 +45,11 @@ that is lower shows as an energy that falls. Both cases are now right. The disor
 A wide term is its core between controlled gates. Those conserve the count only if they are CZ, which serves a fermion's hop. With others, rounding would leak into a lower sector
 and grow exponentially, so such terms are refused if the Hamiltonian has a sector to keep.
 
+## Steps that fuse
+
+The compiler made one gate of all steps on a lone pair, or on qubits that no term flips. That gate left a weight of e⁻²⁰⁰ of most states, which the kernel took for a wipe-out.
+Such models now get a barrier after every pair of ramps, at which nothing is read.
+
 ## The variance
 
 H² as Pauli strings has 11,000 terms at 50 spins, and passes the limit of a request at about 170. A walk with a branch for each pair of states of the operator needs 25 branches at any length.

@@ -76,6 +76,21 @@ def test_a_long_chain_with_a_gap_needs_only_a_short_job():
     assert not result.start_digest and result.series.times[-1] < 25
 
 
+@pytest.mark.parametrize(
+    "hamiltonian, bits, energy",
+    [
+        ("X0 + Z0 + 30 I", "0", 30 - 2**0.5),
+        ("3 I", "0", 3),
+        ("X0 X1 + Y0 Y1 + Z0 Z1", "00", 1),
+        ("X0 X1 + Y0 Y1 + Z0 Z1 + X2 X3 + Y2 Y3 + Z2 Z3 + Z5", "110110", 1 - 3 + 1),
+        ("Z0 Z1 + Z1 Z2 + Z0 Z2", "000", 3),
+    ],
+)
+def test_parts_that_nothing_joins(hamiltonian, bits, energy):
+    result = bondchain.ground_state(hamiltonian, 4, bits, progress=False)
+    assert result.converged and result.energy == pytest.approx(energy, abs=1e-9) and len(result.series) == 5
+
+
 def test_it_warns_of_a_start_that_it_cannot_leave():
     with pytest.warns(UserWarning, match="start bits are an eigenstate"):
         assert cool(heisenberg(4), 4, "").energy == pytest.approx(3)

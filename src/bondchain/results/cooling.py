@@ -45,7 +45,7 @@ def with_verdict(result: Result, header: Header) -> Result:
         is_at_cap = max(result.plain_bond_dimensions, default=1) >= result.max_bond
         remedy = "Raise the bond cap." if is_at_cap else "Go on from its state, or lower the cutoff."
         doubts.append(f"Not converged: the variance of the energy is {result.variance:.1e}. {remedy}")
-    if abs(last - start) <= ROUNDING * size and not result.start_digest:
+    if abs(last - start) <= ROUNDING * size and not (doubts or result.start_digest):
         notes.append(
             "The start bits are an eigenstate, which cooling cannot leave. Others, such as 0101..., may lead "
             "to a lower energy."

@@ -2,6 +2,7 @@
 
 import io
 from collections.abc import Callable
+from itertools import chain
 from typing import IO, Any
 
 import numpy as np
@@ -33,6 +34,13 @@ def write_model(
     facts: dict[str, Any] = {"times": model.times, "step": model.step}
     if model.cools:
         options, facts["cooled"] = replace(options, cools=True, weaves=False), tuple(model.parts[0])
+        model = replace(
+            model, parts=[[term for term in part if term[1]] for part in model.parts], longer=None
+        )
+        if _may_fuse_steps(model):  # One gate for all steps would leave nothing of most states.
+            facts["read_barriers"] = [at // 2 for at in model.ramps.readings[:-1]]
+            all_pairs = list(range(0, len(model.ramps.lengths) + 1, 2))
+            model = replace(model, ramps=replace(model.ramps, readings=all_pairs))
     if not model.longer:
         return compile_gates(as_circuit(model, model.ramps), file, options, **facts)
 
@@ -48,6 +56,17 @@ def write_model(
         (header, first), (longer, second) = (compiled(each, options) for each in (model.ramps, model.longer))
     file.writelines([PAIR_MAGIC, len(first).to_bytes(8, "little"), first, second])
     return Written(replace(header, longer=longer), depends_on_host=True)
+
+
+def _may_fuse_steps(model: SpinModel) -> bool:
+    """So it is on a qubit that no term flips, and on one or two that no term joins to any other."""
+    near, flipped = [{qubit} for qubit in range(model.qubit_count)], set[int]()
+    for _, string in chain(*model.parts):
+        flipped.update(qubit for qubit, letter in string if letter != "Z")
+        for qubit, _ in string:
+            near[qubit].update(dict(string))
+    has_lone_pair = any(len(own) <= 2 and all(near[qubit] == own for qubit in own) for own in near)
+    return has_lone_pair or len(flipped) < model.qubit_count
 
 
 def _frame_of(header: Header) -> object:
