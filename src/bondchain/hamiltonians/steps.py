@@ -10,6 +10,7 @@ from itertools import pairwise
 
 import numpy as np
 from numpy.polynomial.chebyshev import chebvander
+from numpy.polynomial.legendre import leggauss
 
 from bondchain.circuit.models.model import Ramps
 from bondchain.errors import BadInput
@@ -32,6 +33,19 @@ ROUGH_IN_A_LADDER = 1e-7  # A longer step would not show the error of many faint
 SMOOTH_WITHIN = 2**-8  # What is still rough in this share of a step is a jump or a kink.
 _NODES = -np.cos(np.linspace(0, np.pi, 24))
 _TO_COEFFICIENTS = np.linalg.inv(chebvander(_NODES, len(_NODES) - 1))
+_MOMENTS = np.cumsum([0, *FOURTH_ORDER])  # In shares of a step.
+_GAUSS_NODES, _GAUSS_WEIGHTS = leggauss(12)
+
+
+def _with_true_means(drives: Array, chosen: Array) -> Array:
+    """[ramp, part], from [step, moment, part]. Within a step, a drive is shifted to have its true mean.
+
+    Otherwise a short pulse has the wrong area, by an error that a longer step may happen to share.
+    """
+    own, is_inside = drives[:, chosen], chosen % len(FOURTH_ORDER) > 0
+    shifts = _GAUSS_WEIGHTS / 2 @ drives[:, len(_MOMENTS) :] - FOURTH_ORDER @ own
+    own[:, is_inside, 1:] += shifts[:, None, 1:] / FOURTH_ORDER[is_inside].sum()
+    return own.reshape(-1, drives.shape[2])
 
 
 class Stepper:
@@ -72,13 +86,12 @@ class Stepper:
             np.repeat(starts, division)[:, None] + lengths * (np.arange(len(lengths)) % division)[:, None]
         )
         inset = np.minimum(self._inset, lengths / 4)
-        moments = starts + np.clip(lengths * np.cumsum([0, *FOURTH_ORDER]), inset, lengths - inset)
+        shares = np.append(_MOMENTS, (1 + _GAUSS_NODES) / 2)
+        moments = starts + np.clip(lengths * shares, inset, lengths - inset)
         drives = self._hamiltonian.drives_at(moments).reshape(*moments.shape, len(self._sizes))
-        # The first group of terms has the times between two pairs of ramps, and all others those within one.
+        # The first group of terms has the moments between two pairs of ramps, and all others those within one.
         numbers = np.arange(len(FOURTH_ORDER))
-        outer, inner = (
-            drives[:, at].reshape(-1, len(self._sizes)) for at in (numbers + numbers % 2, numbers | 1)
-        )
+        outer, inner = (_with_true_means(drives, at) for at in (numbers + numbers % 2, numbers | 1))
         readings = len(FOURTH_ORDER) * division * np.cumsum([len(each) - 1 for each in ends])
         return Ramps(
             np.ravel(lengths * FOURTH_ORDER).tolist(), outer.tolist(), inner.tolist(), readings.tolist()
