@@ -45,4 +45,12 @@ A jump inside a step leaves an error of first order, which two steps can share. 
 overlapping halves is followed down to the jump or kink. With halves that do not overlap, a kink in the very middle would be in neither.
 The first version took 34 s to refuse a drive that was noise, as it checked each value alone, and counted the splits of all steps together.
 
+A short Gaussian pulse falls into steps of many lengths, whose errors in its area may cancel at the longer step. On one to three qubits, where the probes have no other error to see:
+
+| Each step's drive has | Drawn driven jobs with a value beyond its estimate | Beyond its bar |
+|---|---|---|
+| The formula's samples | 25 of 400, by up to 7 times | 5 |
+| Its true mean | 1 of 800, by 6 times | 1 |
+| Its true mean and centre | 1 of 1,000, by 1.2 times | 0 |
+
 Qiskit's operators can be called, so a list of two passed for a pair of an operator and its drive. The test of refusals found that.

@@ -57,6 +57,13 @@ def test_the_error_is_of_fourth_order_and_the_estimate_is_tight(drive, breaks):
     assert 9 < long / short < 28 and short < results[1].series.estimated_errors.max() < 30 * short
 
 
+def test_a_short_pulse_has_its_area_wherever_it_falls():
+    for at in np.linspace(0.5, 1.5, 12):
+        pulse = "X0", lambda t, at=at: 4 * math.exp(-((15 * (t - at)) ** 2))
+        result = bondchain.evolve(pulse, [2], 4, error_bars=True, progress=False)
+        assert abs(result.values[0] - math.cos(8 * math.pi**0.5 / 15)) < min(1e-10, result.errors[0])
+
+
 def test_terms_in_any_order_give_parallel_layers_with_their_charge():
     result, other = evolve(step=0.1), evolve(exact.text(XXZ[::-1]), step=0.1)
     assert result.symmetry.name == "U(1)" and result.counts.block_gates > 0.9 * result.gate_count

@@ -35,16 +35,19 @@ _NODES = -np.cos(np.linspace(0, np.pi, 24))
 _TO_COEFFICIENTS = np.linalg.inv(chebvander(_NODES, len(_NODES) - 1))
 _MOMENTS = np.cumsum([0, *FOURTH_ORDER])  # In shares of a step.
 _GAUSS_NODES, _GAUSS_WEIGHTS = leggauss(12)
+_GAUSS_SHARES = (1 + _GAUSS_NODES) / 2
 
 
 def _with_true_means(drives: Array, chosen: Array) -> Array:
-    """[ramp, part], from [step, moment, part]. Within a step, a drive is shifted to have its true mean.
+    """[ramp, part], from [step, moment, part]. Inside a step, a drive is shifted and tilted a little.
 
-    Otherwise a short pulse has the wrong area, by an error that a longer step may happen to share.
+    It then has its true mean, and its true centre. Otherwise a short pulse has errors in those, which a
+    longer step may happen to share.
     """
-    own, is_inside = drives[:, chosen], chosen % len(FOURTH_ORDER) > 0
-    shifts = _GAUSS_WEIGHTS / 2 @ drives[:, len(_MOMENTS) :] - FOURTH_ORDER @ own
-    own[:, is_inside, 1:] += shifts[:, None, 1:] / FOURTH_ORDER[is_inside].sum()
+    own, powers = drives[:, chosen], np.vander(_MOMENTS[chosen], 2)
+    lines, sums = powers * (chosen % len(FOURTH_ORDER) > 0)[:, None], powers.T * FOURTH_ORDER
+    true_sums = np.vander(_GAUSS_SHARES, 2).T * _GAUSS_WEIGHTS / 2 @ drives[:, len(_MOMENTS) :]
+    own[:, :, 1:] += (lines @ np.linalg.solve(sums @ lines, true_sums - sums @ own))[:, :, 1:]
     return own.reshape(-1, drives.shape[2])
 
 
@@ -86,10 +89,9 @@ class Stepper:
             np.repeat(starts, division)[:, None] + lengths * (np.arange(len(lengths)) % division)[:, None]
         )
         inset = np.minimum(self._inset, lengths / 4)
-        shares = np.append(_MOMENTS, (1 + _GAUSS_NODES) / 2)
-        moments = starts + np.clip(lengths * shares, inset, lengths - inset)
+        moments = starts + np.clip(lengths * np.append(_MOMENTS, _GAUSS_SHARES), inset, lengths - inset)
         drives = self._hamiltonian.drives_at(moments).reshape(*moments.shape, len(self._sizes))
-        # The first group of terms has the moments between two pairs of ramps, and all others those within one.
+        # The first group of terms has the moments between two pairs of ramps, and the others those within.
         numbers = np.arange(len(FOURTH_ORDER))
         outer, inner = (_with_true_means(drives, at) for at in (numbers + numbers % 2, numbers | 1))
         readings = len(FOURTH_ORDER) * division * np.cumsum([len(each) - 1 for each in ends])
