@@ -1,11 +1,12 @@
 """A short job runs on several threads of the caller's process, with the bits of the reference."""
 
 import threading
+from random import Random
 
 import msgspec
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.circuit.library import QFTGate
+from qiskit.circuit.library import QFTGate, XXPlusYYGate
 from qiskit.quantum_info import random_unitary
 
 import bondchain
@@ -14,7 +15,7 @@ from bondchain.frontend import execution, own_threads
 from bondchain.frontend.display import Display
 from bondchain.frontend.run import describe_job
 from bondchain.launch.one_host import HostOptions
-from bondchain.mps.tiles import TileLoop, TilePace
+from bondchain.mps.tiles import TileLoop, TilePace, run_to_end
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 QUBITS = 40
@@ -65,18 +66,41 @@ def numbers_of(result):
         ("plain", {"shots": 300, "seed": 1, "correlations": "ZZ", "entropies": True}),
         ("plain", {"stop_below_fidelity": 0.5, "threshold": 1e-4}),
         ("plain", {"tolerance": 0.05, "start_bits": "01" * 20}),
+        ("plain", {"every_layers": 2, "entropies": True, "spectra": [7]}),
+        ("plain", {"every_layers": 2, "observables": [f"X{at} Y{at + 1}" for at in range(QUBITS - 1)]}),
+        ("plain", {"every_layers": 2, "observables": ["Z3 Z6"], "threshold": 1e-4}),
         ("routed", {"exact_readout": True}),
         ("measured", {"seed": 2}),
     ],
 )
 @pytest.mark.parametrize("threads", [1, 3])
 def test_threads_give_the_bits_of_the_reference_and_start_no_cluster(kind, options, threads, helpers):
-    job = describe_job(circuit_of(kind), 16, None, None, **options)
+    wanted = (options := dict(options)).pop("observables", None)
+    job = describe_job(circuit_of(kind), 16, wanted, None, **options)
     expected = execution.Execution(job, Display(quiet=True)).in_this_process()
-    found = bondchain.run(circuit_of(kind), 16, threads=threads, progress=False, **options)
+    found = bondchain.run(circuit_of(kind), 16, wanted, threads=threads, progress=False, **options)
     assert numbers_of(found) == numbers_of(expected)
     assert (len(helpers) > 1) == (threads > 1)
     assert [each for each in helpers if each.is_alive()] == [threading.current_thread()]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_long_series_that_is_read_in_passing_has_the_points_of_the_reference(seed, monkeypatch):
+    """Qubits idle for long, some for ever, and some steps have no gate."""
+    random, circuit, stays = Random(seed), QuantumCircuit(9), []
+    circuit.x([1, 4, 6])
+    for _ in range(400):
+        for at in random.sample(range(7), random.choice([0, 1, 5])):
+            circuit.append(XXPlusYYGate(random.random()), [at, at + 1 + (seed == 5 and at == 2)])
+            circuit.ry(0.3 * (seed % 2), at)
+        circuit.barrier()
+    wanted = ["Z0", "X8", *(f"{random.choice('XZ')}{at} X{at + 1}" for at in random.sample(range(8), 4))]
+    options = {"at_barriers": True, "entropies": True, "spectra": [3] * (seed % 3 == 0)}
+    job = describe_job(circuit, 6, wanted, None, **options)
+    expected = execution.Execution(job, Display(quiet=True)).in_this_process()
+    monkeypatch.setattr(own_threads, "run_to_end", lambda *given: stays.append(1) or run_to_end(*given))
+    found = bondchain.run(circuit, 6, wanted, threads=3, progress=False, **options)
+    assert numbers_of(found) == numbers_of(expected) and len(found.series) > 200 and len(stays) <= 3
 
 
 def test_cancelling_ends_every_thread(helpers, monkeypatch):

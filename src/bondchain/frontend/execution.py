@@ -68,6 +68,7 @@ from bondchain.system.rate import MovingRate
 HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
+SMALLEST_GATE_S = 4e-6
 CLUSTER_POINT_S = 7e-4  # For each point of a series, at least: journal/readout/series-in-the-loop.md.
 SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
@@ -302,8 +303,8 @@ class Execution:
             self._job = dataclasses.replace(self._job, may_be_stored=True)
         if host.folder and (self._job.ladder or self._job.request.shots) and not host.new_arithmetic:
             check_can_be_extended(host.folder, key, self._job.ladder, self._job.request.shots)
-        needs_cluster = host != HostOptions(threads=host.threads) or self._tuning != Tuning()
-        needs_cluster |= self._job.is_large
+        is_cluster_asked = host != HostOptions(threads=host.threads) or self._tuning != Tuning()
+        needs_cluster = is_cluster_asked or self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
             pool.start_ahead()
         has_drawn_seeds = all(each.request.seed is None for each in (self._job, *self._job.members))
@@ -312,11 +313,13 @@ class Execution:
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
             identity = cluster.identity_of(key) if cluster else None
             stack.enter_context(self._compiling(identity))
-            if cluster is None:
+            if cluster is None or (not is_cluster_asked and self._is_mostly_points()):
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
-                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S, threads=host.threads)
+                    own = self._run_here(
+                        CLUSTER_RUN_S + CLUSTER_START_S * (not cluster), threads=host.threads
+                    )
                     return self._finished(self._job.after_earlier(own))
-                cluster = stack.enter_context(HostCluster(host))
+            cluster = cluster or stack.enter_context(HostCluster(host))
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
 
@@ -369,6 +372,14 @@ class Execution:
         found = run_density(self._job, host, self._display, self._check_cancelled)
         self._compiled = Compiled(Path(), found.gate_count, found.timing.compile_s, self._job.request, True)
         return self._finished(found)
+
+    def _is_mostly_points(self) -> bool:
+        """Would its series take a cluster longer than its gates may take here?"""
+        if self._compiled.listed or not self._job.request.wants_series:
+            return False
+        with self._compiled.path.open("rb") as file:
+            point_count = len(series_layers(self._job.request, Program(file).header))
+        return CLUSTER_POINT_S * point_count > SMALLEST_GATE_S * self._compiled.gate_count
 
     def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
         """A coordinator that is down is started again. If that does not help, the user must hear of it."""
@@ -468,7 +479,8 @@ class Execution:
             if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
                 program = Program(file)
                 patience_s += CLUSTER_POINT_S * len(series_layers(job.request, program.header))
-                with OwnThreads(threads or usable_cores(), lambda done: on_gate(done, ())) as own:
+                count = threads or usable_cores()
+                with OwnThreads(count, lambda done: on_gate(done, ()), is_one_run=not job.ladder) as own:
                     for_gates, for_readings = (_Patience(patience_s, clock=own.clock_s) for _ in range(2))
                     loops: dict[str, Any] = {"run_layers": own.run_layers, "read": own.read}
                     return self._run_chain(job, program, on_gate, for_readings, **loops)

@@ -15,6 +15,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import Spent, TileLoop, TilePace, run_to_end
+from bondchain.readout.in_passing import PassingSeries
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
@@ -31,8 +32,14 @@ Returned = TypeVar("Returned")
 class OwnThreads:
     """`run_layers` and `read` take the place of the reference's own, and give its bits."""
 
-    def __init__(self, count: int, on_gates: Callable[[int], None]) -> None:
-        """`on_gates` gets the number that the program has had so far. It may raise."""
+    def __init__(self, count: int, on_gates: Callable[[int], None], is_one_run: bool = False) -> None:
+        """`on_gates` gets the number that the program has had so far. It may raise.
+
+        If it `is_one_run` to the end, a local series is read in passing, and its points are given afterwards.
+        """
+        self._is_one_run = is_one_run
+        self._reader: Reader | None = None  # Once it is known to allow that.
+        self._points: dict[int, Point] = {}
         self._count, self._on_gates = min(count, MOST_THREADS), on_gates
         self._helpers = ThreadPoolExecutor(self._count, "bondchain")  # It starts none until one is needed.
         self._helped_s: dict[int, float] = {}  # The CPU time of each helper.
@@ -52,7 +59,10 @@ class OwnThreads:
     def run_layers(
         self, program: Program, sites: Sequence[Site], truncation: Truncation, layer: int
     ) -> list[Site]:
-        loop, tasks = TileLoop(program, truncation, 1), list[Future[None]]()
+        if self._points:
+            return list(sites)
+        series = self._reader and PassingSeries(self._reader, program, truncation, layer)
+        loop, tasks = series.loop if series else TileLoop(program, truncation, 1), list[Future[None]]()
         tallies = [Spent(gate_count=sum(site.clock for site in sites) // 2)]  # One for each thread's stay.
 
         def nap_if_idle() -> None:
@@ -74,11 +84,19 @@ class OwnThreads:
             for _ in range(min(self._count, loop.counts.ready) - 1 - len(tasks)):
                 tallies.append(Spent())
                 tasks.append(self._helpers.submit(help_out, tallies[-1]))
+            if series:
+                series.make_points()
             nap_if_idle()
             return False
 
+        run = partial(run_to_end, program, sites, truncation, PACE)
         try:
-            return run_to_end(program, sites, truncation, PACE, layer, should_pause, loop, tallies[0])
+            if not series:
+                return run(layer, should_pause, loop, tallies[0])
+            sites = run(program.depth, should_pause, loop, tallies[0], series.offer)
+            wait(tasks)
+            self._points, self._reader = series.all_points(), None
+            return sites
         finally:
             loop.call_back(range(program.site_count))
             wait(tasks)
@@ -86,6 +104,10 @@ class OwnThreads:
     def read(
         self, reader: Reader, layer: int, sites: Sequence[Site], on_step: Callable[[float], None]
     ) -> Point:
+        if point := self._points.pop(layer, None):
+            return point
+        if self._is_one_run and reader.is_local and not reader.resting_sites and layer == reader.layers[0]:
+            self._reader = reader
         queue, tasks = StepQueue(reader, range(reader.site_count)), dict[Future[StepDone], Step]()
         queue.add_bra(enumerate(reader.bra))
         queue.add(reader.begin_all(layer, sites))

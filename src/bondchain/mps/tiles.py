@@ -164,12 +164,14 @@ def run_to_end(
     should_pause: Callable[[], bool] = lambda: False,
     loop: TileLoop | None = None,
     spent: Spent | None = None,
+    next_reading: Callable[[Site, int], int | None] = lambda site, layer: None,
 ) -> list[Site]:
     """All the gates that these sites have left below this layer, on this thread alone.
 
     `should_pause` is asked after some gates. If it says yes, the sites are returned as they are by then.
     Other threads may help, by advancing an empty `loop` that is given here. Then it must not say yes.
-    This thread's gates are counted in `spent`.
+    This thread's gates are counted in `spent`. `next_reading` is for `put`, and gets each site that is
+    outside the loop, with the layer of its next gate.
     """
     loop, finished, never = loop or TileLoop(program, truncation, 1), list[Site](), sys.maxsize
     is_pausing, spent = False, spent or Spent()
@@ -183,10 +185,11 @@ def run_to_end(
                 site, out[index + 1] = gate.advance(program, site, partner, truncation)
                 spent.gate_count += 1
                 step, is_pausing = program.next_step(site), should_pause()
+            number = next_reading(site, step[0])
             if step[0] >= end:
                 finished.append(site)
             else:
-                loop.put(site, layer, layer, never, 0)
+                loop.put(site, layer, layer, never, 0, number)
         spent.modelled_s = 0
         sites = [] if is_pausing else loop.take(never) or loop.advance(pace, spent, never)
         if is_pausing or should_pause():

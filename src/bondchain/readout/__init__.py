@@ -32,6 +32,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     reading.py        what each step does
     step_queue.py     which step can run next on one node
     view_pool.py      the sites of a local reading, until their neighbours have come
+    in_passing.py     a local series in one process, which stops no gate
     memory.py         what is kept of each site meanwhile
 
 To add a kind of reading:
