@@ -141,8 +141,8 @@ SEEDS ?= 10000
 simulate: dev  ## Run SEEDS seeds of the fault simulator from FIRST on, on every core.
 	$(BIN)/python -m tests.simulation $(FIRST) $(SEEDS)
 
-soak: dev etcd firewall  ## About two hours of ordinary faults, to see what grows. Try SOAK="--seed 7 --faults 16".
-	$(BIN)/python -m tests.faults.campaign --profile soak --clusters 1 --faults 220 $(SOAK)
+soak: dev etcd firewall  ## Two hours of ordinary faults, to see what grows. Try SOAK="--seed 7 --faults 16".
+	$(BIN)/python -m tests.faults.campaign --profile soak --clusters 1 $(SOAK)
 
 faults: dev etcd firewall  ## 500 faults on real processes. Try FAULTS=--help.
 	$(BIN)/python -m tests.faults.campaign $(FAULTS)

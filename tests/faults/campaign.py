@@ -16,6 +16,7 @@ import tempfile
 import time
 from collections import Counter
 from contextlib import nullcontext
+from math import inf
 from pathlib import Path
 
 from tests.faults import losses, record, soak
@@ -84,7 +85,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
                 old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext(),
                 soak.watching(cluster, seed) if profile.is_soak else nullcontext(),
             ):
-                nemesis.campaign(fault_count, only)
+                nemesis.campaign(fault_count, only, for_s=soak.LASTS_S if profile.is_soak else inf)
                 if profile.calm_s:
                     nemesis.keep_calm(profile.calm_s)
             for user in users:

@@ -31,6 +31,7 @@ from tests.faults.jobs import Job, reference
 from tests.faults.record import CONTROL, FLAPPING, KEEPS_CRASHING, Line
 from tests.faults.scene import Traps
 
+LASTS_S = 2 * 3600.0  # Unless the faults that were asked for are dealt sooner.
 GRACE_S = 10.0  # The default.
 KINDS = (
     *("kill a node", "kill a machine", "pause a machine", "cut off a machine", "cut one link"),

@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 
 import psutil
@@ -110,16 +111,19 @@ class Nemesis:
         self._deck = list(self.faults)  # A kind that joined it would change what every seed deals.
         self.faults[REVOKED] = lambda: self._revoke(worker())
 
-    def campaign(self, count: int, only: Sequence[str] = (), least_s: float = 0.0) -> None:
+    def campaign(
+        self, count: int, only: Sequence[str] = (), least_s: float = 0.0, for_s: float = inf
+    ) -> None:
         """Deal the faults like cards, so that each kind comes about equally often.
 
         The kinds that are not in the deck come afterwards, once each. None lasts less than `least_s`.
+        The dealing ends after `count` faults or `for_s`, whichever comes first.
         """
         self.lookout.wait_until_well({})
         for machine in self._cluster.hosts:
             self._keep_old_disk(machine)
-        kinds, deck = list(only or self._deck), []
-        while count:
+        kinds, deck, ends_s = list(only or self._deck), [], time.monotonic() + for_s
+        while count and time.monotonic() < ends_s:
             if not deck:
                 deck = self._random.sample(kinds, len(kinds))
             name = deck.pop()
