@@ -121,6 +121,10 @@ def constants_set_to(values):
             setattr(module, name, original)
 
 
+def value_of(name):
+    return getattr(_modules_with(name)[0], name)
+
+
 @cache
 def _modules_with(name):
     simulated = [module for path, module in sys.modules.items() if path.startswith(SIMULATED_PACKAGES)]

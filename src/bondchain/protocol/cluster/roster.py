@@ -41,7 +41,7 @@ from bondchain.schemas.status import MachineState
 
 SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
 DISK_TROUBLE_S = 30.0  # How long a machine is excluded after its disk has failed.
-FORGET_AFTER_S = 24 * 3600.0
+FORGET_NODE_AFTER_S = 24 * 3600.0
 FORGET_GUEST_AFTER_S = 60.0
 IGNORE_FOR_S = 30.0  # A machine whose reports have made the coordinator raise an exception.
 MOST_GUEST_NODES = 2048  # Guests choose their own names, so one could pass for any number.
@@ -256,7 +256,7 @@ class Roster:
             if machine.keeper is None and self.responsive(name):
                 machine.keeper, machine.inventory_serial = node.identity, 0
                 machine.keeper_epoch = self.next_sequence_number()
-            elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
+            elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_NODE_AFTER_S):
                 del self.nodes[name]
                 self.outages.forget(name)
         # Whoever has not refused our calls by the time that it is lost anyway need not be remembered.
