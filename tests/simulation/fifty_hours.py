@@ -1,6 +1,6 @@
 """One run of 50 simulated hours on 96 machines, eight of which are lost each hour, beside small jobs.
 
-    python -m tests.simulation.fifty_hours [--hours 50] [--machines 96] [--pace 45] [--seed 0]
+    python -m tests.simulation.fifty_hours [--hours 50] [--machines 96] [--pace 60] [--seed 0]
 
 The observer checks every promise at each step. This adds what only time shows: the timers of hours and days
 run out, and nothing grows. A table tells the sizes.
@@ -38,7 +38,7 @@ LONG_TIMERS = (
 LOSSES_PER_HOUR, SMALL_JOBS_PER_HOUR = 8, 2
 # The leader changes in each of the first hours. The last one then leads for over a day, as some timers ask.
 LEADERS_CHANGE_FOR_HOURS = 12
-GATE_S, LAYER_S, CHECKPOINT_EVERY_S = 0.7, 4.0, 3.0
+GATE_S, LAYER_S, CHECKPOINT_EVERY_S = 0.7, 4.5, 2.0
 ROWS = 10
 MOST_CHECKPOINTS = 2 + 2 + 6  # Of the run: kept, pending and left over.
 
@@ -166,7 +166,7 @@ def play(hours, machine_count, pace, seed):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    for name, default in {"hours": 50, "machines": 96, "pace": 45, "seed": 0}.items():
+    for name, default in {"hours": 50, "machines": 96, "pace": 60, "seed": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     gc.set_threshold(100_000)  # Or collections take a tenth of the time.
