@@ -1,6 +1,7 @@
 """Jobs that have ended take little memory, and nothing that is done often has to decode them."""
 
 import tracemalloc
+from contextlib import closing
 from hashlib import sha256
 
 import pytest
@@ -13,6 +14,9 @@ from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.leader.store_quota import stored_bytes
 from bondchain.protocol.ledger import Ledger, Saved, SavedPoint, packing
 from bondchain.protocol.ledger.committed import OwnersUsage
+from bondchain.protocol.migration import VERSION
+from bondchain.runtime.store.cache import LedgerCache
+from bondchain.runtime.store.sqlite import SqliteStore
 from bondchain.schemas.refusals import Refused
 from tests.protocol.test_ledger import new_run
 
@@ -67,6 +71,18 @@ def test_a_finished_job_and_three_copies_of_its_files_take_under_three_kibibytes
     size_bytes, _ = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert size_bytes / COUNT < 3 * 1024
+
+
+def test_a_ledger_that_is_read_in_portions_is_whole_and_in_order(ledger, tmp_path):
+    changes = {}
+    for number in range(1, COUNT + 1):
+        changes |= finished(number).changes(Ledger())
+    with closing(SqliteStore(tmp_path / "store", 1)) as store:
+        store.commit(store.lead("c0"), changes | {Ledger.VERSION_KEY: b"%d" % VERSION})
+        (cache := LedgerCache(store)).catch_up()
+    assert list(cache.ledger.runs.items()) == list(ledger.runs.items())
+    assert (cache.ledger.saved, cache.ledger.usage) == (ledger.saved, ledger.usage)
+    assert not cache.ledger.saved.unpacked
 
 
 def test_a_job_that_is_decoded_again_is_the_same_and_is_not_committed_again(ledger):

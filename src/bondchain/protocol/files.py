@@ -78,12 +78,13 @@ def sharing_key(name: str) -> str:
     Jobs share only programs and requests, which a coordinator has named from their bytes. A node can claim to
     have written any other content, and would then be sent another job's file as if it were its own.
     A name of release 0.1 is trusted only for its own run, as its digest can be forged (schemas/shards.py).
+    Most kept files are points. Their keys are spelled as their names, so that the leader holds one string.
     """
     if is_old_name(name):
         return f"{run_of(name)}/{content_of(name)}"
     if name.endswith((".program", ".request")):
         return content_of(name)
-    return f"{job_of(run_of(name))}/{content_of(name)}"
+    return f"{job_of(run_of(name))}/points/{content_of(name)}"
 
 
 def is_sound(listed: str) -> bool:

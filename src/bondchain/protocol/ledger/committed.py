@@ -201,6 +201,7 @@ class Ledger(Struct):
     def apply(self, changes: Mapping[str, bytes | None]) -> None:
         """Take in keys of the store: all of them at first, then those of each commit."""
         changed_parts: dict[str, dict[int, bytes | None]] = {}
+        ids: dict[str, str] = {}  # So that a run and what it has saved go by one string.
         for key in sorted(changes, key=len):  # So that `runs` is in order of number: r9 before r10.
             match key.split("/", 2), changes[key]:
                 case _ if key == self.VERSION_KEY:
@@ -210,6 +211,7 @@ class Ledger(Struct):
                     self._count_history(self.runs.get(entry.id), entry)
                     self.runs.put(entry.id, entry, raw, may_pack=entry.phase not in UNFINISHED)
                     self._index(entry)
+                    ids[entry.id] = entry.id
                 case ["ledger", "saved", name], value:
                     run, _, number = name.partition("/")
                     changed_parts.setdefault(run, {})[int(number or HEAD)] = value
@@ -240,7 +242,7 @@ class Ledger(Struct):
                     self.notes.pop(name, None)
         for run, parts in changed_parts.items():
             if run in self.saved or parts.get(HEAD) is not None:  # Or else the run has just been removed.
-                self._put_parts(run, parts)
+                self._put_parts(ids.get(run, run), parts)
 
     def _count_history(self, before: LedgerEntry | None, after: LedgerEntry | None) -> None:
         """By the mean size of all the events that the job has had."""

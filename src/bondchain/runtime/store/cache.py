@@ -10,6 +10,8 @@ The copy is always in today's form. The first leader converts the store itself: 
 import logging
 import os
 import time
+from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 from zlib import crc32
 
@@ -18,7 +20,8 @@ from msgspec import msgpack
 from bondchain.errors import BadInput
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
-from bondchain.protocol.ledger import Changes, Ledger, id_in, run_key, saved_key
+from bondchain.protocol.ledger import Changes, Ledger, id_in, job_key, run_key, saved_key
+from bondchain.protocol.names import job_number
 from bondchain.runtime.store.backup import new_backup_file, write_backup
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
@@ -33,7 +36,7 @@ from bondchain.system.memory import free_unused_memory
 log = logging.getLogger(__name__)
 
 CATCH_UP_EVERY_S = 5.0
-MANY_KEYS = 10_000
+MANY_KEYS, JOBS_AT_ONCE = 10_000, 1000
 # A store that an operator has restored from an older disk gives out its revisions a second time. That takes
 # an outage, so after one the copy is read afresh.
 TRUSTED_FOR_S = 20.0
@@ -71,11 +74,15 @@ class LedgerCache:
         except StoreError:
             self._revision = 0  # The next reading is a whole one, perhaps of a sound member.
             raise
-        self.ledger.apply(changes | self._migration)
+        del keys
         self.note_applied(revision, changes)
-        if len(changes) > MANY_KEYS:  # Their values took as much again as the ledger does.
-            del keys, changes
+        changes |= self._migration
+        are_many = len(changes) > MANY_KEYS
+        for portion in _take_by_jobs(changes):
+            self.ledger.apply(portion)
+        if are_many:
             free_unused_memory()
+        self._current_s = time.monotonic()  # Or a ledger that takes long to read would be read for ever.
 
     def _is_marked(self, store_id: str) -> bool:
         return bool(self._data_dir and os.path.exists(self._data_dir / store_mark_folder(store_id)))  # noqa: PTH110
@@ -147,3 +154,15 @@ class LedgerCache:
         for run in (id_in(key) for key in of_runs if key != Ledger.VERSION_KEY):
             if is_there(run_key(run)) != is_there(saved_key(run)):
                 raise DamagedValue(f"the store is damaged: a key of run {run} is missing")
+
+
+def _take_by_jobs(changes: Changes) -> Iterator[Changes]:
+    """Empty them: all that is of no job, and then the jobs, oldest first.
+
+    Their values take more room than the ledger does, which can so grow into what is freed.
+    """
+    portions, of_jobs = defaultdict[int, list[str]](list), (run_key(""), saved_key(""), job_key(""))
+    for key in changes:
+        portions[job_number(id_in(key)) // JOBS_AT_ONCE if key.startswith(of_jobs) else -1].append(key)
+    for number in sorted(portions):
+        yield {key: changes.pop(key) for key in portions.pop(number)}
