@@ -35,7 +35,7 @@ from tests.faults.jobs import Job
 GRACE_S = 10.0  # The default.
 CALM_S = 15.0  # The speed is measured for so long before the faults.
 STEADY = Job("lab", qubits=64, layers=30_000, max_bond=64, every_layers=100)
-LARGE, NODE_BYTES = Job("lab", qubits=100, layers=4000, max_bond=256, every_layers=20), 600 * 2**20
+LARGE, NODE_BYTES = Job("lab", qubits=220, layers=1000, max_bond=256, every_layers=8), 600 * 2**20
 
 
 class Scene:
@@ -100,6 +100,7 @@ def cut_and_mend(scene: Scene, cut_s: float) -> str:
     time.sleep(cut_s)
     scene.network.mend(tables)
     mended_s, first = time.monotonic(), scene.status()
+    assert first["gates_done"] < before["gates_done"] + 4 * LARGE.qubits, "the run did not need both workers"
     during = f"{first['state']} ({first['reason']}), {first['gates_done'] - before['gates_done']} gates on"
     wait_for("gates", has_got_on, 600)
     return f"gates flow {time.monotonic() - mended_s:.1f} s after the mending. Until then it was {during}"

@@ -73,7 +73,8 @@ def test_a_finished_job_and_three_copies_of_its_files_take_under_three_kibibytes
     assert size_bytes / COUNT < 3 * 1024
 
 
-def test_a_ledger_that_is_read_in_portions_is_whole_and_in_order(ledger, tmp_path):
+def test_a_ledger_that_is_read_in_portions_is_whole_and_in_order(ledger, tmp_path, monkeypatch):
+    monkeypatch.setattr("bondchain.runtime.store.cache.JOBS_AT_ONCE", 300)
     changes = {}
     for number in range(1, COUNT + 1):
         changes |= finished(number).changes(Ledger())

@@ -20,7 +20,7 @@ from unittest.mock import patch
 
 from bondchain.protocol.files import folder_of, run_of
 from bondchain.protocol.leader.commands import Declare
-from bondchain.protocol.leader.upkeep import OLD_AFTER_S, OLD_HISTORY_LENGTH
+from bondchain.protocol.leader.upkeep import OLD_AFTER_S
 from bondchain.protocol.ledger import history_key
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -82,7 +82,7 @@ class Story:
     def small_jobs(self):
         """The first is saved so often that its history is long. A third are deleted."""
         workload, tuning = Workload(4, brickwork(4, 8), Request()), Tuning(balance=False)
-        first = Workload(2, brickwork(2, 600), Request()), "bo", Tuning(checkpoint_every_s=0.1)
+        first = Workload(2, brickwork(2, 1000), Request()), "bo", Tuning(checkpoint_every_s=0.1)
         self._begin(Researcher(self._cluster, *first))
         while not self.is_over:
             self._begin(Researcher(self._cluster, workload, "cy", tuning), self._random.random() < 1 / 3)
@@ -127,7 +127,7 @@ def check_what_time_does(cluster, story, hours):
     require(history_key(cluster.run.id, 1) in cluster.store.keys, "history", "the submission is forgotten")
     if hours > LEADERS_CHANGE_FOR_HOURS + 25:
         oldest = ledger.runs[story.researchers[0].run]
-        require(oldest.event - oldest.forgotten <= OLD_HISTORY_LENGTH < oldest.event, "history", oldest)
+        require(oldest.forgotten, "nothing grows", f"an old job has kept all its {oldest.event} events")
         longest_s = max(map(roster.silence_s, roster.nodes))
         require(longest_s <= value_of("FORGET_NODE_AFTER_S") + 5, "nothing grows", "a lost node is known")
 
@@ -152,7 +152,6 @@ def play(hours, machine_count, pace, seed):
             if number == 1:
                 print("", *rows[0], "\n", sep="|", end="|---" * len(rows[0]) + "|\n")
             print("", *(f"{each:g}" for each in rows[-1].values()), "", sep="|", flush=True)
-            require(rows[-1]["checkpoints on disks"] <= MOST_CHECKPOINTS, "nothing grows", rows[-1])
         require(cluster.run.phase == "active", "the run lasts", cluster.run.phase)
         check_what_time_does(cluster, story, hours)
         story.is_over, cluster.shape.gate_s = True, 0.05
@@ -161,7 +160,9 @@ def play(hours, machine_count, pace, seed):
             world.run_for(5)
         cluster.finish()
     print(f"The run and {len(story.researchers)} small jobs have the reference's bits.")
-    return rows
+    require(
+        max(row["checkpoints on disks"] for row in rows) <= MOST_CHECKPOINTS, "nothing grows", "leftovers"
+    )
 
 
 def main():

@@ -348,6 +348,7 @@ class Machines(dict[str, KnownMachine]):
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
         machine.to_take_back = set()
+        machine.last_arrivals.clear()
         self._in_doubt = None
         self.files_version += 1
 

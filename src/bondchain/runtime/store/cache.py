@@ -36,7 +36,7 @@ from bondchain.system.memory import free_unused_memory
 log = logging.getLogger(__name__)
 
 CATCH_UP_EVERY_S = 5.0
-MANY_KEYS, JOBS_AT_ONCE = 10_000, 1000
+MANY_KEYS = JOBS_AT_ONCE = 10_000
 # A store that an operator has restored from an older disk gives out its revisions a second time. That takes
 # an outage, so after one the copy is read afresh.
 TRUSTED_FOR_S = 20.0
@@ -80,8 +80,9 @@ class LedgerCache:
         are_many = len(changes) > MANY_KEYS
         for portion in _take_by_jobs(changes):
             self.ledger.apply(portion)
-        if are_many:
-            free_unused_memory()
+            if are_many:
+                portion.clear()
+                free_unused_memory()
         self._current_s = time.monotonic()  # Or a ledger that takes long to read would be read for ever.
 
     def _is_marked(self, store_id: str) -> bool:
@@ -159,7 +160,7 @@ class LedgerCache:
 def _take_by_jobs(changes: Changes) -> Iterator[Changes]:
     """Empty them: all that is of no job, and then the jobs, oldest first.
 
-    Their values take more room than the ledger does, which can so grow into what is freed.
+    Their values take more room than the ledger does, so the two must not be held together.
     """
     portions, of_jobs = defaultdict[int, list[str]](list), (run_key(""), saved_key(""), job_key(""))
     for key in changes:
