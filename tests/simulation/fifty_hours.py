@@ -18,10 +18,10 @@ from random import Random
 from types import FunctionType, ModuleType
 from unittest.mock import patch
 
-from bondchain.protocol.files import folder_of, run_of
+from bondchain.protocol.files import CheckpointName, folder_of, run_of
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.upkeep import OLD_AFTER_S
-from bondchain.protocol.ledger import history_key
+from bondchain.protocol.ledger import files_of, history_key
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness import scripted
@@ -40,7 +40,7 @@ LOSSES_PER_HOUR, SMALL_JOBS_PER_HOUR = 8, 2
 LEADERS_CHANGE_FOR_HOURS = 12
 GATE_S, LAYER_S, CHECKPOINT_EVERY_S = 0.7, 4.5, 2.0
 ROWS = 10
-MOST_CHECKPOINTS = 2 + 2 + 6  # Of the run: kept, pending and left over.
+MOST_LEFTOVERS = 6  # Checkpoints of earlier leaders that the run does not need.
 
 
 class Story:
@@ -108,11 +108,13 @@ def sizes(cluster):
     core, run = cluster.until(cluster.leader).core, cluster.run
     files = (name for each in cluster.machines.values() if not each.outages for name in each.volume.entries)
     folders = {folder_of(name) for name in files if run_of(name) == run.id}
-    keys = cluster.store.keys
+    checkpoints, keys = {each for each in folders if "checkpoint" in each}, cluster.store.keys
+    unneeded = checkpoints - set(map(folder_of, files_of(cluster.saved.manifests)))
     return {
         "restarts": run.restart_count,
         "layer": cluster.saved.newest_layer,
-        "checkpoints on disks": sum("checkpoint" in each for each in folders),
+        "checkpoints on disks": len(checkpoints),
+        "left over": sum(CheckpointName.parse(each).tag != core.roster.tag for each in unneeded),
         "known nodes": len(core.roster.nodes),
         "known machines": len(core.roster.machines),
         "leader, KiB": held_kib(core),
@@ -160,9 +162,7 @@ def play(hours, machine_count, pace, seed):
             world.run_for(5)
         cluster.finish()
     print(f"The run and {len(story.researchers)} small jobs have the reference's bits.")
-    require(
-        max(row["checkpoints on disks"] for row in rows) <= MOST_CHECKPOINTS, "nothing grows", "leftovers"
-    )
+    require(max(row["left over"] for row in rows) <= MOST_LEFTOVERS, "nothing grows", "leftovers pile up")
 
 
 def main():
