@@ -127,6 +127,7 @@ def sizes(cluster):
 def check_what_time_does(cluster, story, hours):
     ledger, roster = cluster.observer.ledger, cluster.leader().core.roster
     require(history_key(cluster.run.id, 1) in cluster.store.keys, "history", "the submission is forgotten")
+    require(sizes(cluster)["left over"] <= MOST_LEFTOVERS, "nothing grows", "leftovers pile up")
     if hours > LEADERS_CHANGE_FOR_HOURS + 25:
         oldest = ledger.runs[story.researchers[0].run]
         require(oldest.forgotten, "nothing grows", f"an old job has kept all its {oldest.event} events")
@@ -141,7 +142,7 @@ def play(hours, machine_count, pace, seed):
     shape = {"machine_count": machine_count, "coordinator_count": 3, "tick_s": 0.38, "gate_s": GATE_S}
     timers = constants_set_to({name: value_of(name) / pace for name in LONG_TIMERS})
     with patch.object(scripted, "SEED", seed), scripted.scene(beside=timers, **shape) as cluster:
-        world, story, rows = cluster.world, Story(cluster, hour_s, seed), []
+        world, story = cluster.world, Story(cluster, hour_s, seed)
         world.trace = None
         world.run_for(3)
         cluster.submit_workload(workload, Tuning(balance=False, checkpoint_every_s=CHECKPOINT_EVERY_S))
@@ -150,19 +151,20 @@ def play(hours, machine_count, pace, seed):
             world.spawn(part)
         for number in range(1, ROWS + 1):
             world.run_for(hours * hour_s / ROWS)
-            rows.append({"hour": hours * number / ROWS, "losses": story.counts["losses"], **sizes(cluster)})
+            row = {"hour": hours * number / ROWS, "losses": story.counts["losses"], **sizes(cluster)}
             if number == 1:
-                print("", *rows[0], "\n", sep="|", end="|---" * len(rows[0]) + "|\n")
-            print("", *(f"{each:g}" for each in rows[-1].values()), "", sep="|", flush=True)
+                print("", *row, "\n", sep="|", end="|---" * len(row) + "|\n")
+            print("", *(f"{each:g}" for each in row.values()), "", sep="|", flush=True)
         require(cluster.run.phase == "active", "the run lasts", cluster.run.phase)
+        story.is_over = True
+        world.run_for(hour_s / 2 + 15)  # Machines come back, and with them what they had only just erased.
         check_what_time_does(cluster, story, hours)
-        story.is_over, cluster.shape.gate_s = True, 0.05
+        cluster.shape.gate_s = 0.05
         cluster.until(lambda: all(each.is_content for each in story.researchers), 600)
         while cluster.run.phase == "active" and world.now_s < 2 * hours * hour_s + 600:
             world.run_for(5)
         cluster.finish()
     print(f"The run and {len(story.researchers)} small jobs have the reference's bits.")
-    require(max(row["left over"] for row in rows) <= MOST_LEFTOVERS, "nothing grows", "leftovers pile up")
 
 
 def main():

@@ -65,6 +65,7 @@ class Tidier:
             for name, run in ledger.runs.unpacked.items()
             if run.phase == "active" and ledger.saved[name].manifests
         }
+        self._seen_whole: set[str] = set()  # The runs whose inherited checkpoint has been on the disks.
         self.signs = SignsOfNewerStore(ledger)
         roster.strays, roster.machines.kept_runs = Strays(), ledger.runs
         self.thinning = Thinning(roster, ledger)
@@ -244,14 +245,19 @@ class Tidier:
         return {job for job, since_s in self._over_since_s.items() if now_s - since_s >= LEFTOVERS_STAY_S}
 
     def _surplus(self, run: str) -> list[str]:
-        """The run's older leftovers, for which the inherited checkpoint stays. None under a known backup."""
+        """The run's older leftovers, for which the inherited checkpoint stays. None under a known backup.
+
+        Once that has been whole, they were all due. So those on a disk that turns up later go too, even if it
+        has lost a shard since.
+        """
+        files, inherited_layer = files_of([self._inherited[run]]), self._inherited[run].layer
+        if run not in self._seen_whole and not all(map(self._roster.machines.places, files)):
+            return []
+        self._seen_whole.add(run)
         paths = {path for _, kept in self._listed() for path in kept.leftovers.get(run, ())}
         folders = ((CheckpointName.parse(path), path) for path in paths)
         ranked = sorted((each.layer, path, each.lineage) for each, path in folders if each and each.layer)
         if len(ranked) <= LATEST_LEFTOVERS or any(self.signs.point_to(path) for _, path, _ in ranked):
-            return []
-        files, inherited_layer = files_of([self._inherited[run]]), self._inherited[run].layer
-        if not all(self._roster.machines.places(name) for name in files):
             return []
         return [
             path
