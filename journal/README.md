@@ -94,6 +94,7 @@ Release 0.3 added these:
 | [overlaps.md](readout/overlaps.md) | Matrix elements with a second state: where its sites live, whose order counts, and where the phase is |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [shots.md](readout/shots.md) | The shots of a dynamic circuit are the members of a job, and are averaged in a fixed tree |
+| [density-method.md](readout/density-method.md) | Means of noisy circuits from the density matrix, with no point at which to meet |
 | [shared-shots.md](readout/shared-shots.md) | Shots that draw the same outcomes are run once, and idle qubits are left out |
 | [series.md](readout/series.md) | What a point of a time series means, and what it costs |
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
@@ -228,6 +229,7 @@ Release 0.3 added these:
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [release-campaign.md](testing/release-campaign.md) | The fault campaign and the old reproductions before release 0.3, and what was not run |
 | [last-checks-of-0.3.md](testing/last-checks-of-0.3.md) | The long checks after the fixes to 7a6028b3, with every failure and what was not run |
+| [long-checks-of-0.4.md](testing/long-checks-of-0.4.md) | The same for release 0.4, with the cause of each failure |
 | [release-audit.md](testing/release-audit.md) | The audit of release 0.3, with every kind of fault |
 | [against-release-0.1.md](testing/against-release-0.1.md) | The timed runs on the way to 0.2, beside those of older commits |
 | [against-release-0.2.md](testing/against-release-0.2.md), [against release 0.3](testing/against-release-0.3.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
@@ -262,6 +264,11 @@ Release 0.3 added these:
 | [dashboard.md](sharing/dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](sharing/slurm.md) | Living in jobs that end |
 | [one-of-each.md](sharing/one-of-each.md) | One survey, one module for files, and a library for uploads |
+
+| Hamiltonians: `hamiltonians/` | |
+|---|---|
+| [steps.md](hamiltonians/steps.md) | The formula, the rung with a longer step, and drives that jump |
+| [cooling.md](hamiltonians/cooling.md) | Imaginary time in an ordinary job, and when it has converged |
 
 | The code itself: `code/` | |
 |---|---|

@@ -8,11 +8,12 @@ from dataclasses import dataclass, field, replace
 from functools import cache, lru_cache
 from itertools import groupby
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, cast
 
 import numpy as np
 from msgspec import UNSET, UnsetType, msgpack, structs
 
+from bondchain.circuit.models.model import SpinModel, check_suits_settings
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written
 from bondchain.circuit.sandbox.parent import compile_list, read_parameter_names, write_compiled_file
 from bondchain.client import Client
@@ -50,6 +51,7 @@ if TYPE_CHECKING:
 
 LARGE_FILE_BYTES = 200_000  # Each is about 10,000 two-site gates.
 LARGE_INSTRUCTION_COUNT = 30_000
+ON_ONE_HOST = "the density method runs in one process, with no cluster, no checkpoints and no plan."
 
 
 def storable(name: str) -> str:
@@ -59,7 +61,7 @@ def storable(name: str) -> str:
 
 @dataclass(frozen=True, eq=False)
 class JobDescription:
-    circuit: "Path | QuantumCircuit"
+    circuit: "Path | QuantumCircuit | SpinModel"
     truncation: Truncation
     request: Request = field(default_factory=Request)
     start_state: State | None = None
@@ -78,6 +80,7 @@ class JobDescription:
     bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
     operator_width: int | None = None  # Of the narrowest of Qiskit's operators among its observables.
+    method: str = "trajectories"  # Or "density": see density.py.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -92,6 +95,7 @@ class JobDescription:
             bra=members[0].bra,
             members=tuple(members),
             lend=members[0].lend,
+            method=members[0].method,
             **shared,
         )
 
@@ -181,7 +185,12 @@ class JobDescription:
         """So large that it is not worth a try without a cluster."""
         if isinstance(self.circuit, Path):
             return self.circuit.is_file() and self.circuit.stat().st_size > LARGE_FILE_BYTES
-        return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
+        return not isinstance(self.circuit, SpinModel) and len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
+
+    def check_has_program(self) -> None:
+        if self.method == "density":
+            fix = "use `bondchain run` or `bondchain.run` with no server, or else trajectories, with --shots."
+            raise BadInput(ON_ONE_HOST, fix)
 
     def seeded(self, identity: str) -> Self:
         """If it wants samples and names no seed, it gets one that follows from the identity."""
@@ -201,7 +210,12 @@ class JobDescription:
 
     def send(self, client: Client, path: Path, submission: Submission, members: MemberList | None) -> str:
         """Submit the circuit in this file. A state that the same cluster keeps is only named."""
+        self.check_has_program()
         with ExitStack() as stack:
+            # A cluster does not take the program of a model, whose matrices need not be unitary.
+            if isinstance(self.circuit, SpinModel) and not submission.freshly_compiled:
+                path = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bondchain-")), "model")
+                path.write_bytes(self.circuit.encoded())
             folders, folder_of = {}, cache(lambda state: stack.enter_context(state.as_folder()))
             for part, state in ("start", self.start_state), ("bra", self.bra):
                 if isinstance(state, KeptState) and state.client.is_same_as(client):
@@ -230,6 +244,7 @@ class Compiled:
 
 def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled:
     """Write the job's program to `path`, or else those of its members. Seeds follow from the `identity`."""
+    job.check_has_program()
     began_s, request = time.monotonic(), job.request
     if job.save_state and not job.may_be_stored:  # A repeated command may find the state that it saved.
         check_destination(job.save_state)
@@ -362,6 +377,7 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
         written = write_compiled(circuit, path, _options_for(job))
 
     header = written.header
+    check_suits_settings(header, job.truncation, job.ladder)
     with path.open("rb") as file:  # Making a reader checks the request against the program.
         request = structs.replace(job.request, bra_digest=job.bra.survey.digest if job.bra else UNSET)
         request = structs.replace(request, probes=True) if job.ladder else request
@@ -406,7 +422,7 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
         )
         with_operators = {each.circuit: each for each in job.members if each.operator_width is not None}
         for source, member in with_operators.items():  # A list does not say how many qubits each file has.
-            _compile_file(member, source, scratch)
+            _compile_file(member, cast(Path, source), scratch)
         return decode_list(list_path.read_bytes())
 
     def compiled() -> Iterator[ListedCircuit]:

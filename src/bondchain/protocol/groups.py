@@ -97,9 +97,10 @@ class Drop(_Payload, frozen=True):
 class FetchBlocks(_Payload, frozen=True):
     token: int  # The reader's.
     excerpts: tuple[Excerpt, ...]
-    urgencies: tuple[float, ...]  # One for each: see `Cargo`.
-    # For a `Gather`: all the site's bundles that the holder has. Each was kept for this.
+    urgency: float  # See `Cargo`.
+    # At the end of a `Gather`: all the site's bundles that the holder has. Each was kept for this.
     gathered: tuple[BundleName, ...] = ()
+    lane: Lane = "blocks"  # For the answer.
 
 
 class Blocks(_Payload, frozen=True):
@@ -123,6 +124,7 @@ class Gather(_Payload, frozen=True):
     spread: Spread
     checkpoint_serials: tuple[int, ...]
     reading_layers: tuple[int, ...]
+    is_second_copy: bool = False
 
 
 class Knock(_Payload, frozen=True):
