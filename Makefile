@@ -18,7 +18,7 @@ ifneq ($(filter test durations,$(MAKECMDGOALS)),)
 MAKEFLAGS += --jobs
 endif
 
-.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test suite durations simulate faults soak fuzz bench pin
+.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick oldest newest test suite durations simulate fifty-hours faults soak fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -143,6 +143,9 @@ simulate: dev  ## Run SEEDS seeds of the fault simulator from FIRST on, on every
 
 soak: dev etcd firewall  ## Two hours of ordinary faults, to see what grows. Try SOAK="--seed 7 --faults 16".
 	$(BIN)/python -m tests.faults.campaign --profile soak --clusters 1 $(SOAK)
+
+fifty-hours: dev  ## Simulate 50 hours of losses on 96 machines. It takes most of an hour on one core.
+	$(BIN)/python -m tests.simulation.fifty_hours
 
 faults: dev etcd firewall  ## 500 faults on real processes. Try FAULTS=--help.
 	$(BIN)/python -m tests.faults.campaign $(FAULTS)

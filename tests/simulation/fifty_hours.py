@@ -18,7 +18,7 @@ from random import Random
 from types import FunctionType, ModuleType
 from unittest.mock import patch
 
-from bondchain.protocol.files import CheckpointName, folder_of, run_of
+from bondchain.protocol.files import CheckpointName, folder_of, is_sound, run_of, size_of
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.upkeep import OLD_AFTER_S
 from bondchain.protocol.ledger import files_of, history_key
@@ -38,9 +38,10 @@ LONG_TIMERS = (
 LOSSES_PER_HOUR, SMALL_JOBS_PER_HOUR = 8, 2
 # The leader changes in each of the first hours. The last one then leads for over a day, as some timers ask.
 LEADERS_CHANGE_FOR_HOURS = 12
-GATE_S, LAYER_S, CHECKPOINT_EVERY_S = 0.7, 4.5, 2.0
+GATE_S, CHECKPOINT_EVERY_S = 0.7, 2.0
+LAYER_S, LAYER_S_PER_PACE = 0.9, 0.06  # At least. The second stands for the losses.
 ROWS = 10
-MOST_LEFTOVERS = 6  # Checkpoints of earlier leaders that the run does not need.
+MOST_LEFTOVERS = 6  # In whole checkpoints. A machine that was off brings back single shards of many.
 
 
 class Story:
@@ -107,14 +108,16 @@ def held_kib(root):
 def sizes(cluster):
     core, run = cluster.until(cluster.leader).core, cluster.run
     files = (name for each in cluster.machines.values() if not each.outages for name in each.volume.entries)
-    folders = {folder_of(name) for name in files if run_of(name) == run.id}
-    checkpoints, keys = {each for each in folders if "checkpoint" in each}, cluster.store.keys
-    unneeded = checkpoints - set(map(folder_of, files_of(cluster.saved.manifests)))
+    shards = {name for name in files if run_of(name) == run.id and CheckpointName.parse(folder_of(name))}
+    manifests, keys = cluster.saved.manifests, cluster.store.keys
+    unneeded = filter(is_sound, shards.difference(files_of(manifests)))
+    left_over = (name for name in unneeded if CheckpointName.parse(folder_of(name)).tag != core.roster.tag)
+    checkpoint_bytes = sum(map(size_of, files_of(manifests[:1])))
     return {
         "restarts": run.restart_count,
         "layer": cluster.saved.newest_layer,
-        "checkpoints on disks": len(checkpoints),
-        "left over": sum(CheckpointName.parse(each).tag != core.roster.tag for each in unneeded),
+        "folders of checkpoints": len(set(map(folder_of, shards))),
+        "left over": round(sum(map(size_of, left_over)) / checkpoint_bytes, 1) if manifests else 0,
         "known nodes": len(core.roster.nodes),
         "known machines": len(core.roster.machines),
         "leader, KiB": held_kib(core),
@@ -137,7 +140,7 @@ def check_what_time_does(cluster, story, hours):
 
 def play(hours, machine_count, pace, seed):
     hour_s, site_count = 3600 / pace, 2 * machine_count
-    layer_count = round(hours * hour_s / LAYER_S)
+    layer_count = max(100, round(hours * hour_s / (LAYER_S + pace * LAYER_S_PER_PACE)))
     workload = Workload(site_count, brickwork(site_count, layer_count), Request(every_layers=100))
     shape = {"machine_count": machine_count, "coordinator_count": 3, "tick_s": 0.38, "gate_s": GATE_S}
     timers = constants_set_to({name: value_of(name) / pace for name in LONG_TIMERS})

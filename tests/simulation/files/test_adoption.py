@@ -6,12 +6,14 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.protocol.cluster.leftovers import lineage_of
+from bondchain.protocol.files import folder_of, is_sound
 from bondchain.protocol.leader import tidying
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.ledger import files_of
 from bondchain.protocol.names import job_of
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.shards import content_of
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_new_arithmetic import upgrade
@@ -419,6 +421,29 @@ def change_leaders(told, count):
 def test_a_run_has_at_most_six_checkpoints_left_over_however_often_leaders_change(coordinator_count):
     with swaps("a long series", coordinator_count=coordinator_count, grace_s=10.0) as told:
         assert 3 <= change_leaders(told, 8) <= 6
+
+
+def test_old_leftovers_that_turn_up_go_though_the_inherited_checkpoint_has_since_lost_a_shard():
+    with swaps("a long series", grace_s=10.0) as told:
+        cluster, old = told.cluster, {}
+        for _ in range(8):
+            told.save_more(1)
+            old |= {
+                name: cluster.written[content_of(name)]
+                for _, name in cluster.files("/checkpoint-")
+                if is_sound(name)
+            }
+        cluster.crash(cluster.leader())
+        inherited = cluster.until(cluster.leader).core.term.ledger.saved[told.id].manifests[0]
+        told.save_more(4)
+        for machine, name in cluster.files(inherited.shards[0].file):
+            machine.volume.take_away(name)
+        cluster.world.run_for(5)
+        for name in old.keys() - files_of([inherited]):
+            cluster.machines["m1"].volume.copy_in(name, old[name])
+        assert len(folders(cluster, "/checkpoint-")) > 8
+        cluster.world.run_for(10)
+        assert len(folders(cluster, "/checkpoint-") & set(map(folder_of, old))) <= 3
 
 
 def test_a_shelved_store_goes_on_from_a_later_leftover_though_the_serving_one_has_cancelled_the_run():
