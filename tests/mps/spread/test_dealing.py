@@ -103,6 +103,13 @@ def test_two_slices_of_a_swap_fetch_no_block_twice():
         assert largest.places[side] <= first | second and not first & second & largest.places[side]
 
 
+@pytest.mark.parametrize("node_count", range(3, 9))
+def test_no_node_gets_two_slices(node_count):
+    orders = planned(charged_gate((150, 300, 310, 300, 150))).deal(hands_of(node_count, 1e9), 0).orders
+    nodes = [order.node for order in orders if order.terms.slice_count > 1]
+    assert len(set(nodes)) == len(nodes) and (nodes or node_count < 6)
+
+
 def test_two_gates_of_a_large_group_take_different_nodes():
     gate, hands = planned(MANY_COMPONENTS, "far"), hands_of(8)
     first = {order.node for order in gate.deal(hands, 0, share=0.5).orders}

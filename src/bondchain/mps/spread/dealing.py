@@ -63,7 +63,7 @@ def deal_parts(
 ) -> list[GatePart] | None:
     """Each slice is a part, and so are all other components of one node. Memory counts if `fits` is given."""
     whole = sorted(_lumped(attempt, components), key=lambda part: -part.all_terms)
-    if not fits and LEAST_OWN_HANDS <= (count := round(share * len(hands))) < len(hands):
+    if not fits and LEAST_OWN_HANDS <= (count := int(share * len(hands) + 0.75)) < len(hands):
         hands, share = _own_hands(GatePart(attempt, list(components)), catalogues, hands, count), 1.0
     typical = changed(sorted(hands, key=lambda hand: hand.speed)[len(hands) // 2], node="", load_s=0.0)
     counts = _node_counts(sum(part.all_terms for part in whole) * attempt.s_per_term, hands, share)
@@ -164,7 +164,7 @@ def _likely_cuts(whole: Cut, catalogues: Sequence[Catalogue], hand: Hand, node_c
 
 
 def _finer_cuts(cut: Cut, stint: Callable[[GatePart], Stint], node_count: int) -> Iterator[Cut]:
-    """The slowest component gets one slice more, again and again."""
+    """The slowest component gets one slice more, again and again. A node with two would hold up both."""
 
     def price_s(part: GatePart) -> float:
         return stint(part).alone_s + CROWDING * stint(part).crossing_s * part.slice_count / node_count
@@ -174,7 +174,8 @@ def _finer_cuts(cut: Cut, stint: Callable[[GatePart], Stint], node_count: int) -
         slowest, *others = cut
         count, route = slowest.slice_count + 1, slowest.attempt.route
         can_be_sliced = len(slowest.components) == 1 and slowest.components[0].can_be_sliced(route)
-        if count > min(MOST_SLICES, node_count) or not can_be_sliced:
+        slice_count = count + sum(part.slice_count for part in others if part.slice_count > 1)
+        if count > MOST_SLICES or slice_count > node_count or not can_be_sliced:
             return
         finer = min(
             (replace(slowest, slice_count=count, first_shared=own) for own in FIRST_SHARED), key=price_s
@@ -276,7 +277,7 @@ def _place(
     workloads, slices = [_Workload(hand, catalogues) for hand in hands], []
     computed_s = _level_s(firsts, hands)
     for first in firsts:
-        free = list(workloads)
+        free = [own for own in workloads if not (own.slices and first.slice_count > 1)]
         for index in range(first.slice_count):
             part = replace(first, slice_index=index) if index else first
             blocks = blocks_of(part)

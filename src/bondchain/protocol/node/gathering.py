@@ -70,12 +70,12 @@ class Gathers:
             same.takers.append(take)
         self._tell_holders(order.spread.bundles)
 
-    def ask_for_more(self) -> None:
-        """Call it after each event."""
+    def ask_for_more(self, rows_urgency: float) -> None:
+        """Call it after each event, with the urgency of any rows that slices here are waiting for."""
         for holder, unasked in list(self._unasked.items()):
             gather, excerpts = unasked[0][0], []
             urgency = -self.under_way[gather].layer
-            if self._fetching.most_urgency >= urgency:
+            if max(rows_urgency, self._fetching.most_urgency) >= urgency:
                 continue
             while unasked and unasked[0][0] is gather and self._asked_bytes[holder] < WINDOW_BYTES:
                 excerpts.append(unasked.popleft()[1])

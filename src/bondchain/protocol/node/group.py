@@ -120,7 +120,7 @@ class GroupWork:
             while self._readings.queue.with_headers:
                 self.readings.take_piece(self._readings.queue.with_headers.pop())
             if not inbox:
-                self.gathers.ask_for_more()
+                self.gathers.ask_for_more(self.member.rows_urgency)
             if inbox:
                 self._hear(*inbox.popleft())
             elif spread_gates.done or self.gathers.done:

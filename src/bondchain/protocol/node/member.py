@@ -7,6 +7,7 @@ Each step is a task that names its run and its gate, so a failure is blamed as t
 """
 
 import heapq
+import math
 from collections import defaultdict
 from functools import partial
 from itertools import count
@@ -26,6 +27,7 @@ from bondchain.protocol.node.fetching import BlockFetcher
 from bondchain.protocol.node.group_links import GroupLinks
 from bondchain.protocol.tasks import RunStep
 
+ROWS_DUE_WITHIN = 1.5  # Times a slice's weighing. Nothing gives way to rows that are later.
 _NO_NUMBERS = np.empty(0, np.uint8)
 
 
@@ -36,11 +38,17 @@ class _Begun(Struct, eq=False):
     compute: Compute  # Without its orders.
     token: int = 0  # Of its fetch,
     lacking_count: int = 0  # and the excerpts that have yet to come.
+    lacking_rows_count: int = 0  # The pieces that other slices have yet to send it,
+    rows_due_s: float = 0.0  # and by when they should have.
     task: RunStep | None = None  # It waits for a thread, or is under way.
     done_s: float = 0.0  # The cost of the steps before that.
     is_weighed: bool = False
     is_chosen: bool = False
     total_s: float = 0.0  # An estimate of the cost of all its steps.
+
+    def take_rows(self, rows: SharedRows) -> None:
+        self.lacking_rows_count -= 1
+        self.part.take_rows(rows)
 
     @property
     def urgency(self) -> float:
@@ -74,8 +82,11 @@ class Parts:
             return
         for order in compute.orders:
             begun = self.parts[order.name] = _Begun(Part(order), order, owner, replace(compute, orders=()))
+            begun.lacking_rows_count = sum(each.taken_count for each in order.exchanges)
+            weighing_s = compute.scale * order.weighing_s / self._node.pace.speed
+            begun.rows_due_s = self._node.clock.now_s + ROWS_DUE_WITHIN * weighing_s
             for rows in self._early_rows.pop(order.name, ()):
-                begun.part.take_rows(rows)
+                begun.take_rows(rows)
             begun.total_s = compute.scale * (order.weighing_s + order.writing_s)
             begun.lacking_count = len(order.excerpts)
             begun.token = self._fetching.fetch(
@@ -87,7 +98,7 @@ class Parts:
     def take_rows(self, message: SliceRows) -> None:
         rows = replace(message.rows, numbers=message.cargo.pieces[0])
         if begun := self.parts.get(rows.to):
-            begun.part.take_rows(rows)
+            begun.take_rows(rows)
             self._go_on(begun)
         elif not self._is_dropped(TryName.of(rows.to)):
             self._early_rows[rows.to].append(rows)
@@ -144,6 +155,13 @@ class Parts:
     def held_bytes(self, owner: str | None = None) -> int:
         """The most that its parts will take, or those of this owner."""
         return sum(each.order.memory_bytes for each in self.parts.values() if owner in (None, each.owner))
+
+    @property
+    def rows_urgency(self) -> float:
+        """Of the rows that are soon to come."""
+        waiting = (each for each in self.parts.values() if each.lacking_rows_count > 0)
+        now_s = self._node.clock.now_s
+        return max((each.urgency for each in waiting if now_s < each.rows_due_s), default=-math.inf)
 
     @property
     def waiting_for(self) -> str:

@@ -28,7 +28,8 @@ GROWING_BITS_SHARE = 0.6  # A bond keeps up with the largest if it has this shar
 CAP_IN_REACH, GROWTH_AHEAD = 64, 4  # They head for a cap that is within the first factor, or else the second.
 SLOW_GROWTH, SLOW_LAYERS = 1.2, 12  # Likewise. Then each bond is taken to be the next factor larger.
 SLOW_GROWTH_AHEAD = 2
-ALIKE_SHARE = 0.7  # A bond with this share of the largest is taken for as large.
+# A bond with this share of the largest is taken for as large, and smaller ones in proportion.
+ALIKE_SHARE, GROWING_ALIKE_SHARE = 0.7, 0.55
 
 
 class _Spurt:
@@ -60,15 +61,14 @@ class Levelling:
             spurt.see(widest, int(layers[bonds.argmax()]))
         bits = np.log2(bonds)
         is_growing = bits >= GROWING_BITS_SHARE * bits.max()
-        lowest_layer, level, is_alike = layers[is_growing].min(), widest, bonds >= ALIKE_SHARE * widest
+        lowest_layer, level, alike_share = layers[is_growing].min(), widest, ALIKE_SHARE
         if lowest_layer <= self._fast.until_layer:
             level = self._max_bond if CAP_IN_REACH * widest >= self._max_bond else GROWTH_AHEAD * widest
-            is_alike = is_growing
+            alike_share = 1 / widest
         elif lowest_layer <= self._slow.until_layer:
-            level = min(self._max_bond, SLOW_GROWTH_AHEAD * widest)
-            bits = bits + math.log2(SLOW_GROWTH_AHEAD) * is_growing
-            is_alike = bits >= math.log2(ALIKE_SHARE * level)
-        levelled = np.exp2(within_neighbours(np.where(is_alike, math.log2(level), bits)))
+            level, alike_share = min(self._max_bond, SLOW_GROWTH_AHEAD * widest), GROWING_ALIKE_SHARE
+        raised = level * np.minimum(1, bonds / (alike_share * widest))
+        levelled = np.exp2(within_neighbours(np.where(is_growing, np.log2(raised), bits)))
         return np.asarray(np.maximum(bonds, levelled))
 
 

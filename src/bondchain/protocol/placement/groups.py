@@ -28,8 +28,8 @@ SEGMENTS_PER_NODE, MOST_SEGMENTS = (
 LEAST_SEGMENT_SHARE = 1 / 16  # Of the largest gate's work.
 TIMES_TRIED = 64
 NEARLY_SLOWEST, LEAST_FURTHER_GAIN = 0.8, 0.02  # Such a group gets a node that is left over, for such a gain.
-# An owner loads and reads its sites by itself. So a group counts as this much slower for each further gate.
-WIDTH_PRICE = 0.04
+# The gates of one group get in each other's way. So it counts as this much slower for each further gate.
+WIDTH_PRICE = 0.08
 NODES_RISK = 0.0025  # The share of a run's time that each node may cost by dying: 100 s in 12 hours.
 # A group that has lost a node holds up all others. So one in so many is kept spare, if that costs no more.
 NODES_PER_SPARE, SPARES_WORTH = 32, 0.04
