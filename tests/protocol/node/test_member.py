@@ -23,7 +23,8 @@ def slice_begun():
 def test_rows_are_more_urgent_than_a_gather_of_their_layer_until_the_last_has_come():
     parts, order, _ = slice_begun()
     rows = SharedRows(order.name, order.node, np.empty(0), PartAction.SQUARE, (), 0)
-    assert (count := sum(each.taken_count for each in order.exchanges))
+    count = sum(each.taken_count for each in order.exchanges)
+    assert count
     for _ in range(count):
         assert -7 < parts.rows_urgency < -6
         parts.take_rows(SliceRows(rows, Cargo([rows.numbers])))
