@@ -40,8 +40,9 @@ def show(status: dict[str, Any]) -> None:
     )
 
 
-def follow(run: str, folder: Path) -> None:
-    """Until the result is in the folder."""
+def follow(run: str, folder: Path, most_s: float = math.inf) -> None:
+    """Until the result is in the folder. After `most_s` that is the best so far, and the run goes on."""
+    end_s = time.monotonic() + most_s
     wait = [COMMAND, "result", run, "--wait", "--out", "result.json"]
     with (folder / "statuses.jsonl").open("w") as record, (folder / "log").open("w") as log:
         waiting = subprocess.Popen(wait, cwd=folder, stdout=log, stderr=log)
@@ -54,6 +55,10 @@ def follow(run: str, folder: Path) -> None:
                 status = json.loads(call(f"status {run} --json", folder)) | {"seen_at": time.time()}
                 print(json.dumps(status), file=record, flush=True)
                 show(status)
+            if time.monotonic() > end_s:
+                waiting.terminate()
+                call(f"result {run} --partial --out result.json", folder)
+                return
 
 
 def run_and_check(quench: Quench, folder: Path) -> bool:

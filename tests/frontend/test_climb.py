@@ -11,6 +11,7 @@ import pytest
 from qiskit import QuantumCircuit, qasm2
 
 import bondchain
+from benchmarks.cluster import hubbard
 from bondchain.primitives import Estimator
 from bondchain.report.page import command
 from tests.command import bondchain as say
@@ -49,6 +50,8 @@ def assert_keeps_its_word(result, exact):
         assert result.trust == "estimate" or read.errors.max() < result.tolerance / 2
     else:
         assert "was not met" in result.warnings[-1]
+    if (until := result.within_tolerance_until) is not None:
+        assert errors[read.layers <= until].max() <= result.tolerance
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -148,3 +151,21 @@ def test_a_plan_foresees_the_rungs():
     plan, result = bondchain.plan(circuit, **options), bondchain.run(circuit, progress=False, **options)
     assert len(plan.caps) == len(plan.thresholds) and "thresholds" in repr(plan)
     assert 1 / 1.5 < plan.largest_bond / result.rungs[-1].widest < 1.5
+
+
+@pytest.mark.parametrize(("sites", "repulsion", "limit"), [(8, -2, 128), (12, 0, 400)])
+def test_a_series_that_outgrows_its_limit_says_how_far_it_holds(sites, repulsion, limit, tmp_path):
+    (path := tmp_path / "hubbard.qasm").write_text(hubbard.qasm(sites, 16, repulsion))
+    options = {"tolerance": 0.01, "trust": "estimate", "at_barriers": True, "progress": False}
+    result = bondchain.run(path, limit, hubbard.observables(sites), **options)
+    series, until = result.series, result.within_tolerance_until
+    errors = abs(series.values - hubbard.known_values(sites, 16, repulsion).reshape(len(series), -1))
+    assert result.tolerance_met is False
+    assert series.layers[3] <= until < series.layers[-1]
+    assert np.all(errors <= series.estimated_errors)
+    assert series.estimated_errors[series.layers <= until].max() < 0.01
+    assert series.estimated_errors[series.layers > until][0].max() >= 0.01
+    assert f"It holds up to layer {until}: the first {until // 5} of the series' 8" in result.warnings[-1]
+    assert f"not met after layer {until}" in repr(result)
+    assert "not converged" not in f"{result!r} {result.warnings}".lower()
+    assert [rung.max_bond for rung in result.rungs].count(limit) == 1

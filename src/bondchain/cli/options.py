@@ -287,4 +287,5 @@ class Terminal(Display):
 
 
 def _series_lines(result: Result) -> list[str]:
-    return str(series_table(result.series)).splitlines() if result.plain_series and result.series else []
+    series = result.plain_series and result.series
+    return str(series_table(series, result.trust)).splitlines() if series else []

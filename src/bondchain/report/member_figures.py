@@ -77,7 +77,8 @@ def values(result: Result) -> Plate | None:
         drawing.legend_above(axes)
     has_means = any(member.standard_errors for member in members)
     has_bars = any(member.error_bars and not member.standard_errors for member in members)
-    caption = "Each member's last values." + caption_of_bands(has_means, has_bars, np.array(all_errors))
+    bands = caption_of_bands(has_means, has_bars, np.array(all_errors), members[0].trust)
+    caption = f"Each member's last values.{bands}"
     if stopped_count := sum(member.gate_index < member.gate_count for member in members):
         caption += f" {stopped_count:,} of the members stopped before the end of their circuits."
     title = f"Values against {across.title}" if across.is_parameter else "Values by member"

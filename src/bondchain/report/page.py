@@ -117,11 +117,11 @@ def _headline(result: Result) -> str:
 def _widest_bar(result: Result) -> str:
     """Of the final values, with those in tables."""
     if (layer := tables.first_layer_not_converged(result)) is not None:
-        return f"not converged from layer {layer:,}"
+        return f"{tables.WITHHELD[result.trust]} from layer {layer:,}"
     bars = list(result.error_bars.values())
     bars += [bar for table in result.plain_correlation_error_bars.values() for row in table for bar in row]
     if None in bars:
-        return "not converged"
+        return tables.WITHHELD[result.trust]
     return f"± {max(filter(None, bars), default=0):.1e}" if bars else "not estimated"
 
 

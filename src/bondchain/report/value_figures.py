@@ -13,10 +13,11 @@ from bondchain.mps.tensor import Array
 from bondchain.report import drawing
 from bondchain.report.drawing import COLOURS, INK, MOST_PANELS, Cells, Plate, labels, left_out, rows_of
 from bondchain.report.families import choose_curves, group_observables
+from bondchain.results.fields import Trust
 from bondchain.results.result import Result, Series
 from bondchain.results.tables import first_layer_not_converged, rung_label
 
-BARS_CAPTION = " Bands are the error bars."
+BANDS_CAPTIONS = {"bars": " Bands are the error bars.", "estimate": " Bands are the error estimates."}
 MEANS_CAPTION = " Bands are the standard errors of means over shots."
 MIXED_CAPTION = " Bands are the standard errors where values are means over shots, and else the error bars."
 CROSSES_CAPTION = " Crosses on a faint line have not converged, and so have none."
@@ -45,7 +46,7 @@ def in_time(result: Result) -> Plate | None:
     names, rest = choose_curves(result)
     figure = drawing.new_figure(3.4 * (panel_count := math.ceil(len(names) / len(COLOURS))))
     panels = figure.subplots(panel_count, squeeze=False).ravel()
-    smaller_caps, errors = list(series_by_cap(result).values())[:-1], _errors_in_time(series, names)
+    smaller_caps, errors = list(series_by_cap(result).values())[:-1], _errors_in_time(result, series, names)
     for at, (name, label) in enumerate(zip(names, labels(names), strict=True)):
         axes, colour = panels[at // len(COLOURS)], COLOURS[at % len(COLOURS)]
         for smaller in smaller_caps:
@@ -58,17 +59,17 @@ def in_time(result: Result) -> Plate | None:
     caption = "Read from snapshots while the run went on."
     caption += " Dashed lines are the smaller bond caps." if smaller_caps else ""
     has_bars = series.is_compared & np.isnan(_standard_errors_in_time(series, names))
-    caption += caption_of_bands(bool(series.standard_errors), bool(has_bars.any()), errors)
+    caption += caption_of_bands(bool(series.standard_errors), bool(has_bars.any()), errors, result.trust)
     if has_bars.any() and not all(series.is_compared):
         caption += " Stages with only one cap have no error bars."
     return Plate("series", "Observables in time", caption + left_out(figure, rest), figure)
 
 
-def caption_of_bands(has_means: bool, has_bars: bool, errors: Array) -> str:
+def caption_of_bands(has_means: bool, has_bars: bool, errors: Array, trust: Trust = "bars") -> str:
     if not has_bars:
         return MEANS_CAPTION if has_means else ""
     crosses = CROSSES_CAPTION if np.isnan(errors).any() else ""
-    return (MIXED_CAPTION if has_means else BARS_CAPTION) + crosses
+    return (MIXED_CAPTION if has_means else BANDS_CAPTIONS[trust]) + crosses
 
 
 def _standard_errors_in_time(series: Series, names: Sequence[str]) -> Array:
@@ -77,28 +78,40 @@ def _standard_errors_in_time(series: Series, names: Sequence[str]) -> Array:
     return rows_of(series.standard_errors, names) if series.standard_errors else missing
 
 
-def _bars_in_time(series: Series, names: Sequence[str]) -> Array:
+def _bars_in_time(result: Result, series: Series, names: Sequence[str]) -> Array:
     """[observable, point]. NaN where a value has not converged, and 0 where only one cap has read it."""
     if not series.error_bars:
         return np.zeros((len(names), len(series)))
-    return np.where(series.is_compared, rows_of(series.error_bars, names), 0)
+    return np.where(series.is_compared, _trusted_errors(result, series, names), 0)
 
 
-def _errors_in_time(series: Series, names: Sequence[str]) -> Array:
+def _trusted_errors(result: Result, read: Result | Series, names: Sequence[str]) -> Array:
+    """Where the estimates are trusted, a value has converged if its own is below the tolerance."""
+    if result.trust == "bars":
+        return rows_of(read.error_bars, names)
+    estimates = rows_of(read.error_estimates, names)
+    return np.where(estimates < (result.tolerance or np.inf), estimates, np.nan)
+
+
+def _errors_in_time(result: Result, series: Series, names: Sequence[str]) -> Array:
     """As in `Series.errors`, a mean over shots has its standard error, and any other value its error bar."""
     of_means = _standard_errors_in_time(series, names)
-    return np.where(np.isnan(of_means), _bars_in_time(series, names), of_means)
+    return np.where(np.isnan(of_means), _bars_in_time(result, series, names), of_means)
 
 
 def final_errors(result: Result, names: Sequence[str]) -> Array:
     """The same for the last values."""
-    errors = result.standard_errors or result.error_bars
-    return rows_of(errors, names) if errors else np.zeros(len(names))
+    if result.standard_errors:
+        return rows_of(result.standard_errors, names)
+    return _trusted_errors(result, result, names) if result.error_bars else np.zeros(len(names))
 
 
 def _shade_not_converged(axes: Axes, result: Result, series: Series) -> None:
     """On a plot against layers, shade all from the layer that the result's warning names."""
-    if (layer := first_layer_not_converged(result)) is not None:
+    layer, until = first_layer_not_converged(result), result.within_tolerance_until
+    if result.trust == "estimate":
+        layer = next((each for each in series.plain_layers if until is None or each > until), None)
+    if layer is not None:
         label = f"not converged from layer {layer:,}"
         axes.axvspan(layer, series.layers[-1], color=drawing.RULE, alpha=0.5, zorder=0, label=label)
 
@@ -114,7 +127,7 @@ def along_the_chain(result: Result) -> Plate | None:
         axes.set_title(f"⟨{shape}⟩")
         qubits, names = Cells.of_qubits("qubit i", list(family)), list(family.values())
         if series:
-            values, bars = rows_of(series.observables, names).T, _bars_in_time(series, names).T
+            values, bars = rows_of(series.observables, names).T, _bars_in_time(result, series, names).T
             drawing.value_map(axes, qubits, Cells.of_layers(series.plain_layers), values, np.isnan(bars))
         else:
             points = [list(family), rows_of(result.observables, names), final_errors(result, names)]
@@ -124,12 +137,13 @@ def along_the_chain(result: Result) -> Plate | None:
     names = [name for family in families.values() for name in family.values()]
     if series:
         caption = "Each row is one reading." + _caption_of_gaps(map(list, families.values()))
-        caption += HATCH_CAPTION if np.isnan(_bars_in_time(series, names)).any() else ""
+        caption += HATCH_CAPTION if np.isnan(_bars_in_time(result, series, names)).any() else ""
         caption += drawing.noise_of_means(_standard_errors_in_time(series, names))
     else:
         has_means = bool(result.standard_errors)
         has_bars = bool(result.error_bars) and not has_means
-        caption = f"{when_read(result)}.{caption_of_bands(has_means, has_bars, final_errors(result, names))}"
+        bands = caption_of_bands(has_means, has_bars, final_errors(result, names), result.trust)
+        caption = f"{when_read(result)}.{bands}"
     return Plate("observables", "Observables along the chain", caption, figure)
 
 

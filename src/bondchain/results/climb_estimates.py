@@ -16,9 +16,12 @@ The last three count within the value's light cone. The estimate is the larger o
 others, and then gets what no rung can lower: the floor, and the worst that a saved start state's losses can
 do. It is no bound. journal/readout/climb.md says how many false claims each part prevents, and what still
 fools them all.
+
+A point of a series is judged as if the circuit ended there. So a limit that binds late spoils no earlier one.
 """
 
 import math
+from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
@@ -57,10 +60,10 @@ class Cutting(NamedTuple):
     work_s: float
 
     @classmethod
-    def of(cls, result: Result) -> "Cutting":
-        last, threshold = result.probes[-1], result.settings.threshold or 0.0
-        inherited = site_total(last, "inherited_amplitude").max()
-        path = max(0.0, float(site_total(last, "path_amplitude").max() - inherited))
+    def of(cls, result: Result, check: Probes | None = None) -> "Cutting":
+        """Up to this check, or else to the end."""
+        last, threshold = check or result.probes[-1], result.settings.threshold or 0.0
+        path = _path_up_to(last)
         if not threshold:
             return cls(0.0, result.max_bond, result.max_bond, 1.0, result.truncation_error**0.5, path, 0.0)
         cuts = unpack_cuts(last.cuts)
@@ -68,6 +71,15 @@ class Cutting(NamedTuple):
         at_cap, of_all, work_s = (math.fsum(cuts[name].flat) for name in ("at_cap", "by_layer", "work_s"))
         largest = float(cuts["largest"].max(initial=0))
         return cls(threshold, result.max_bond, widest, at_cap / (of_all or 1), largest, path, work_s)
+
+    @classmethod
+    def by_layer(cls, result: Result) -> dict[int, "Cutting"]:
+        """Up to each reading. All but its `path` is as of the next check."""
+        found, cutting = {}, cls.of(result)
+        for probes in reversed(result.probes):
+            cutting = cls.of(result, probes) if probes.cuts else cutting
+            found[probes.layer] = cutting._replace(path=_path_up_to(probes))
+        return found
 
     @property
     def is_at_cap(self) -> bool:
@@ -85,6 +97,11 @@ class Cutting(NamedTuple):
             return given
         seen = max((self.path / finer.path) ** 2, 1.01)
         return min(given, seen) if finer.is_at_cap else seen
+
+
+def _path_up_to(probes: Probes) -> float:
+    inherited = site_total(probes, "inherited_amplitude").max()
+    return max(0.0, float(site_total(probes, "path_amplitude").max() - inherited))
 
 
 def partners_of(rungs: Sequence[Cutting]) -> list[int]:
@@ -119,9 +136,8 @@ class EstimateParts(NamedTuple):
 
 
 class _Shared(NamedTuple):
-    """Amplitudes by bond, up to one check."""
+    """Amplitudes by bond, up to one point."""
 
-    layer: int
     stalled: Array  # Along any chain of gates that ends there.
     largest: Array
     heaviest: Array
@@ -151,15 +167,18 @@ def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
 def _lower_by_rule(
     parts: EstimateParts, late: Comparison, early: Comparison, rungs: Sequence[Result]
 ) -> None:
-    coarse, middle, fine = map(Cutting.of, rungs)
-    ratio, early_ratio = middle.ratio_to(fine), coarse.ratio_to(middle)
-    fitted = _exponent(late, early, ratio, early_ratio)
-    # What an earlier change becomes in the later one, if errors go as the root of the threshold.
-    carried = (1 - ratio**-0.5) / (early_ratio**0.5 - 1)
-    checks = list(_shared_losses(rungs[2].probes, rungs[1].probes, fine, middle))
+    layers = [reading.probes.layer for reading in late.readings]
+    coarse, middle, fine = map(Cutting.by_layer, rungs)
+    ratios = [(coarse[each].ratio_to(middle[each]), middle[each].ratio_to(fine[each])) for each in layers]
+    exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
+    of_points = list(_shared_losses(*rungs[1:], layers))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
+            seen, path, middle_path = of_points[at], fine[layers[at]].path, middle[layers[at]].path
+            early_ratio, ratio = ratios[at][0], min(ratios[at][1], MOST_RATIO)
+            # What an earlier change becomes in the later one, if errors go as the root of the threshold.
+            carried = (1 - ratio**-0.5) / (early_ratio**0.5 - 1)
             terms, (step, pauli_steps) = part.terms.at(reading.probes), part.steps(at)
             around = spread(abs(pauli_steps).max(axis=1), PROBE_REACH + 1)
             change = np.maximum(step, terms.largest(np.maximum(around[terms.first], around[terms.last])))
@@ -171,8 +190,7 @@ def _lower_by_rule(
                 part.widest_cones(terms, reading),
                 np.sqrt(np.maximum(terms.letter_counts / 2, 1)),
             )
-            seen = next(each for each in checks if each.layer >= reading.probes.layer)
-            stalled = np.minimum(cones.largest(seen.stalled), fine.path)
+            stalled = np.minimum(cones.largest(seen.stalled), path)
             # A cut from which no gate leads here still takes its weight from all that it is correlated with.
             far_weight = max(seen.stalled.max(), seen.heaviest.max()) ** 2
             by_term = 2 * (stalled + far_weight) + _weak_turns(seen.turns, cones.largest(seen.largest))
@@ -182,46 +200,52 @@ def _lower_by_rule(
             is_far = terms.largest(terms.last - terms.first > SEEN_SPAN) > 0
             factor, usual_factor = (
                 SAFETY / (ratio ** np.where(is_far, min(each, FAR_EXPONENT), each) - 1)
-                for each in (fitted, USUAL_EXPONENT)
+                for each in (exponents[at], USUAL_EXPONENT)
             )
-            room = COHERENT_SHARE * worst * max(middle.path / (fine.path or 1) - 1, 1)
+            room = COHERENT_SHARE * worst * max(middle_path / (path or 1) - 1, 1)
             rest = np.maximum(factor * change, worst * (step / np.maximum(room, step + 1e-300)) ** 3)
             parts.likely[at, own] = np.maximum(usual_factor * change, heaviest)
             for found, added in (parts.own, shared), (parts.cautious, np.maximum(shared, worst)):
                 found[at, own] = np.minimum(found[at, own], np.maximum(rest + added, heaviest))
 
 
-def _exponent(late: Comparison, early: Comparison, ratio: float, early_ratio: float) -> float:
+def _probe_changes(comparison: Comparison) -> Array:
+    """How far all probes together have moved, up to each point."""
+    part = next(comparison.parts())
+    return np.sqrt(np.cumsum([math.fsum(part.steps(at)[1].ravel() ** 2) for at in range(len(part.readings))]))
+
+
+def _exponent(early_change: float, late_change: float, ratios: tuple[float, float]) -> float:
     """The largest with which the probes' later change would be no smaller than it is, given the earlier."""
-    late_change, early_change = (
-        math.sqrt(math.fsum(math.fsum(part.steps(at)[1].ravel() ** 2) for at in range(len(part.readings))))
-        for part in (next(late.parts()), next(early.parts()))
-    )
-    expected = (early_ratio**EXPONENTS - 1) / (1 - ratio**-EXPONENTS)
+    expected = (ratios[0] ** EXPONENTS - 1) / (1 - ratios[1] ** -EXPONENTS)
     return float(EXPONENTS[expected * late_change <= early_change + 1e-12].max(initial=EXPONENTS[0]))
 
 
-def _shared_losses(
-    history: Sequence[Probes], coarser: Sequence[Probes], fine: Cutting, middle: Cutting
-) -> Iterator[_Shared]:
-    """At each check. Nothing says where the gates are that cut nothing, so a chain may go on anywhere."""
-    checks = [(own, other) for own, other in zip(history, coarser, strict=True) if own.cuts and other.cuts]
-    shrinking = (fine.threshold / middle.threshold) ** STALLED_EXPONENT
+def _shared_losses(middle: Result, fine: Result, points: Sequence[int]) -> Iterator[_Shared]:
+    """At each of these layers. Nothing says where gates cut nothing, so a chain may go on anywhere."""
+    checks = [pair for pair in zip(fine.probes, middle.probes, strict=True) if pair[0].cuts and pair[1].cuts]
     sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in pair], float) for pair in checks]
-    layers, paths = [0, *(own.layer for own, _ in checks)], np.zeros(len(sums[0][0]))
-    for (probes, _), (first, stop), (before, now) in zip(
+    layers, (paths, so_far) = [0, *(own.layer for own, _ in checks)], np.zeros((2, len(sums[0][0])))
+    waiting = deque(points)
+    for (probes, coarser), (first, stop), (before, now) in zip(
         checks, pairwise(layers), pairwise([0 * sums[0], *sums]), strict=True
     ):
-        own, other = now - before
-        stalled = own * (own > shrinking * other)
+        (own, other), cuts, cutting = now - before, unpack_cuts(probes.cuts), Cutting.of(fine, probes)
+        ratio = max(Cutting.of(middle, coarser).ratio_to(cutting), LEAST_RATIO)
+        stalled = own * (own > ratio**-STALLED_EXPONENT * other)
+        by_threshold = math.sqrt(cutting.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
+        heaviest = np.maximum(cuts["heaviest_at_cap"], by_threshold)
+        turns = None if site_total(probes, "inherited_amplitude").any() else probes.turns
         for layer in range(first, min(stop, first + PERIOD)):
+            while waiting and waiting[0] == layer and stop - first <= PERIOD:  # Or layers share their sums.
+                waiting.popleft()
+                yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns)
             paths = spread(paths, 1) + stalled[:, layer % PERIOD]
-        cuts = unpack_cuts(probes.cuts)
-        largest = cuts["largest"].astype(float)
-        by_threshold = math.sqrt(fine.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
-        heaviest = np.maximum(np.minimum(largest, by_threshold), cuts["heaviest_at_cap"])
-        has_start_state = site_total(probes, "inherited_amplitude").any()
-        yield _Shared(probes.layer, paths, largest, heaviest, None if has_start_state else probes.turns)
+            so_far = np.maximum(so_far, own[:, layer % PERIOD])
+        so_far = cuts["largest"].astype(float)
+        while waiting and waiting[0] <= stop:
+            waiting.popleft()
+            yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns)
 
 
 def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:

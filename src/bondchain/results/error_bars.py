@@ -136,8 +136,8 @@ def with_missing_estimates(result: Result) -> Result:
 
 
 def not_converged_warning(result: Result, not_converged_from: dict[str, int]) -> list[str]:
-    """The list is empty if all observables have bars."""
-    if not not_converged_from:
+    """The list is empty if all observables have bars, or if the result goes by its estimates."""
+    if not not_converged_from or result.trust == "estimate":
         return []
     is_below_cap = result.settings.threshold and max(result.plain_bond_dimensions) < result.max_bond
     remedy = "Lower the threshold" if is_below_cap else "Raise the bond cap"

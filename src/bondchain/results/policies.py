@@ -25,7 +25,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
-from bondchain.results.error_bars import ladder_with_error_bars
+from bondchain.results.error_bars import ladder_with_error_bars, not_converged_warning
 from bondchain.results.ladder import Climb, Ladder, SavedRungs, truncation_of_rung
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
@@ -118,7 +118,8 @@ class _LadderPolicy(Policy):
         is_missed = climb.tolerance_met is False
         warnings = [why_not_met(self._ladder, climb, rungs[-1])] if is_missed else []
         rungs = [replace(each, probes=[]) for each in rungs]
-        asked = rungs[-1].settings.request
+        asked, last = rungs[-1].settings.request, rungs[-1]
+        of_bars = not_converged_warning(last, last.not_converged_from) * (self._ladder.trust == "estimate")
         if climb.tolerance_met and (asked.bra_digest or asked.density_matrices or asked.charge_distributions):
             warnings.append(
                 "The tolerance covers only observables and tables. For matrix elements, density matrices and "
@@ -132,7 +133,7 @@ class _LadderPolicy(Policy):
             bond_limit=self._ladder.max_bond if self._ladder.tolerance else None,
             trust=self._ladder.trust,
             tolerance_met=climb.tolerance_met,
-            warnings=rungs[-1].warnings + warnings,
+            warnings=[each for each in last.warnings if each not in of_bars] + warnings,
         )
 
 

@@ -14,7 +14,7 @@ from bondchain.mps.fidelity import format_fidelity
 from bondchain.mps.tensor import MOST_BOND
 from bondchain.readout.point import Amplitude
 from bondchain.readout.request import CONTROL_CHARACTER, cut_name
-from bondchain.results.fields import MOST_SWEPT, Bar, ResultFields, Rung, Series
+from bondchain.results.fields import MOST_SWEPT, Bar, ResultFields, Rung, Series, Trust
 from bondchain.results.ladder import (
     Climb,
     describe_estimate_met,
@@ -26,6 +26,7 @@ from bondchain.results.ladder import (
 WIDEST_PADDING = 40  # A longer cell, such as a whole Hamiltonian, does not widen its column.
 DECIMALS = 12
 DECIMALS_NOT_CONVERGED = 3
+WITHHELD = {"bars": "not converged", "estimate": "no bar"}  # In place of a bar, by what a result trusts.
 DECIMALS_IN_A_MATRIX = 6
 FINEST = 10.0**-DECIMALS  # Also the least bar of a value whose weight is 1.
 SMALL = 1e-8  # A smaller value gets an exponent, unless its bar is too wide for that to say anything.
@@ -93,7 +94,7 @@ def _tables(result: ResultFields, most_rows: int | None) -> list[TextTable]:
     spectra = [
         [str(bond), " ".join(f"{value:.6e}" for value in values)] for bond, values in result.spectra.items()
     ]
-    tables = [series_table(result.series)] if result.plain_series and result.series else []
+    tables = [series_table(result.series, result.trust)] if result.plain_series and result.series else []
     tables += [table for key in result.correlations for table in _correlation_tables(result, key, most_rows)]
     tables += [
         TextTable(entropies, ["bond", "entropy in bits"]),
@@ -211,7 +212,8 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
         values = [_down_to_error(rung.observables[name], bar, estimate) for rung in rungs]
         values += [_estimate_text(estimate)] if result.error_estimates else []
         if bar is None:
-            return [name, *values, f"not converged from layer {result.not_converged_from[name]:,}"]
+            lost = f"{WITHHELD[result.trust]} from layer {result.not_converged_from[name]:,}"
+            return [name, *values, lost]
         return [name, *values, _bar_text(bar)]
 
     heading = ["observable", *(f" {rung_label(rung)}" for rung in rungs)]
@@ -237,7 +239,7 @@ def _tables_of_other_times(result: ResultFields) -> Iterator[TextTable]:
         yield replace(table, title=_time_of(alike[-1]))
 
 
-def series_table(series: Series) -> TextTable:
+def series_table(series: Series, trust: Trust = "bars") -> TextTable:
     """A row for each point. Columns have fixed widths, so that rows can be printed as they arrive."""
     of_means, bars = series.plain_standard_errors, series.plain_error_bars
     estimates, has_errors = series.plain_error_estimates, bool(of_means or bars)
@@ -249,7 +251,7 @@ def series_table(series: Series) -> TextTable:
         if of_means and of_means[name][at] is not None:
             text = _with_bar(value, of_means[name][at])
         elif series.is_compared[at]:
-            text = _with_bar(value, bars[name][at], estimate)
+            text = _with_bar(value, bars[name][at], estimate, trust)
         else:
             text = _number(value, 10)
         return [text.ljust(26 if has_errors else 15), *([_estimate_text(estimate)] if estimates else [])]
@@ -396,12 +398,13 @@ def notes(result: ResultFields) -> list[str]:
             f"Values are means over {result.trajectory_count:,} trajectories, ± one standard error. That "
             "leaves out the error of truncation."
         )
+    withheld = WITHHELD[result.trust].capitalize()
     if (layer := first_layer_not_converged(result)) is not None:
         count, total = len(result.not_converged_from), len(result.observables)
-        found.append(f"Not converged: {count:,} of {total:,} observables, the first from layer {layer:,}.")
+        found.append(f"{withheld}: {count:,} of {total:,} observables, the first from layer {layer:,}.")
     for key, bars in result.plain_correlation_error_bars.items():
         if count := sum(row.count(None) for row in bars):
-            found.append(f"Not converged: {count:,} of {sum(map(len, bars)):,} entries of the table {key}.")
+            found.append(f"{withheld}: {count:,} of {sum(map(len, bars)):,} entries of the table {key}.")
     if result.tolerance is not None:
         outcome = tolerance_outcome(result)
         found.append(f"The tolerance of {result.tolerance:g} is {outcome}, at {rung_label(result)}.")
@@ -432,6 +435,9 @@ def _ladder_note(result: ResultFields) -> str:
 
 def tolerance_outcome(result: ResultFields) -> str:
     outcome = {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
+    until = None if result.tolerance_met else result.within_tolerance_until
+    if until is not None and result.plain_series and until < result.plain_series.plain_layers[-1]:
+        outcome += f" after layer {until:,}"
     return f"{outcome} by the error estimates" if result.trust == "estimate" else outcome
 
 
@@ -462,7 +468,7 @@ def _describe_rung(rung: Rung) -> str:
     least_sure = f"{name} = {_down_to_error(value, bar, rung.largest_estimate).lstrip()}" + (
         "" if bar is None else f" {_bar_text(bar)}"
     )
-    largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
+    largest = "bars withheld" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
     if rung.largest_estimate is not None:
         largest += f", largest error estimate {rung.largest_estimate:.1e}"
     return f"{describe_rung(rung)}: {largest}; {_harmless(least_sure)}"
@@ -503,8 +509,8 @@ def _decimals(bar: Bar, estimate: float | None) -> int:
     return max(wanted)
 
 
-def _with_bar(value: float, bar: Bar, estimate: float | None = None) -> str:
-    return f"{_down_to_error(value, bar, estimate)} {_bar_text(bar)}"
+def _with_bar(value: float, bar: Bar, estimate: float | None = None, trust: Trust = "bars") -> str:
+    return f"{_down_to_error(value, bar, estimate)} {_bar_text(bar, trust)}"
 
 
 def _overlap_text(overlap: Amplitude) -> str:
@@ -515,5 +521,5 @@ def _estimate_text(estimate: float | None) -> str:
     return "" if estimate is None else f" {estimate:.1e}"
 
 
-def _bar_text(bar: Bar) -> str:
-    return "not converged" if bar is None else f"± {bar:.1e}"
+def _bar_text(bar: Bar, trust: Trust = "bars") -> str:
+    return WITHHELD[trust] if bar is None else f"± {bar:.1e}"

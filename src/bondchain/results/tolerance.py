@@ -13,6 +13,7 @@ only at the limit. journal/readout/climb.md has the measurements.
 """
 
 import math
+from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -33,7 +34,7 @@ from bondchain.results.climb_estimates import (
 )
 from bondchain.results.error_bars import with_error_bars
 from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap
-from bondchain.results.fields import Trust
+from bondchain.results.fields import MARGIN, Trust
 from bondchain.results.ladder import (
     LAST_STEP,
     MOST_RUNGS,
@@ -50,7 +51,6 @@ from bondchain.results.ladder import (
 )
 from bondchain.results.result import Bar, Result, Rung
 
-MARGIN = 2  # So many times the largest bar must be below the tolerance.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to an estimate.
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
@@ -60,7 +60,10 @@ ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.44, "bars": 0.45}  # Of 
 MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
-SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little.
+SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little,
+WHOLE_SHARE = 0.999  # and with this one nothing, even at the early points of a series.
+# A point will probably miss once the cuts along a chain of gates add up to so many tolerances.
+PATH_PER_TOLERANCE: Mapping[Trust, float] = {"estimate": 10, "bars": 0.25}
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its bonds.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
@@ -134,6 +137,7 @@ class _EndedRung(NamedTuple):
     misses: Mapping[Trust, Miss]
     cautious: Miss  # Of the estimates, with the worst case for what the rungs share,
     likely: Miss  # and as they will probably go on.
+    misses_by_cap: bool  # The cap makes most cuts, up to the first point of the series that misses.
 
 
 class RungSearch:
@@ -190,8 +194,19 @@ class RungSearch:
                 for each in members
             ]
             judged, cutting = judge(results), Cutting.of(results[-1])
-            self._ended[members] = _EndedRung(rung_of(members[-1], judged, results), cutting, *judged[2:])
+            rung, by_cap = rung_of(members[-1], judged, results), self._misses_by_cap(results[-1])
+            self._ended[members] = _EndedRung(rung, cutting, *judged[2:], by_cap)
         return self._ended[members]
+
+    def _misses_by_cap(self, result: Result) -> bool:
+        """A cap that binds only after the first point that misses is not why that one does."""
+        cuttings, most_path = (
+            Cutting.by_layer(result),
+            PATH_PER_TOLERANCE[self._ladder.trust] * self._tolerance,
+        )
+        *points, whole = (cuttings[probes.layer] for probes in result.probes if probes.has_values)
+        first = next((each for each in points if each.path * self._scale > most_path), whole)
+        return first.share_of_cap > 0.5 or whole.share_of_cap > WHOLE_SHARE
 
     def _is_at_its_end(self, last: _EndedRung, stage: Trust) -> bool:
         """No finer rung would meet the tolerance, or give a much better answer."""
@@ -207,7 +222,11 @@ class RungSearch:
             self._tolerance, miss.lasting / 4
         ):
             return True
-        return cutting.share_of_cap > SPENT_SHARE and self._is_beyond_limit(last, stage)
+        if stage == "bars" and miss.error == math.inf and is_at_limit:  # Only a larger cap would give bars.
+            return cutting.share_of_cap > SPENT_SHARE
+        return (
+            cutting.share_of_cap > SPENT_SHARE and last.misses_by_cap and self._is_beyond_limit(last, stage)
+        )
 
     def _is_beyond_limit(self, last: _EndedRung, stage: Trust) -> bool:
         """What the limit cuts seems to miss the tolerance by itself."""
@@ -229,28 +248,34 @@ class RungSearch:
         last, limit = ended[-1], self._ladder.max_bond
         if (footing := Footing.of(last.rung.member)) is None:
             return min(2 * last.rung.max_bond, limit)
-        leap = self._leap(ended, stage)
+        leap, may_do = self._leap(ended, stage)
+        # A rung at the limit is dear, and needs a partner at half of it. So only the last should go there.
+        if not may_do and footing.cap <= limit // 2:
+            if last.misses_by_cap and footing.cap == limit // 2:
+                leap = LEAP
+            else:
+                limit //= 2
         step = min(footing.step + leap, LAST_STEP)
         growth = 2 ** (MOST_GROWTH * leap) * SPARE_BOND * (2 if last.cutting.is_at_cap else 1)
         cap = max(footing.cap, rounded_cap(last.cutting.widest * growth))
         if step == LAST_STEP or len(ended) + 1 >= MOST_RUNGS:
-            step, cap = LAST_STEP, limit
+            step, cap, limit = LAST_STEP, self._ladder.max_bond, self._ladder.max_bond
         return Footing(step, NO_DRIFT if stage == "bars" else self._drift_halvings, min(cap, limit)).number
 
-    def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> int:
+    def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> tuple[int, bool]:
         """In steps. One that cannot be the last ends far enough below that to be compared with it."""
         last, cuttings = ended[-1], [each.cutting for each in ended]
         needed = self._steps_left(last.misses[stage], stage)
         if self._is_beyond_limit(last, stage):  # The next is to be the best that the limit allows.
-            return LONG_LEAP
+            return LONG_LEAP, True
         if stage == "bars":
-            return min(LONG_LEAP, needed - LEAP) if needed > LONG_LEAP else max(needed, GAP)
+            return (min(LONG_LEAP, needed - LEAP), False) if needed > LONG_LEAP else (max(needed, GAP), True)
         miss = last.misses[stage]  # While errors are large, the fitted exponent is low and overrates them.
         needed = self._steps_left(miss._replace(own=max(last.likely.own, miss.own / 2)), stage)
         leap = (
             min(LEAP, max(GAP, needed - LAST_LEAP + 1)) if needed > LAST_LEAP else max(needed, SHORTEST_LEAP)
         )
-        if last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond:
+        if last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond // 2:
             leap = max(leap, LEAP)  # Any further rung costs about the same.
         elif not can_estimate(cuttings):
             leap = GAP
@@ -259,10 +284,11 @@ class RungSearch:
         # While rungs are cheap they aim at the worst case, which needs no comparison across the leap.
         left_s = CHEAP_S - sum(each.work_s for each in cuttings)
         if left_s <= 0 or last.cutting.is_at_cap:
-            return leap
+            return leap, leap >= needed
         affordable = math.log2(left_s / max(last.cutting.work_s, 1e-6)) / TIME_EXPONENT
         wanted = min(LONG_LEAP, self._steps_left(last.cautious, stage))
-        return max(leap, min(wanted, max(GAP, math.floor(affordable))))
+        leap = max(leap, min(wanted, max(GAP, math.floor(affordable))))
+        return leap, leap >= needed
 
     @property
     def _drift_halvings(self) -> int:
@@ -338,6 +364,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at {describe_rung(last)}, {bar}."
+    missed += _how_far_it_holds(replace(result, tolerance=ladder.tolerance, trust=ladder.trust))
     terms = Terms(result.settings.request, result)
     least_bar = max(float(floor_at_any_cap(part, result.probes[-1]).max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < MARGIN * least_bar:
@@ -363,6 +390,14 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
             f" The estimates were below it at {describe_estimate_met(climb)}, where --trust estimate stops."
         )
     return f"{missed} {advice}"
+
+
+def _how_far_it_holds(result: Result) -> str:
+    layers = result.plain_series.plain_layers if result.plain_series else []
+    if (until := result.within_tolerance_until) is None or until == layers[-1]:
+        return ""
+    count = bisect_right(layers, until)
+    return f" It holds up to layer {until:,}: the first {count:,} of the series' {len(layers):,} points."
 
 
 def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance: float) -> float:
