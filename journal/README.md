@@ -241,6 +241,7 @@ Release 0.3 added these:
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |
 | [record-of-groups.md](testing/record-of-groups.md) | The same with groups, climbs and unsteady machines, and a node that stood still |
 | [defaults-for-clients.md](testing/defaults-for-clients.md) | `accept`, added shots, readout errors and the other short cuts, against exact answers and 0.3 |
+| [hubbard-quench.md](testing/hubbard-quench.md) | A published quench on 120 qubits: what is the paper's, how it is checked, and how far a limit gets |
 | [fooling-the-climb.md](testing/fooling-the-climb.md) | New circuits against tolerances and weighted sums, and the false claims that they found |
 
 | Sharing a cluster: `sharing/` | |

@@ -5,8 +5,8 @@
 The circuits are the search's traps, those of climb_traps.py, and shortened ones of the hard and the everyday
 families. Each climbs to a drawn tolerance for all its values. Its worst value is then asked for alone, with a
 tolerance that it had missed. The seed also decides whether it is read locally, whether its limit binds, and
-whether it starts from a saved state. A false claim fails the benchmark, but for those of estimates in the
-families that are tuned against them.
+whether it starts from a saved state or has a series, whose first points may hold though the last miss. A false
+claim fails the benchmark, but for those of estimates in the families that are tuned against them.
 
 Small circuits are cheap, and so climb to their worst case. With `--dear` they go by the rule of large ones.
 """
@@ -22,6 +22,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest.mock import patch
@@ -41,10 +42,11 @@ from bondchain.frontend.run import describe_job
 from bondchain.mps.program import Program
 from bondchain.reference.loop import run_job
 from bondchain.results.policies import policy_for
-from bondchain.results.result import Result
+from bondchain.results.result import Result, Series
 from bondchain.results.tolerance import CHEAP_S
 
 WIDE_LIMIT = 1024
+SERIES_AT = 0.4, 0.55, 0.7, 0.85, 1  # Shares of the gates.
 
 
 def shortened(family: Family, rng: Random) -> Trap:
@@ -104,21 +106,28 @@ def try_climbs(family: str, seed: int, trust: str, is_dear: bool, limit_s: float
         trap = replace(trap, distant_pairs=[])
     if seed % 5 == 4 and not trap.saved_after and trap.oracle == "vector":
         trap = replace(trap, saved_after=len(trap.gates) // 2, caps=(64, 128))
-    limit = int(spread_evenly(rng, 4, 128)) if seed % 3 == 2 else WIDE_LIMIT
+    has_series = seed % 6 in (0, 5) and not trap.saved_after
+    limit = int(spread_evenly(rng, *(32, 512) if has_series else (4, 128))) if seed % 3 == 2 else WIDE_LIMIT
+    ends = [round(share * len(trap.gates)) for share in SERIES_AT[0 if has_series else -1 :]]
     sums = [[string] for string in strings_of(trap)] + trap.sums
-    (oracle,) = ORACLES[trap.oracle](trap.qubits, [trap.gates])
+    oracles = ORACLES[trap.oracle](
+        trap.qubits, [trap.gates[first:end] for first, end in pairwise([0, *ends])]
+    )
     texts = [" + ".join(text_of(string, trap) for string in terms).replace("+ -", "- ") for terms in sums]
-    exact = np.array([sum(map(oracle, terms)) for terms in sums])
-    options: dict[str, Any] = {"keep_order": True} | trap.options
+    exact = np.array([[sum(map(oracle, terms)) for terms in sums] for oracle in oracles])
+    options: dict[str, Any] = {"keep_order": True, "at_barriers": has_series} | trap.options
     if trap.saved_after:
         first = circuit_of(trap, trap.gates[: trap.saved_after], True)
         state = bondchain.run(first, trap.caps[0], "Z0", keep_state=True, progress=False, **options).state
         if trap.is_imported:
             state = bondchain.State.from_arrays([site.tensor.dense() for site in state.sites])
         options["start_state"] = state
-    circuit = circuit_of(trap, trap.gates[trap.saved_after :], not trap.saved_after)
+    circuit = circuit_of(trap, trap.gates[trap.saved_after : ends[0]], not trap.saved_after)
+    for first, end in pairwise(ends):
+        circuit.barrier()
+        circuit.compose(circuit_of(trap, trap.gates[first:end], False), inplace=True)
 
-    claims, rungs = [], []
+    claims, rungs, has_single = [], [], False
     asked, tolerance = np.arange(len(texts) if seed % 4 < 2 else len(texts) - len(trap.sums)), 0.0
     for _ in range(2):
         tolerance = tolerance or spread_evenly(rng, 1e-5, 3e-2)
@@ -128,22 +137,27 @@ def try_climbs(family: str, seed: int, trust: str, is_dear: bool, limit_s: float
                 result = climb(circuit, limit, own, limit_s, tolerance=tolerance, trust=trust, **options)
         except OutOfTime:
             break
-        rungs.append([(each, abs(each.values - exact[asked])) for each in result.ladder or [result]])
-        claims += [rungs[-1][-1][1].max() / tolerance] * bool(result.tolerance_met)
+        read = (each.series or each for each in result.ladder or [result])
+        rungs.append([(each, abs(each.values - exact[:, asked])) for each in read])
+        last, errors = rungs[-1][-1]
+        if result.tolerance_met:
+            claims.append(errors.max() / tolerance)
+        elif (until := result.tolerance_met_until) is not None:
+            claims.append(errors[last.layers <= until].max() / tolerance)
+        has_single |= any(each.counts.single_precision_gates for each in result.ladder or [result])
         # The value and the rung at which the estimates came nearest to being fooled.
         each, errors = max(rungs[-1], key=lambda rung: _in_estimates(*rung).max())
-        worst = _in_estimates(each, errors).argmax()
-        if errors[worst] < NEGLIGIBLE:
+        point, worst = np.unravel_index(_in_estimates(each, errors).argmax(), errors.shape)
+        if errors[point, worst] < NEGLIGIBLE:
             break
-        asked, tolerance = asked[[worst]], errors[worst] * rng.uniform(0.5, 1)
+        asked, tolerance = asked[[worst]], errors[point, worst] * rng.uniform(0.5, 1)
     every = [rung for own in rungs for rung in own]
     in_bars = (np.nan_to_num(errors * (errors > NEGLIGIBLE) / each.errors).max() for each, errors in every)
-    has_single = any(each.counts.single_precision_gates for each, _ in every)
     return Finding(len(rungs), claims, max(in_bars, default=0), has_single)
 
 
-def _in_estimates(result: Result, errors: np.ndarray) -> np.ndarray:
-    return np.nan_to_num(errors * (errors > NEGLIGIBLE) / result.estimated_errors)
+def _in_estimates(read: Result | Series, errors: np.ndarray) -> np.ndarray:
+    return np.nan_to_num(errors * (errors > NEGLIGIBLE) / read.estimated_errors)
 
 
 def _quietly(*arguments: Any, **keywords: Any) -> Finding:

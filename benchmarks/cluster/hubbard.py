@@ -113,7 +113,7 @@ def known_values(sites: int, step_count: int, repulsion: float) -> np.ndarray:
 
 def report(result: bondchain.Result, known: np.ndarray) -> bool:
     """Print the curve. Is every value that was called accurate within the tolerance of the known one?"""
-    series, met_until = result.series, result.within_tolerance_until or 0
+    series, met_until = result.series, result.tolerance_met_until or 0
     values, estimates = (each.reshape(known.shape) for each in (series.values, series.estimated_errors))
     errors, middle = abs(values - known), known.shape[1] // 2
     for rung, own in zip(result.rungs, result.ladder or [result], strict=True):

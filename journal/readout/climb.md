@@ -39,6 +39,31 @@ The power that is fitted there is 0.37 to 0.47. So the forecast now takes 0.44, 
 
 A first rung at cap 32 would be shared by more limits, but its cost says nothing of the next rung's: a leap from it went straight to a rung that took a quarter of the climb. The first cap is now 352, which the first threshold cannot fill.
 
+## When the limit binds
+
+A series that outgrows its limit is still right at its early points, and a researcher wants to know up to which. On [a Hubbard quench](../testing/hubbard-quench.md) we found three faults.
+
+| Fault | What we do |
+|---|---|
+| The ratio of the rungs, the exponent and the cuts were those of the end, where all rungs had lost everything. So each early point got its worst case | Each point is judged as if the circuit ended there |
+| Two rungs or more ran at the limit, and the last was compared with a far coarser one, since a partner needs smaller bonds | Rungs stay at half the limit until the next may meet the tolerance, or the cap makes most cuts before the first point that will miss |
+| Against a partner of half the cap, cuts had to shrink as the *thresholds* did, and so all counted as stalled | They must shrink as the losses' ratio says, and at least as for a sixteenth of the threshold |
+
+Each cell is the last layer that meets 0.01, and the CPU seconds of all rungs on a busy host. Five layers are 0.4 in time.
+
+| Sites, limit | Before | Points judged alone, and the stalled cuts | ... and half the limit | The true error meets it up to |
+|---|---|---|---|---|
+| 12, 512 | 25, 2.4 | 25, 2.4 | 30, 1.7 | 45 |
+| 12, 1,024 | 20, 3.5 | 30, 3.5 | 35, 4.0 | 55 |
+| 14, 1,500 | 30, 7.2 | 35, 7.2 | 40, 5.0 | 50, the end |
+| 20 at U = 0, 700 | 20, 1.8 | 20, 1.8 | 30, 3.2 | 40 |
+| 20 at U = 0, 2,048 | 35, 24 | 35, 24 | 40, 14 | 45 |
+
+Once the cap binds, estimates are 20 to 100 times the error, which costs one to four points. We left that.
+
+- We first found the point that will miss by the rung's own estimates. Those of a rung at half the limit are poor, as its partner is coarse, so it ran up to four times. Its cuts say it better.
+- `tolerance_met_until` was first worked out from the estimates that are shown. The first search with series found that false, by 1.03, where a raised cutoff made all cuts. It now goes by the very rule of `tolerance_met`.
+
 ## The second stage
 
 Whole climbs to bars of 1e-3, by thresholds and with their first stage, against release 0.3 by caps. These are CPU seconds of `bondchain reference` on a busy host, once each, on shortened quenches.

@@ -50,7 +50,9 @@ def assert_keeps_its_word(result, exact):
         assert result.trust == "estimate" or read.errors.max() < result.tolerance / 2
     else:
         assert "was not met" in result.warnings[-1]
-    if (until := result.within_tolerance_until) is not None:
+    if result.series and result.tolerance_met:
+        assert result.tolerance_met_until == read.layers[-1]
+    if (until := result.tolerance_met_until) is not None:
         assert errors[read.layers <= until].max() <= result.tolerance
 
 
@@ -158,14 +160,14 @@ def test_a_series_that_outgrows_its_limit_says_how_far_it_holds(sites, repulsion
     (path := tmp_path / "hubbard.qasm").write_text(hubbard.qasm(sites, 16, repulsion))
     options = {"tolerance": 0.01, "trust": "estimate", "at_barriers": True, "progress": False}
     result = bondchain.run(path, limit, hubbard.observables(sites), **options)
-    series, until = result.series, result.within_tolerance_until
+    series, until = result.series, result.tolerance_met_until
     errors = abs(series.values - hubbard.known_values(sites, 16, repulsion).reshape(len(series), -1))
     assert result.tolerance_met is False
     assert series.layers[3] <= until < series.layers[-1]
     assert np.all(errors <= series.estimated_errors)
     assert series.estimated_errors[series.layers <= until].max() < 0.01
     assert series.estimated_errors[series.layers > until][0].max() >= 0.01
-    assert f"It holds up to layer {until}: the first {until // 5} of the series' 8" in result.warnings[-1]
+    assert f"It holds for the first {until // 5} of this run's 8 points" in result.warnings[-1]
     assert f"not met after layer {until}" in repr(result)
     assert "not converged" not in f"{result!r} {result.warnings}".lower()
     assert [rung.max_bond for rung in result.rungs].count(limit) == 1

@@ -108,7 +108,7 @@ def final_errors(result: Result, names: Sequence[str]) -> Array:
 
 def _shade_not_converged(axes: Axes, result: Result, series: Series) -> None:
     """On a plot against layers, shade all from the layer that the result's warning names."""
-    layer, until = first_layer_not_converged(result), result.within_tolerance_until
+    layer, until = first_layer_not_converged(result), result.tolerance_met_until
     if result.trust == "estimate":
         layer = next((each for each in series.plain_layers if until is None or each > until), None)
     if layer is not None:

@@ -37,7 +37,6 @@ Floats = NDArray[np.float64]
 Complexes = NDArray[np.complex128]
 Values = NDArray[Any]  # Floats, or complex numbers if an observable is not Hermitian.
 T = TypeVar("T")
-MARGIN = 2  # So many times the largest bar must be below a tolerance.
 MOST_SWEPT = 4  # Parameters in `Origin.swept`. Each is a column of a table, and a leader holds every point's.
 
 
@@ -383,6 +382,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     bond_limit: int | None = None  # The largest cap that the tolerance was allowed to use.
     trust: Trust = "bars"
     tolerance_met: bool | None = None  # See tolerance.py. None without one, or before the end.
+    tolerance_met_until: int | None = None  # The layer up to which all points of the series meet it.
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
     trajectory_count: int = 0
     dynamic_from: int | None = None  # Up to this layer, all trajectories have one state.
@@ -552,23 +552,6 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
             return cast(Series, StackedSeries(of_members)) if len(of_members) == len(self.members) else None
         series = self.plain_series
         return None if series is None else replace(series, request=self.settings.request)
-
-    @property
-    def within_tolerance_until(self) -> int | None:
-        """The last layer of the series up to which every error estimate is below the tolerance.
-
-        Unless the estimates are trusted, every bar must be below half of it. None if no point is.
-        """
-        if not (self.tolerance and (series := self.plain_series)):
-            return None
-        errors = [*series.error_bars.values(), *series.correlation_error_bars.values()]
-        limit = self.tolerance / MARGIN
-        if self.trust == "estimate":
-            errors = [*series.error_estimates.values(), *series.correlation_error_estimates.values()]
-            limit = self.tolerance
-        are_within = np.all([(each < limit).reshape(len(series), -1).all(axis=1) for each in errors], axis=0)
-        count = int(np.logical_and.accumulate(are_within).sum()) if errors else 0
-        return series.plain_layers[count - 1] if count else None
 
     @property
     def held_count(self) -> int:

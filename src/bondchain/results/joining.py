@@ -171,6 +171,7 @@ def _with_series(result: Result, series: Series, first_layer: int) -> Result:
     warnings = [each for each in result.warnings if each not in outdated]
     warnings += not_converged_warning(result, lost_from)
     lacks_bars = bool(lost_from) or _lacks_any(list(of_tables.values()))
+    until, had_lost_bars = result.tolerance_met_until, result.trust == "bars" and lacks_bars
     misses_tolerance = lacks_bars and result.tolerance_met and result.trust == "bars"
     return replace(
         result,
@@ -179,5 +180,6 @@ def _with_series(result: Result, series: Series, first_layer: int) -> Result:
         plain_correlation_error_bars=of_tables,
         not_converged_from={name: lost_from[name] for name in result.observables if name in lost_from},
         tolerance_met=False if misses_tolerance else result.tolerance_met,
+        tolerance_met_until=None if until is None or had_lost_bars else first_layer + until,
         warnings=[*warnings, LOST_EARLIER] if misses_tolerance else warnings,
     )

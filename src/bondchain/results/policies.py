@@ -210,7 +210,9 @@ class Tolerance(_LadderPolicy):
         ):
             # The stored verdict was reached by the bars of its day, and those of this result are today's.
             climb = Climb((*climb.rungs[:-1], today[-1]), tolerance_met=False)
-        return self._join(climb, [each.result for each in judged])
+        until = judged[-1].met_until(self._ladder.tolerance or 0, self._ladder.trust)
+        last = replace(judged[-1].result, tolerance_met_until=until)
+        return self._join(climb, [*(each.result for each in judged[:-1]), last])
 
 
 def rungs_to_keep(decision: Decision, limit: int, finished: Decision | None = None) -> SavedRungs:

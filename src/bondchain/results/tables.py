@@ -435,7 +435,7 @@ def _ladder_note(result: ResultFields) -> str:
 
 def tolerance_outcome(result: ResultFields) -> str:
     outcome = {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
-    until = None if result.tolerance_met else result.within_tolerance_until
+    until = None if result.tolerance_met else result.tolerance_met_until
     if until is not None and result.plain_series and until < result.plain_series.plain_layers[-1]:
         outcome += f" after layer {until:,}"
     return f"{outcome} by the error estimates" if result.trust == "estimate" else outcome

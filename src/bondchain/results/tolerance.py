@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND, Truncation
 from bondchain.mps.program import Header
+from bondchain.mps.tensor import Array
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
@@ -34,7 +35,7 @@ from bondchain.results.climb_estimates import (
 )
 from bondchain.results.error_bars import with_error_bars
 from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap
-from bondchain.results.fields import MARGIN, Trust
+from bondchain.results.fields import Trust
 from bondchain.results.ladder import (
     LAST_STEP,
     MOST_RUNGS,
@@ -51,6 +52,7 @@ from bondchain.results.ladder import (
 )
 from bondchain.results.result import Bar, Result, Rung
 
+MARGIN = 2  # So many times the largest bar must be below the tolerance.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to an estimate.
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
@@ -88,6 +90,25 @@ class Judged(NamedTuple):
     misses: Mapping[Trust, Miss]
     cautious: Miss  # Of the estimates, with the worst case for what the rungs share,
     likely: Miss  # and as they will probably go on.
+    by_point: Array  # What must be below the tolerance beside the estimates that are shown.
+
+    def met_until(self, tolerance: float, trust: Trust) -> int | None:
+        """The last layer of the series up to which every point meets the tolerance."""
+        if not (self.partner is not None and (series := self.result.plain_series)):
+            return None
+        errors = [
+            self.by_point,
+            *series.error_estimates.values(),
+            *series.correlation_error_estimates.values(),
+        ]
+        if trust == "bars":
+            errors = [
+                MARGIN * each
+                for each in (*series.error_bars.values(), *series.correlation_error_bars.values())
+            ]
+        are_met = np.all([(each < tolerance).reshape(len(series), -1).all(axis=1) for each in errors], axis=0)
+        count = np.logical_and.accumulate(are_met).sum()
+        return series.plain_layers[count - 1] if count else None
 
 
 def judge(results: Sequence[Result]) -> Judged:
@@ -107,9 +128,9 @@ def judge(results: Sequence[Result]) -> Judged:
     if partners:
         estimates = np.minimum(parts.own + parts.likely_floor, parts.worst) if has_three else None
         last = with_error_bars(results[partners[0]], last, estimates)
+    by_point = np.minimum(own + parts.floor, parts.worst).max(axis=1, initial=0)
     deciding, most_own, lasting, worst = (
-        float(each.max(initial=0))
-        for each in (np.minimum(own + parts.floor, parts.worst), parts.own, parts.lasting, parts.worst)
+        float(each.max(initial=0)) for each in (by_point, parts.own, parts.lasting, parts.worst)
     )
     bar, drift = _width(largest_bar(last)), float((parts.floor - parts.lasting).max(initial=0))
     by_estimate = Miss(max(deciding, _width(largest_estimate(last))), most_own, lasting, drift)
@@ -119,9 +140,8 @@ def judge(results: Sequence[Result]) -> Judged:
     cautious, likely = (
         by_estimate._replace(own=float(each.max(initial=0))) for each in (parts.cautious, parts.likely)
     )
-    return Judged(
-        last, next(iter(partners), None), {"estimate": by_estimate, "bars": by_bars}, cautious, likely
-    )
+    misses: Mapping[Trust, Miss] = {"estimate": by_estimate, "bars": by_bars}
+    return Judged(last, next(iter(partners), None), misses, cautious, likely, by_point)
 
 
 def _only_cutoff_cuts(cutting: Cutting, cutoff: float) -> bool:
@@ -195,7 +215,7 @@ class RungSearch:
             ]
             judged, cutting = judge(results), Cutting.of(results[-1])
             rung, by_cap = rung_of(members[-1], judged, results), self._misses_by_cap(results[-1])
-            self._ended[members] = _EndedRung(rung, cutting, *judged[2:], by_cap)
+            self._ended[members] = _EndedRung(rung, cutting, *judged[2:5], by_cap)
         return self._ended[members]
 
     def _misses_by_cap(self, result: Result) -> bool:
@@ -364,7 +384,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at {describe_rung(last)}, {bar}."
-    missed += _how_far_it_holds(replace(result, tolerance=ladder.tolerance, trust=ladder.trust))
+    missed += _how_far_it_holds(result)
     terms = Terms(result.settings.request, result)
     least_bar = max(float(floor_at_any_cap(part, result.probes[-1]).max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < MARGIN * least_bar:
@@ -394,10 +414,9 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
 
 def _how_far_it_holds(result: Result) -> str:
     layers = result.plain_series.plain_layers if result.plain_series else []
-    if (until := result.within_tolerance_until) is None or until == layers[-1]:
+    if (until := result.tolerance_met_until) is None:
         return ""
-    count = bisect_right(layers, until)
-    return f" It holds up to layer {until:,}: the first {count:,} of the series' {len(layers):,} points."
+    return f" It holds for the first {bisect_right(layers, until):,} of this run's {len(layers):,} points."
 
 
 def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance: float) -> float:
