@@ -5,8 +5,8 @@
 The circuits are the search's traps, those of climb_traps.py, and shortened ones of the hard and the everyday
 families. Each climbs to a drawn tolerance for all its values. Its worst value is then asked for alone, with a
 tolerance that it had missed. The seed also decides whether it is read locally, whether its limit binds, and
-whether it starts from a saved state or has a series, whose first points may hold though the last miss. A false
-claim fails the benchmark, but for those of estimates in the families that are tuned against them.
+whether it starts from a saved state or has a series, whose first points may hold though the last miss.
+A false claim fails the benchmark, but for those of estimates in the families that are tuned against them.
 
 Small circuits are cheap, and so climb to their worst case. With `--dear` they go by the rule of large ones.
 """

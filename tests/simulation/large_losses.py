@@ -59,6 +59,8 @@ class UnevenNode(NodeOnHardware):
 class PairingBalancer(Balancer):
     """Each two sites have a group of two. A restart is laid out as ever."""
 
+    pairs_far_names = True
+
     def propose(self, now_s, chain, workers, current, checkpoint=None):
         names = [worker.name for worker in workers]
         if current and current.range_of.keys() <= set(names):
@@ -67,6 +69,9 @@ class PairingBalancer(Balancer):
             return Move(
                 with_spares(checkpoint or Whereabouts(old, lambda _: {}), workers, chain, True), "a loss"
             )
+        names = sorted(names[: len(chain.layers)])
+        if self.pairs_far_names:
+            names = [name for at in range(len(names) // 2) for name in names[at :: len(names) // 2]]
         ranges = (Range(names[at], at, at + 2, (names[at + 1],)) for at in range(0, len(chain.layers), 2))
         return Move(Layout(tuple(ranges)), "first layout")
 
@@ -92,6 +97,7 @@ def _in_groups(workload):
         patch("bondchain.protocol.run.chain.Balancer", PairingBalancer),
         patch.object(Hardware, "cargo_scale", WIDE_SITE_BYTES / site_bytes),
         constants_set_to({"LEAST_SPREAD_GAIN": 0.0, "LEAST_UNWRITTEN_BYTES": site_bytes}),
+        constants_set_to({"MOST_EXCERPT_BYTES": int(site_bytes / 32), "WINDOW_BYTES": site_bytes / 16}),
     ):
         yield
 
@@ -129,15 +135,19 @@ def large_job(
         yield cluster
 
 
-def lose_a_machine(cluster, random):
-    machines = [cluster.machine_of[name] for name in cluster.run.plan.layout.range_of]
-    cluster.power_off(random.choice([each for each in machines if each is not cluster.leader().machine]))
+def lose_a_machine(cluster, random, signal=None):
+    names, leader = cluster.run.plan.layout.range_of, cluster.leader().machine
+    name = random.choice([each for each in names if cluster.machine_of[each] is not leader])
+    if signal:
+        cluster.crash(cluster.processes[name], 2.0, signal)
+    else:
+        cluster.power_off(cluster.machine_of[name])
     cluster.add_machine()
 
 
 def time_gates(options, losses_per_hour, seed):
     """Returns the seconds of gates, and the number of losses. The observer checks each checkpoint's bits."""
-    UnevenNode.outer_speedup = options.outer_speedup
+    UnevenNode.outer_speedup, PairingBalancer.pairs_far_names = options.outer_speedup, not options.neighbours
     tuning = Tuning(
         balance=False, run_ahead_layers=options.run_ahead, checkpoint_every_s=options.checkpoint_every
     )
@@ -155,7 +165,7 @@ def time_gates(options, losses_per_hour, seed):
                     2 * controller.progress.gates_done / (UnevenNode.site_count - 1) - saved_layer
                 )
             if took_s * losses_per_hour / 3600 > next_loss and cluster.run.plan:
-                lose_a_machine(cluster, random)
+                lose_a_machine(cluster, random, options.signal)
                 loss_count += 1
                 next_loss = loss_count + random.random()
     print(
@@ -175,6 +185,10 @@ def main():
     parser.add_argument("--disk-mb", type=float, default=400.0, help="of each machine's disk, in a second")
     parser.add_argument("--run-ahead", type=int, help="layers, in place of the leader's choice")
     parser.add_argument("--checkpoint-every", type=float, help="seconds, in place of the leader's choice")
+    parser.add_argument("--signal", help="such as SIGKILL: only a process is lost, and it is started again")
+    parser.add_argument(
+        "--neighbours", action="store_true", help="groups whose names are too near for copies"
+    )
     parser.add_argument("--groups", action="store_true")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.seeds * bool(options.losses_per_hour))

@@ -92,24 +92,6 @@ class Judged(NamedTuple):
     likely: Miss  # and as they will probably go on.
     by_point: Array  # What must be below the tolerance beside the estimates that are shown.
 
-    def met_until(self, tolerance: float, trust: Trust) -> int | None:
-        """The last layer of the series up to which every point meets the tolerance."""
-        if not (self.partner is not None and (series := self.result.plain_series)):
-            return None
-        errors = [
-            self.by_point,
-            *series.error_estimates.values(),
-            *series.correlation_error_estimates.values(),
-        ]
-        if trust == "bars":
-            errors = [
-                MARGIN * each
-                for each in (*series.error_bars.values(), *series.correlation_error_bars.values())
-            ]
-        are_met = np.all([(each < tolerance).reshape(len(series), -1).all(axis=1) for each in errors], axis=0)
-        count = np.logical_and.accumulate(are_met).sum()
-        return series.plain_layers[count - 1] if count else None
-
 
 def judge(results: Sequence[Result]) -> Judged:
     """The last of a climb's whole rungs so far."""
@@ -368,6 +350,19 @@ def largest_estimate(result: Result) -> Bar:
     return _largest([result.error_estimates.values()], [result.plain_correlation_error_estimates.values()])
 
 
+def met_until(result: Result, tolerance: float, trust: Trust, by_point: Array | float = 0.0) -> int | None:
+    """The last layer of the series up to which every point meets the tolerance. See `Judged.by_point`."""
+    if not (result.error_estimates and (series := result.plain_series)):
+        return None
+    errors = [*series.error_estimates.values(), *series.correlation_error_estimates.values()]
+    if trust == "bars":
+        errors = [*series.error_bars.values(), *series.correlation_error_bars.values()]
+    largest = np.max([each.reshape(len(series), -1).max(axis=1) for each in errors], axis=0)
+    are_met = (MARGIN * largest if trust == "bars" else np.maximum(largest, by_point)) < tolerance
+    count = np.logical_and.accumulate(are_met).sum()
+    return series.plain_layers[count - 1] if count else None
+
+
 def _largest(rows: _Rows, groups_of_tables: Iterable[Iterable[_Rows]]) -> Bar:
     of_tables = (row for tables in groups_of_tables for table in tables for row in table)
     return max((each for row in (*rows, *of_tables) for each in row), key=_width, default=None)
@@ -384,7 +379,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at {describe_rung(last)}, {bar}."
-    missed += _how_far_it_holds(result)
+    missed += how_far_it_holds(result)
     terms = Terms(result.settings.request, result)
     least_bar = max(float(floor_at_any_cap(part, result.probes[-1]).max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < MARGIN * least_bar:
@@ -412,7 +407,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     return f"{missed} {advice}"
 
 
-def _how_far_it_holds(result: Result) -> str:
+def how_far_it_holds(result: Result) -> str:
     layers = result.plain_series.plain_layers if result.plain_series else []
     if (until := result.tolerance_met_until) is None:
         return ""

@@ -9,7 +9,6 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.native import for_kernel
 from bondchain.mps.spread.bundles import Catalogue, Excerpt, Operand, blocks_in_tensor
 from bondchain.mps.spread.components import GatePart, PairComponent
-from bondchain.mps.spread.dealing import Hand
 from bondchain.mps.spread.header import BundleName, SiteHeader
 from bondchain.mps.spread.orders import (
     Audience,
@@ -22,6 +21,7 @@ from bondchain.mps.spread.orders import (
     Wave,
 )
 from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel, row_flags
+from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import Array, Place
 
 _Wanted = tuple[dict[Place, range], ...]  # For each old site, some rows of some blocks.
@@ -120,8 +120,8 @@ def _batches(part: GatePart, wanted: _Wanted) -> Iterator[_Wanted]:
         )
     for states in part.merged_pieces()[:-1] if part.first_shared == PartAction.MERGE else ():
         rows = {place: states[place[0]] for place in left if place[0] in states}
-        yield rows, right
-        left, right = left | {place: range(own.stop, left[place].stop) for place, own in rows.items()}, {}
+        yield rows, {place: right.pop(place) for place in part.right_places_for(states) & right.keys()}
+        left |= {place: range(own.stop, left[place].stop) for place, own in rows.items()}
     yield left, right
 
 
