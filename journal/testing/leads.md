@@ -122,8 +122,6 @@ From the tests of the last fixes:
 
 From the trials of groups and of the climb in the threshold. None of these has a test:
 
-- `Estimator()` with only a `precision` demands a cap. `plan --tolerance` does not say when the tolerance will be missed.
-- After a lack of memory, a looser repeat that is still unmet reports the old tolerance. If the bars finish just after Ctrl-C with `--dir`, the advised repeat is refused.
 - Losses without a trace count as "in a row" until the slowest site has passed the layer that the fastest had reached. In a narrow chain that is 15 layers or more.
 - A gate whose cost is underestimated shows "100% done" for most of its time.
 - The count of "bundles at rest" in `test_members.py` was once 64, where the test wants over 100.

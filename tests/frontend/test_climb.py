@@ -155,19 +155,45 @@ def test_a_plan_foresees_the_rungs():
     assert 1 / 1.5 < plan.largest_bond / result.rungs[-1].widest < 1.5
 
 
-@pytest.mark.parametrize(("sites", "repulsion", "limit"), [(8, -2, 128), (12, 0, 400)])
-def test_a_series_that_outgrows_its_limit_says_how_far_it_holds(sites, repulsion, limit, tmp_path):
-    (path := tmp_path / "hubbard.qasm").write_text(hubbard.qasm(sites, 16, repulsion))
+def test_a_plan_says_that_a_limit_is_too_low():
+    circuit = joined(steps(SYMMETRIES[0], 7, np.random.default_rng(0)))
+    for limit in 8, 1024:
+        plan = bondchain.plan(circuit, limit, OPERATORS, tolerance=1e-3)
+        assert ("may miss its tolerance" in str(plan.warnings)) == (limit == 8)
+
+
+def test_an_estimator_needs_no_cap_beside_a_precision():
+    circuits = steps(SYMMETRIES[0], 3, np.random.default_rng(0))
+    pubs = [(joined(circuits), OPERATORS)]
+    (pub,) = Estimator().run(pubs, precision=1e-3).result()
+    assert pub.data.evs == pytest.approx(exact_series(circuits, OPERATORS)[-1], abs=1e-3)
+    with pytest.raises(bondchain.BadInput, match="needs a bond cap"):
+        Estimator().run(pubs)
+    (dynamic := QuantumCircuit(2)).h(0)
+    dynamic.cx(0, 1)
+    dynamic.reset(0)
+    dynamic.cx(0, 1)
+    with pytest.raises(bondchain.BadInput, match="needs a bond cap"):
+        Estimator().run([(dynamic, "ZZ")], precision=0.1).result()
+
+
+@pytest.mark.parametrize(("sites", "repulsion", "limit"), [(10, -2, 512), (12, 0, 700)])
+def test_a_series_that_outgrows_its_limit_says_how_far_it_holds(
+    sites, repulsion, limit, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
+    monkeypatch.setattr("bondchain.frontend.execution.CLUSTER_RUN_S", 1e9)
+    (path := tmp_path / "hubbard.qasm").write_text(hubbard.qasm(sites, 20, repulsion))
     options = {"tolerance": 0.01, "trust": "estimate", "at_barriers": True, "progress": False}
     result = bondchain.run(path, limit, hubbard.observables(sites), **options)
     series, until = result.series, result.tolerance_met_until
-    errors = abs(series.values - hubbard.known_values(sites, 16, repulsion).reshape(len(series), -1))
+    errors = abs(series.values - hubbard.known_values(sites, 20, repulsion).reshape(len(series), -1))
     assert result.tolerance_met is False
     assert series.layers[3] <= until < series.layers[-1]
     assert np.all(errors <= series.estimated_errors)
     assert series.estimated_errors[series.layers <= until].max() < 0.01
     assert series.estimated_errors[series.layers > until][0].max() >= 0.01
-    assert f"It holds for the first {until // 5} of this run's 8 points" in result.warnings[-1]
+    assert f"It holds for the first {until // 5} of this run's 10 points" in result.warnings[-1]
     assert f"not met after layer {until}" in repr(result)
     assert "not converged" not in f"{result!r} {result.warnings}".lower()
     assert [rung.max_bond for rung in result.rungs].count(limit) == 1

@@ -17,7 +17,7 @@ from bondchain.planning.study import Allowance, Study
 from bondchain.protocol.ledger import KEPT_MANIFESTS
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH
 from bondchain.protocol.run.interval import SHORTEST_INTERVAL_S
-from bondchain.results.ladder import Ladder, describe_limits
+from bondchain.results.ladder import Climb, Ladder, describe_limits
 
 CLIMB_SHARE = 0.4  # Of the time for the plan of a tolerance. The rest is for the trials.
 FAR_BEYOND_TRIALS = 8  # Bonds so many times the cap of the trials were foreseen only within a factor of two.
@@ -31,6 +31,7 @@ class JobCost(NamedTuple):
     study: Study  # Of its circuit, or of the dearest one that was tried.
     rungs: list[Truncation]  # A plain run has one.
     basis: str
+    may_miss: bool = False  # Its tolerance.
     worker_count: int = 0  # If it runs in worker processes, as the small members of a list do.
 
 
@@ -62,7 +63,14 @@ def cost_of_circuit(
     if not has_tolerance:  # Given caps run side by side, and the smaller ones end first.
         seconds, path_s = top.seconds + sum(rung.work_s for rung in lower) / hardware.cores, top.path_s
     cost = top._replace(seconds=seconds, work_s=work_s, path_s=path_s, peak_bytes=peak_bytes)
-    return JobCost(cost, study, truncations(), _describe_trials(study))
+    may_miss = bool(ladder and has_tolerance and _may_miss(climb, ladder, study, truncations()[-1]))
+    return JobCost(cost, study, truncations(), _describe_trials(study), may_miss)
+
+
+def _may_miss(climb: Climb | None, ladder: Ladder, study: Study, finest: Truncation) -> bool:
+    if climb and climb.tolerance_met is not None:
+        return not climb.tolerance_met
+    return finest.max_bond == ladder.max_bond and study.first_layer_cut_by(finest) is not None
 
 
 def _describe_trials(study: Study) -> str:
@@ -136,6 +144,8 @@ def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
 def _warnings(plan: Plan, job: JobCost, hardware: Hardware, given: Circumstances) -> Iterator[str]:
     if job.cost.why_too_large:
         yield job.cost.why_too_large
+    if job.may_miss:
+        yield f"it may miss its tolerance with bonds of at most {plan.caps[-1]:,}"
     if plan.disk_bytes > given.free_disk_bytes:
         yield f"its checkpoints will not fit in the disk's free {spoken_size(given.free_disk_bytes)}"
     if job.study.given_start.is_out_of_reach:

@@ -16,6 +16,7 @@ from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription, is_dynamic
 from bondchain.frontend.operators import observable_texts
+from bondchain.frontend.options import DEFAULT_LARGEST_CAP
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import (
     Launcher,
@@ -51,7 +52,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """Expectation values of the truncated state. They have no shot noise.
 
     The `precision` of a pub, or else of `run`, or else `default_precision`, is a tolerance: the threshold is
-    lowered, within `max_bond`, until every error bar is below half of it. The metadata then has
+    lowered, within `max_bond` or else 1,024, until every error bar is below half of it. The metadata then has
     `tolerance_met` and the `max_bond` that each run came to. A precision of 0 asks for one run at
     `max_bond`.
 
@@ -93,6 +94,10 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         self._trust = trust
         given = {"default_precision": default_precision, "seed_simulator": seed, **(options or {})}
         self.options = EstimatorOptions(**given)
+        self._needs_precision = max_bond is None and not (
+            settings.get("threshold") or settings.get("tolerance")
+        )
+        max_bond = DEFAULT_LARGEST_CAP if self._needs_precision else max_bond
         self._launcher = Launcher(max_bond, **_FOR_SLOPES | settings)
 
     @property
@@ -118,6 +123,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         points = points_of(pub)
         is_density = launcher.template.method == "density"
         doubtful, shots = () if is_density else self._may_be_dynamic(points), 0
+        self._check_has_a_cap(is_climb=bool(pub.precision))
         operators = hermitian_operators(pub.observables)
         # Circuits and operators are broadcast against each other. Each run reads only the operators it meets.
         pairs = list(np.broadcast(_numbered(pub.parameter_values), _numbered(operators)))
@@ -152,6 +158,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             if not any(is_dynamic(launcher.job(point, observables=("I",))) for point in doubtful):
                 yield from unitary_jobs
                 return
+            self._check_has_a_cap(is_climb=False)
             precision = max(pub.precision or PRECISION_OF_MEANS, 1e-9)  # So many shots are refused anyway.
             shots = max(2, math.ceil(precision**-2))
             for point, own, seed in zip(points, wanted, seeds, strict=True):
@@ -163,6 +170,13 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             for point, own in zip(points, wanted, strict=True)
         )
         return PubWork(as_the_compiler_finds() if doubtful else list(unitary_jobs), finish)
+
+    def _check_has_a_cap(self, is_climb: bool) -> None:
+        if self._needs_precision and not is_climb:
+            raise BadInput(
+                "a run needs a bond cap.",
+                "give max_bond, such as 64, or a threshold. For a unitary circuit, a precision will do too.",
+            )
 
     def _may_be_dynamic(self, points: Sequence[PubPoint]) -> Sequence[PubPoint]:
         """The points to ask the compiler about. Most circuits have only gates, and need no such question."""

@@ -45,6 +45,7 @@ SEEN_SPAN, FAR_EXPONENT = 2, 0.3
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
+LIKELY_DRIFT = 0.25  # Of the most that single precision can do. The most that we have seen is 0.07.
 BINDING_SHARE = 0.05  # Of all amplitudes. A cap that cuts more has a say in a rung's errors.
 
 
@@ -154,9 +155,10 @@ def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
             terms = part.terms.at(reading.probes)
             cones = part.widest_cones(terms, reading)
             of_start, at_worst = terms.scale * cones.inherited_path, 2 * terms.scale * cones.inherited
-            parts.floor[at, own] = floor_of(terms, cones) + at_worst
-            parts.likely_floor[at, own] = floor_of(terms, cones) + of_start
-            parts.lasting[at, own] = floor_at_any_cap(terms, reading.probes) + at_worst
+            least = floor_at_any_cap(terms, reading.probes)
+            floor = least + LIKELY_DRIFT * (floor_of(terms, cones) - least)
+            parts.floor[at, own], parts.likely_floor[at, own] = floor + at_worst, floor + of_start
+            parts.lasting[at, own] = least + at_worst
             parts.worst[at, own] = part.worst_errors(at)
     parts.own[:] = parts.cautious[:] = parts.likely[:] = np.maximum(parts.worst - parts.floor, 0)
     if len(rungs) == 3 and rungs[-1].probes[-1].cuts and not any(each.wiped_out for each in rungs):
@@ -171,7 +173,7 @@ def _lower_by_rule(
     coarse, middle, fine = map(Cutting.by_layer, rungs)
     ratios = [(coarse[each].ratio_to(middle[each]), middle[each].ratio_to(fine[each])) for each in layers]
     exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
-    of_points = list(_shared_losses(*rungs[1:], layers))
+    of_points = list(_shared_losses(rungs[1], rungs[2], layers))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -212,7 +214,8 @@ def _lower_by_rule(
 def _probe_changes(comparison: Comparison) -> Array:
     """How far all probes together have moved, up to each point."""
     part = next(comparison.parts())
-    return np.sqrt(np.cumsum([math.fsum(part.steps(at)[1].ravel() ** 2) for at in range(len(part.readings))]))
+    squares = [math.fsum(part.steps(at)[1].ravel() ** 2) for at in range(len(part.readings))]
+    return np.asarray(np.sqrt(np.cumsum(squares)))
 
 
 def _exponent(early_change: float, late_change: float, ratios: tuple[float, float]) -> float:

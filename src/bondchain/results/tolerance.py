@@ -9,7 +9,7 @@ So a default climb can be cut short at any time, and then has the very result of
 
 Most of the time goes into the last rung. Errors go as the root of the threshold, so each rung forecasts the
 one that will do, and the next leaps towards that. A rung's cap is a generous guess at its bonds, and so binds
-only at the limit. journal/readout/climb.md has the measurements.
+only at the limit or at half of it. journal/readout/climb.md has the measurements.
 """
 
 import math
@@ -58,7 +58,7 @@ DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
 SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 8, 12
-ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.44, "bars": 0.45}  # Of the threshold.
+ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.5, "bars": 0.45}  # Of the threshold.
 MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
@@ -251,8 +251,9 @@ class RungSearch:
         if (footing := Footing.of(last.rung.member)) is None:
             return min(2 * last.rung.max_bond, limit)
         leap, may_do = self._leap(ended, stage)
-        # A rung at the limit is dear, and needs a partner at half of it. So only the last should go there.
-        if not may_do and footing.cap <= limit // 2:
+        # A rung at the limit is dear, and needs a partner at half of it. So only the last should go there,
+        # unless rungs are so tiny that their number counts for more than their bonds.
+        if not may_do and footing.cap <= limit // 2 and last.cutting.work_s > CHEAP_S / 100:
             if last.misses_by_cap and footing.cap == limit // 2:
                 leap = LEAP
             else:
@@ -265,7 +266,7 @@ class RungSearch:
         return Footing(step, NO_DRIFT if stage == "bars" else self._drift_halvings, min(cap, limit)).number
 
     def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> tuple[int, bool]:
-        """In steps. One that cannot be the last ends far enough below that to be compared with it."""
+        """In steps, and whether that may do. If not, it ends far enough below the last to be its partner."""
         last, cuttings = ended[-1], [each.cutting for each in ended]
         needed = self._steps_left(last.misses[stage], stage)
         if self._is_beyond_limit(last, stage):  # The next is to be the best that the limit allows.
@@ -274,9 +275,9 @@ class RungSearch:
             return (min(LONG_LEAP, needed - LEAP), False) if needed > LONG_LEAP else (max(needed, GAP), True)
         miss = last.misses[stage]  # While errors are large, the fitted exponent is low and overrates them.
         needed = self._steps_left(miss._replace(own=max(last.likely.own, miss.own / 2)), stage)
-        leap = (
-            min(LEAP, max(GAP, needed - LAST_LEAP + 1)) if needed > LAST_LEAP else max(needed, SHORTEST_LEAP)
-        )
+        leap = max(needed, SHORTEST_LEAP)
+        if needed > LAST_LEAP:
+            leap = min(LAST_LEAP, max(GAP, needed - LAST_LEAP + 1))
         if last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond // 2:
             leap = max(leap, LEAP)  # Any further rung costs about the same.
         elif not can_estimate(cuttings):

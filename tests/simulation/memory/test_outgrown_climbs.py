@@ -38,3 +38,22 @@ def test_the_best_answer_stays_and_the_rung_that_did_not_fit_keeps_its_checkpoin
         assert plan.start_layer == saved_layer > 0
         owner.wait_until("done")
         assert owner.result().state_digest == workload.result.state_digest
+
+
+def test_a_looser_repeat_that_does_not_fit_either_names_its_own_tolerance(monkeypatch):
+    def outgrowing(controller, draft, workers):
+        if draft.run.id not in [owner.job.runs.get(rung.member) for rung in rungs[:2]]:
+            draft.end("failed", Outgrown.OPENING)
+        else:
+            decide(controller, draft, workers)
+
+    ladder, decide = Ladder((64,), 1e-9), RunController.decide
+    workload = LadderWorkload(ladder, 10, brickwork(10, 60), Request(("Z5",)))
+    rungs = workload.result.rungs
+    with owner_of(workload) as owner:
+        monkeypatch.setattr(RunController, "decide", outgrowing)
+        for tolerance in 1e-9, 1e-8:
+            owner.submit(Ladder((64,), tolerance))
+            owner.wait_until("done")
+            result = owner.result()
+            assert (result.tolerance, result.tolerance_met, result.rungs) == (tolerance, False, rungs[:2])
