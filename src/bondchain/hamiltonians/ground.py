@@ -1,14 +1,14 @@
 """`bondchain.ground_state`, and its steps in imaginary time. journal/hamiltonians/cooling.md has the trials.
 
-Steps of second order do most of it. Ever shorter ones of fourth order take out their error. At first,
-weak fields along Z break every symmetry but those of the start bits. A mirror could hide the lowest state.
+Steps of second order do most of it, and ever shorter ones of fourth order take out their error. The first
+*mix*: they spread the start over its sector, as the lowest state may be far from it. Their Hamiltonian has no
+valleys to be caught in, and no mirror or other symmetry but those of the start bits.
 """
 
 import dataclasses
 import math
 from functools import partial
 from itertools import accumulate
-from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -17,8 +17,15 @@ from msgspec.structs import replace
 from bondchain.circuit.models.model import Ramps
 from bondchain.errors import BadInput
 from bondchain.frontend.keywords import keywords_in_errors
-from bondchain.frontend.state import Connect
-from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
+from bondchain.hamiltonians.jobs import (
+    NOT_SUPPORTED,
+    Call,
+    Jobs,
+    checked_time,
+    described,
+    run_for_python,
+    with_model,
+)
 from bondchain.hamiltonians.steps import FOURTH_ORDER, MOST_STEPS, SECOND_ORDER
 from bondchain.hamiltonians.terms import as_text
 from bondchain.mps.tensor import Array
@@ -31,8 +38,9 @@ ROUGH_ANGLE, LONG_ANGLE, SHORT_ANGLE = 0.75, 1.6, 0.75  # Of a step: of second o
 ANGLE_PER_QUBIT, LEAST_ANGLE = 3.0, 90.0  # Of all the cooling. A critical chain's gap falls with its length.
 WATCHED_SHARE = 0.36  # Of that, in long steps.
 LAST_ANGLE = 6.0  # Of all short steps.
-FIELD_SHARE, FIELD_STEPS = 0.02, 8  # Of the energy scale.
-MOST_JOBS = 4  # Each cools twice as long as the last.
+MIXING_SHARE = 0.25  # Of the steps of second order.
+FIELD_SHARE = 0.02  # Of the energy scale.
+MOST_DOUBLINGS = 3  # Of the time, each in a further job.
 _LADDERS = dict.fromkeys(("error_bars", "tolerance", "trust"), "compare two caps, and look at the variance.")
 REFUSED = NOT_SUPPORTED | _LADDERS | {"threshold": "give a bond cap.", "truncation": "leave it out."}
 
@@ -52,48 +60,44 @@ def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **option
             `observables`, and `cooling_time`: how long to cool. By default, while the energy falls.
     """
     observables, time = options.pop("observables", None), options.pop("cooling_time", None)
-    jobs_of = partial(cooling_jobs, hamiltonian, max_bond, observables, time)
-    return run_for_python(jobs_of, options | {"start_bits": start_bits})
+    call = Call(hamiltonian, max_bond, observables, options | {"start_bits": start_bits})
+    return run_for_python(partial(cooling_jobs, time=time), call)
 
 
-def cooling_jobs(
-    given: Any,
-    max_bond: Any,
-    observables: Any,
-    time: Any,
-    connect: Connect,
-    options: dict[str, Any],
-    name: str = "Hamiltonian",
-) -> Jobs:
-    if time is not None and (
-        isinstance(time, bool) or not (isinstance(time, Real) and 0 < float(time) < math.inf)
-    ):
-        raise BadInput(f"the cooling time cannot be {time!r}.", "give a time above 0, or leave it out.")
-    if options.get("precision") in (None, "auto"):
-        options = options | {"precision": "double"}
-    hamiltonian, job = described(
-        given, max_bond, observables, connect, options | {"keep_state": True}, REFUSED, name
-    )
+def cooling_jobs(call: Call, time: Any = None) -> Jobs:
+    time = checked_time("cooling time", time)
+    precision = "double" if (asked := call.options.get("precision")) in (None, "auto") else asked
+    hamiltonian, job = described(call, REFUSED, keep_state=True, precision=precision)
     if hamiltonian.drives:
         raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
     _check_keeps_sector(terms := hamiltonian.parts[0])
     scale, count = energy_scale(terms) or 1.0, hamiltonian.qubit_count
-    # These numbers have no pattern, and are the same on every machine.
-    shares = (np.random.PCG64(0).random_raw(count) / 2**63 - 1).tolist()
-    fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
-    angle = float(time) * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
+    parts = [terms, _mixer(terms, scale, count)]
+    angle = time * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
     if angle > MOST_STEPS * ROUGH_ANGLE:
         raise BadInput(f"cooling would take more than {MOST_STEPS:,} steps.", "give a shorter cooling time.")
 
-    for number in range(1 if time else MOST_JOBS):
-        steps = _steps(angle * 2**number, scale, is_first=not job.start_state)
-        result = yield with_model(job, number, parts=[terms, fields], cools=True, **steps)
+    plans = [(angle * 2**at, not (at or job.start_state)) for at in range(1 if time else MOST_DOUBLINGS + 1)]
+    if angle >= 3 * LEAST_ANGLE and not (time or call.is_only_job):  # With a gap, a long chain needs no more.
+        plans.insert(0, (LEAST_ANGLE, not job.start_state))
+
+    for number, (angle, is_rough) in enumerate(plans):
+        steps = _steps(angle, scale, is_rough, mixes=not job.start_state)
+        result = yield with_model(job, number, parts=parts, cools=True, **steps)
         if not any(each.startswith(STILL_FALLING) for each in result.warnings):
             return
         job = dataclasses.replace(job, start_state=result.state, request=replace(job.request, start_bits=""))
 
 
-def _steps(angle: float, scale: float, is_first: bool) -> dict[str, Any]:
+def _mixer(terms: PauliSum, scale: float, qubit_count: int) -> PauliSum:
+    """The terms that flip bits, as strong as the whole, and weak fields, the same on every machine."""
+    flips = [(weight, string) for weight, string in terms if any(letter != "Z" for _, letter in string)]
+    shares, own_scale = (np.random.PCG64(0).random_raw(qubit_count) / 2**63 - 1).tolist(), energy_scale(flips)
+    fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
+    return [*((weight / own_scale * scale, string) for weight, string in flips), *fields]
+
+
+def _steps(angle: float, scale: float, is_rough: bool, mixes: bool) -> dict[str, Any]:
     """The fields of a model. Its readings are those that results/cooling.py expects."""
 
     def ramps(formula: Array, whole: float, longest: float) -> Array:
@@ -101,12 +105,12 @@ def _steps(angle: float, scale: float, is_first: bool) -> dict[str, Any]:
         return np.tile(formula * whole / count / scale, count)
 
     interval = ramps(FOURTH_ORDER, WATCHED_SHARE * angle / 3, LONG_ANGLE)
-    first = (SECOND_ORDER, ROUGH_ANGLE) if is_first else (FOURTH_ORDER, LONG_ANGLE)
+    first = (SECOND_ORDER, ROUGH_ANGLE) if is_rough else (FOURTH_ORDER, LONG_ANGLE)
     rough = ramps(first[0], (1 - WATCHED_SHARE) * angle, first[1])
     parts = [np.append(rough, interval), interval, interval, ramps(FOURTH_ORDER, LAST_ANGLE, SHORT_ANGLE)]
     lengths, readings = np.concatenate(parts).tolist(), [0, *accumulate(map(len, parts))]
-    field_count = min(2 * FIELD_STEPS, len(rough)) * is_first
-    drives = [[1.0, float(at < field_count)] for at in range(len(lengths))]
+    mixing_count = 2 * math.ceil(MIXING_SHARE * len(rough) / 2) * mixes
+    drives = [[0.0, 1.0] if at < mixing_count else [1.0, 0.0] for at in range(len(lengths))]
     times = tuple(math.fsum(lengths[:at]) for at in readings)
     return {"ramps": Ramps(lengths, drives, drives, readings), "times": times, "step": LONG_ANGLE / scale}
 
