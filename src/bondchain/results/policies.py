@@ -26,13 +26,13 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
-from bondchain.results.error_bars import ladder_with_error_bars
+from bondchain.results.error_bars import ladder_with_error_bars, not_converged_warning
 from bondchain.results.ladder import LONGER_STEP, Climb, Ladder, SavedRungs, truncation_of_rung
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
 from bondchain.results.time_steps import for_truncation, with_step_errors
-from bondchain.results.tolerance import RungSearch, judge, rung_of, why_not_met
+from bondchain.results.tolerance import RungSearch, judge, met_until, rung_of, why_not_met
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 PLAIN_MEMBER = 0  # A finished run that has been given more caps. It lacks probes, and so is no rung.
@@ -123,7 +123,8 @@ class _LadderPolicy(Policy):
         is_missed = climb.tolerance_met is False
         warnings = [why_not_met(self._ladder, climb, rungs[-1])] if is_missed else []
         rungs = [replace(each, probes=[]) for each in rungs]
-        asked = rungs[-1].settings.request
+        asked, last = rungs[-1].settings.request, rungs[-1]
+        of_bars = not_converged_warning(last, last.not_converged_from) * (self._ladder.trust == "estimate")
         if climb.tolerance_met and (asked.bra_digest or asked.density_matrices or asked.charge_distributions):
             warnings.append(
                 "The tolerance covers only observables and tables. For matrix elements, density matrices and "
@@ -137,7 +138,7 @@ class _LadderPolicy(Policy):
             bond_limit=self._ladder.max_bond if self._ladder.tolerance else None,
             trust=self._ladder.trust,
             tolerance_met=climb.tolerance_met,
-            warnings=rungs[-1].warnings + warnings,
+            warnings=[each for each in last.warnings if each not in of_bars] + warnings,
         )
 
 
@@ -214,7 +215,10 @@ class Tolerance(_LadderPolicy):
         ):
             # The stored verdict was reached by the bars of its day, and those of this result are today's.
             climb = Climb((*climb.rungs[:-1], today[-1]), tolerance_met=False)
-        return self._join(climb, [each.result for each in judged])
+        last, ladder = judged[-1].result, self._ladder
+        until = met_until(last, ladder.tolerance or 0, ladder.trust, judged[-1].by_point)
+        last = replace(last, tolerance_met_until=until)
+        return self._join(climb, [*(each.result for each in judged[:-1]), last])
 
 
 class WithLongerStep(_LadderPolicy):
