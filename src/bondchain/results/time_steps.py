@@ -16,7 +16,7 @@ from bondchain.results.error_bars import Errors, rounded_up, with_errors
 from bondchain.results.evidence import ROUNDING, Comparison, Terms
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
-from bondchain.results.tolerance import MARGIN, largest_bar, largest_estimate
+from bondchain.results.tolerance import MARGIN, how_far_it_holds, largest_bar, largest_estimate, met_until
 
 ESTIMATE_SHARE, BAR_SHARE = 1 / 6, 1 / 2  # Of the change.
 LARGE_CHANGE = 0.05  # Of a value's coefficients. Beyond it, the steps are too long for the order to tell.
@@ -53,6 +53,14 @@ def with_step_errors(whole: Result, ladder: Ladder, longer: Result | None, fines
     if tolerance := ladder.tolerance:
         own = f"of {for_truncation(ladder).tolerance} was"
         warnings = [each.replace(own, f"of {tolerance} was") for each in warnings]
+        before, untils = (
+            how_far_it_holds(whole),
+            (whole.tolerance_met_until, met_until(whole, tolerance, ladder.trust)),
+        )
+        whole = replace(
+            whole, tolerance_met_until=min(untils, key=lambda layer: -1 if layer is None else layer)
+        )
+        warnings = [each.replace(before, how_far_it_holds(whole)) if before else each for each in warnings]
         bar = largest_bar(whole)
         error = largest_estimate(whole) if ladder.trust == "estimate" else bar and MARGIN * bar
         if is_met and (error is None or error >= tolerance):
