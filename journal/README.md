@@ -85,6 +85,7 @@ Release 0.3 added these:
 | [sums.md](readout/sums.md) | Estimate a sum by how its terms' errors add, and a sum of runs by what cancels between them |
 | [series-in-the-loop.md](readout/series-in-the-loop.md) | Where a series' time went, and reading its pairs in the native loop |
 | [local-reading.md](readout/local-reading.md) | Read local values from their own sites, follow the sectors so that charges add up, and keep a series out of the gates' way |
+| [spread-sites.md](readout/spread-sites.md) | Read spread sites where their blocks are, and send environments on sector by sector |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
 | [tables-and-samples.md](readout/tables-and-samples.md) | A string stops once it has faded, and samples go in single precision |
 | [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
@@ -244,6 +245,7 @@ Release 0.3 added these:
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |
 | [record-of-groups.md](testing/record-of-groups.md) | The same with groups, climbs and unsteady machines, and a node that stood still |
 | [defaults-for-clients.md](testing/defaults-for-clients.md) | `accept`, added shots, readout errors and the other short cuts, against exact answers and 0.3 |
+| [hubbard-quench.md](testing/hubbard-quench.md) | A published quench on 120 qubits: what is the paper's, how it is checked, and how far a limit gets |
 | [fooling-the-climb.md](testing/fooling-the-climb.md) | New circuits against tolerances and weighted sums, and the false claims that they found |
 
 | Sharing a cluster: `sharing/` | |

@@ -4,7 +4,6 @@ import dataclasses
 import math
 from collections.abc import Iterable
 from functools import partial
-from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -13,8 +12,15 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.keywords import keywords_in_errors
-from bondchain.frontend.state import Connect
-from bondchain.hamiltonians.jobs import NOT_SUPPORTED, Jobs, described, run_for_python, with_model
+from bondchain.hamiltonians.jobs import (
+    NOT_SUPPORTED,
+    Call,
+    Jobs,
+    checked_time,
+    described,
+    run_for_python,
+    with_model,
+)
 from bondchain.hamiltonians.steps import MOST_STEPS, Stepper
 from bondchain.readout.request import MAX_POINTS, parse_observables
 from bondchain.results.cooling import energy_scale
@@ -53,25 +59,13 @@ def evolve(
         step: The longest step in time. By default it follows from the weights, or from the `tolerance`.
         **options: Those of `run`, but for noise, light cones, sweeps, `after`, and when to read or stop.
     """
-    return run_for_python(partial(evolution_jobs, hamiltonian, times, max_bond, observables, step), options)
+    call = Call(hamiltonian, max_bond, observables, options)
+    return run_for_python(partial(evolution_jobs, times=times, step=step), call)
 
 
-def evolution_jobs(
-    given: Any,
-    times: Any,
-    max_bond: Any,
-    observables: Any,
-    step: Any,
-    connect: Connect,
-    options: dict[str, Any],
-    name: str = "Hamiltonian",
-) -> Jobs:
-    times = _checked_times(times)
-    if step is not None and (
-        isinstance(step, bool) or not (isinstance(step, Real) and 0 < float(step) < math.inf)
-    ):
-        raise BadInput(f"the step cannot be {step!r}.", "give a time above 0, or leave it out.")
-    hamiltonian, job = described(given, max_bond, observables, connect, options, NOT_SUPPORTED, name)
+def evolution_jobs(call: Call, times: Any, step: Any = None) -> Jobs:
+    times, step = _checked_times(times), checked_time("step", step)
+    hamiltonian, job = described(call, NOT_SUPPORTED)
     stepper = Stepper(hamiltonian, times, bool(job.ladder))
     driven = zip(stepper.typical_drives.tolist(), hamiltonian.parts, strict=True)
     scale = energy_scale((drive * weight, string) for drive, part in driven for weight, string in part)

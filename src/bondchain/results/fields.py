@@ -388,6 +388,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     bond_limit: int | None = None  # The largest cap that the tolerance was allowed to use.
     trust: Trust = "bars"
     tolerance_met: bool | None = None  # See tolerance.py. None without one, or before the end.
+    tolerance_met_until: int | None = None  # The layer up to which all points of the series meet it.
     step: float | None = None  # Of a Hamiltonian: the longest step in time.
     step_error: float | None = None  # The largest share that this has in any error estimate.
     energy: float | None = None  # Of `ground_state`: <H>,
