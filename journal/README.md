@@ -54,6 +54,7 @@ Release 0.3 added these:
 | [drawing-ahead.md](gate/drawing-ahead.md) | Weak damping is drawn without the state, and readout errors without trajectories |
 | [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
 | [spread-gates.md](gate/spread-gates.md) | A gate on blocks that stay where they were written: slices, waves and dealing |
+| [replayed-layers.md](gate/replayed-layers.md) | Slices and streams, judged by replaying layers at full size |
 | [no-whole-sites.md](gate/no-whole-sites.md) | The residual, compensation and the reweighting as sums of what components report |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 

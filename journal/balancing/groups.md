@@ -16,7 +16,7 @@ Cheap bonds are merged first, so a path has at most a few hundred steps. The tim
 | One planner for all chains | Not built. Swings, reserves and running ahead matter only to small gates, so a run uses the old one unless groups are foreseen to gain 1.25 times |
 | Leaving groups at that same gain | In a replay, a dense job at 2 Gbit/s went in and out again, and was left with 13 owners. A run that has members now weighs having none as any other move |
 | The larger of a node's share and the largest component | It gave U(1) gates two machines each, since both then take equally long. They are now added in the fourth power |
-| No price for a wide range | Six sites on 15 machines tied with two on five. Each further gate now costs 4% |
+| No price for a wide range | Six sites on 15 machines tied with two on five. Each further gate now costs 8% |
 
 A plan for 96 machines takes the leader 10 to 60 ms, and is made at most once a second when gates are long. In a replay of the target's jobs that was 2 to 4% of its core.
 
@@ -33,6 +33,20 @@ The job was Hubbard at bond 32,768, on machines of 8 cores with about 1.2 Gbit/s
 | 96: no second checkpoint was ever named | Only the owners' disks were counted | All the group's are |
 
 **Our wrong guess** was that a replay of exact bonds, layer by layer, would show how the planner behaves. It made one to four moves where the real run made sixteen, because all its sites were in one layer.
+
+### The U(1) job
+
+Its bonds grow by only 4 to 10% a layer, and jitter by 15%, which is half of a gate's cost. Equal gates got from 2 to 16 machines, and the layout changed 14 times in 400 s.
+
+| Change | Layouts in a replay of the exact bonds, with jitter | On 96 machines |
+|---|---|---|
+| None | 15 | 14 |
+| Under slow growth too, bonds within 0.7 of the largest count as equal. The model of a group is fitted anew | 1 | **13** |
+| Smaller bonds are raised in proportion, with no step. Each further gate of a group costs 8% | 2 or 3, of both runs' real bonds | Not yet seen |
+
+**We guessed wrong again that exact bonds would do.** Real ones often lay at 0.65 to 0.75 of the largest, so the step at 0.7 tripled and cut their machines in turn.
+`mps/spread_cost.py` is now fitted to [96 replayed cases](../gate/replayed-layers.md), with a scatter of 8%. It had been up to a third too quick for large groups on slow links, since it counted half of the blocks that a component of U(1) reads.
+With 1 to 1.5 Gbit/s, such a gate gains nothing from more than six machines.
 
 ## Lost machines
 
@@ -54,20 +68,21 @@ That one factor is fitted to the first, third and fourth of these rows, which ar
 
 | Run | Pace | Seconds of gates | Modelled | Modelled with `--no-lend` |
 |---|---|---|---|---|
-| H: two charges, 32 × 1, 1 Gbit/s | 1.06 | 27 | 28 | 41 |
-| U: a hot region, 16 × 2, 2 Gbit/s | 1.93 | 29 | 43 | 123 |
-| Z2: 14 × 2, 5 Gbit/s | 2.40 | 63 | 61 | 160 |
-| Six layers of two charges, 96 × 8, 1.2 Gbit/s | 1.35 | 240 | 218 | 407 |
+| H: two charges, 32 × 1, 1 Gbit/s | 1.06 | 27 | 29 | 41 |
+| U: a hot region, 16 × 2, 2 Gbit/s | 1.93 | 29 | 46 | 123 |
+| Z2: 14 × 2, 5 Gbit/s | 2.40 | 63 | 62 | 160 |
+| Six layers of two charges, 96 × 8, 1.2 Gbit/s | 1.35 | 240 | 223 | 407 |
 
 The model was already a half too slow for U's circuit on whole gates. These are its minutes of gates on 96 × 8 at a pace of 0.64, with 2 and 10 Gbit/s:
 
 | | None | Z2 | U(1) | Two U(1) |
 |---|---|---|---|---|
-| With `--no-lend` | 19, 17 | 34, 31 | 47, 42 | 19, 16 |
-| With groups | 19, 11 | 28, 20 | 19, 14 | 10, 9.0 |
+| With `--no-lend` | 19, 17 | 34, 31 | 48, 42 | 19, 16 |
+| With groups, before the model was fitted to replayed layers | 19, 11 | 28, 20 | 19, 14 | 10, 9.0 |
+| Now | 19, 11 | 23, 16 | 23, 14 | 11, 9 |
 | The aim | 21, 14 | 26, 22 | 15, 11 | 7.5, 7.2 |
 
-The aims came from another model of a gate's cost, whose first row was 31, 29; 53, 49; 39, 37; and 15, 13. So the first two columns flatter us, and the last two do the opposite.
+The two rows of groups differ by the fit, and not by any change of speed. The aims came from another model of a gate's cost, whose first row was 31, 29; 53, 49; 39, 37; and 15, 13. So the first two columns flatter us, and the last two do the opposite.
 
 **What stands in the way.** A layer cannot end before its largest component has fetched its blocks and been computed. At 2 Gbit/s, slicing that component moves nearly as many seconds of bytes as it saves.
 With two charges, 45 groups of two need 90 machines. With fewer, four sites go to three machines, which is a third slower, since no owner of 32 GiB has room for six.

@@ -80,7 +80,7 @@ These were argued from measured shares. A Z2 gate at 2,048 in double precision s
 
 **The repeated reduction.** It is 0.28 of a component, so no number of slices gains more than 3.5 times, and three slices take 1.56 times the CPU time. With all of it on idle machines that is free. On one host it is not.
 
-**A slice's link.** Each needs all of the right site, and most of the matrix. For U(1) at 4,096 on eight machines with 1 Gbit/s a core, the link is busy for 0.55 of the 0.64 s before the reduction. More streaming cannot shorten that.
+**A slice's link.** Each needs all of the right site ([with U(1), now half](replayed-layers.md)), and most of the matrix. For U(1) at 4,096 on eight machines with 1 Gbit/s a core, the link is busy for 0.55 of the 0.64 s before the reduction. More streaming cannot shorten that.
 
 ## Tests
 

@@ -51,9 +51,13 @@ The last reading is 5 s of H's gain, and 3 s of U's. It has become local since 0
   That did nothing for U, whose ten large sites among 120 fell to two nodes: 3.8 s. Cut by bytes, it takes 1.6 s.
 - **Members load what they saved,** and send only headers. Otherwise a restart would send all of a range through its owner's link, twice. On 96 machines, loading took 10 s. The other way was not timed there.
 - **Blocks go by the work that waits for them.** A holder first served the reader with the costliest part, to its end, so the other reader's first wave came last. On the 18 machines, members waited 3 to 10 s for that.
-  Each excerpt now has its own urgency. This was not timed by itself.
+  Each excerpt then had its own urgency. [Now all of a layer go side by side](../gate/replayed-layers.md).
 - **Measured speeds count, the more the longer a gate is.** Lending had taken speeds within a factor of 1.7 for equal, since short parts are timed badly. On the 18 machines, equal members differed by 1.2 to 1.4,
   and each gate waited 2 to 14 s for the slower. This was not timed by itself either.
+
+## The figures
+
+FIGURES
 
 ## What stands in the way
 

@@ -12,7 +12,8 @@
 
 A *part* is some of a gate's components, or a *slice* of a large one. All parts are *weighed*, the owner
 chooses what is kept, and all parts are *written*. However a gate is dealt, it has the bits of the whole gate,
-whose arithmetic it uses (kernel/part.c, kernel/script.c). Journal: journal/gate/spread-gates.md.
+whose arithmetic it uses (kernel/part.c, kernel/script.c). Journal: journal/gate/spread-gates.md,
+and replayed-layers.md beside it.
 
 It may import the rest of mps/, and system/.
 """
