@@ -40,12 +40,12 @@ Its bonds grow by only 4 to 10% a layer, and jitter by 15%, which is half of a g
 
 | Change | Layouts in a replay of the exact bonds, with jitter | On 96 machines |
 |---|---|---|
-| None | 15 | 14 |
+| None | 16 | 14 |
 | Under slow growth too, bonds within 0.7 of the largest count as equal. The model of a group is fitted anew | 1 | **13** |
 | Smaller bonds are raised in proportion, with no step. Each further gate of a group costs 8% | 2 or 3, of both runs' real bonds | Not yet seen |
 
 **We guessed wrong again that exact bonds would do.** Real ones often lay at 0.65 to 0.75 of the largest, so the step at 0.7 tripled and cut their machines in turn.
-`mps/spread_cost.py` is now fitted to [96 replayed cases](../gate/replayed-layers.md), with a scatter of 8%. It had been up to a third too quick for large groups on slow links, since it counted half of the blocks that a component of U(1) reads.
+`mps/spread_cost.py` is now fitted to [96 replayed cases](../gate/replayed-layers.md), with a scatter of about 8%. It had been up to 38% too quick for large groups on slow links, since it counted half of the blocks that a component of U(1) reads.
 With 1 to 1.5 Gbit/s, such a gate gains nothing from more than six machines.
 
 ## Lost machines

@@ -52,7 +52,7 @@ None of these mends was timed by itself.
 
 | Seen | Cause | Change |
 |---|---|---|
-| Gates on six machines were not sliced | The owner still counted gates of bonds that it had given away | Only its own range counts |
+| Gates on six machines were not sliced | Probably that the owner still counted gates of bonds that it had given away | Only its own range counts |
 | Two gates each spread over a whole group of 13 | The share limited only the slices | Each takes nodes of its own. Replayed, that gains 4 to 10% from 1.5 Gbit/s on, and loses 5% or gains 8% at 1 |
 | Three slices stood for 7 s | A node had slices of two components | None gets two |
 | Gates of 38 to 42 s, whose rows crossed at 0.4 Gbit/s | A checkpoint's gathers paused for blocks, but not for rows. Those machines were slow too | They pause for rows, for at most 1.5 times the slice's weighing |
@@ -66,7 +66,7 @@ None of these mends was timed by itself.
 | Other weights or smaller lumps, for fewer bytes with two charges | At most 4% of the bytes, and no time | It moves 1.6 sites. A cut along one charge would move about 1.4 (argued) |
 | One reducer | None (argued) | Its reflectors are 4 u, and so take about as long to cross as the reduction that they spare |
 | A reduction that slices share | None (argued) | It moves 4 u too, to save 2 or 3 s |
-| Dealing a late part again | Not measured | The same step took 17% more or less from one machine to the next, and that did not repeat from gate to gate. A part is known to be late only once another would need longer to fetch it |
+| Dealing a late part again | Not measured | The same step took 17% more or less from one machine to the next, and in the first run that did not repeat from gate to gate. In the second, hosts robbed six machines throughout, and there were three spares. A part is known to be late only once another would need longer to fetch it |
 | Sites held in single precision, between gates in double | Half of all bytes, also of checkpoints | P29d promises such a run the bits of `--precision double` |
 | Headers that go on at the choice, with bundles written and sent in pieces | Up to 4 s of 27, and 4.5 of 19 with two charges (argued) | **It is the next step.** The kernel must write in pieces, and a failed check must then end the attempt |
 | Owners that need no room for their whole range | A tenth, on 80 to 89 machines with two charges (argued) | An owner still gathers its range when its members go |

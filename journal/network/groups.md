@@ -57,7 +57,14 @@ The last reading is 5 s of H's gain, and 3 s of U's. It has become local since 0
 
 ## The figures
 
-FIGURES
+After the changes of [replayed-layers.md](../gate/replayed-layers.md), at 601046d8, both jobs were timed again on a quiet host, alternately. Their bits were those of 0.3.
+
+| Seconds | Release 0.3 | With groups | Gain of the median | Before those changes |
+|---|---|---|---|---|
+| H | 46.2, 46.2, 47.6 | 28.9, 29.9, 29.3 | 1.58 | 1.58 |
+| U | 47.4, 46.2, 47.4 | 35.5, 35.0, 31.1 | 1.35 | 1.39 |
+
+U's quickest run had its cuts at 58 and 60, and the slowest at 57, 59 and 61. One traced gate on seven nodes took 0.7 s until its rows had crossed, 0.6 s to be reduced, and 0.45 s to be written.
 
 ## What stands in the way
 
