@@ -53,4 +53,6 @@ A short Gaussian pulse falls into steps of many lengths, whose errors in its are
 | Its true mean | 1 of 800, by 6 times | 1 |
 | Its true mean and centre | 1 of 1,000, by 1.2 times | 0 |
 
+A π pulse of 0.02 in a time of 100 fell between all the nodes, and a tolerance was met with the wrong sign. Now 16,384 even samples are also held against each step's polynomial.
+
 Qiskit's operators can be called, so a list of two passed for a pair of an operator and its drive. The test of refusals found that.

@@ -64,6 +64,18 @@ def test_a_short_pulse_has_its_area_wherever_it_falls():
         assert abs(result.values[0] - math.cos(8 * math.pi**0.5 / 15)) < min(1e-10, result.errors[0])
 
 
+@pytest.mark.parametrize(
+    "pulse, end",
+    [
+        (lambda t: math.pi / 0.04 * (3.3 < t < 3.32), 100),
+        (lambda t: math.pi**0.5 / 2e-3 * math.exp(-(((t - 3.337) / 1e-3) ** 2)), 10),
+    ],
+)
+def test_a_pulse_far_shorter_than_a_step_is_found(pulse, end):
+    result = bondchain.evolve(["0.001 Z0 Z1", ("X0", pulse)], end, 4, "Z0", step=5, progress=False)
+    assert result.values[0] == pytest.approx(-1, abs=1e-6)
+
+
 def test_terms_in_any_order_give_parallel_layers_with_their_charge():
     result, other = evolve(step=0.1), evolve(exact.text(XXZ[::-1]), step=0.1)
     assert result.symmetry.name == "U(1)" and result.counts.block_gates > 0.9 * result.gate_count
@@ -136,7 +148,7 @@ def test_a_circuit_does_not_join_the_series_of_an_evolution():
         ({"hamiltonian": "S+0 S-1"}, "not Hermitian"),
         ({"hamiltonian": SparsePauliOp("IIIIXY", 1j)}, "not Hermitian"),
         ({"hamiltonian": [("X0", lambda t: np.exp(1j * t))]}, "not Hermitian"),
-        ({"hamiltonian": [("X0", lambda t: math.nan if t > 1.5 else 1)]}, "at the time 2: it gives nan"),
+        ({"hamiltonian": [("X0", lambda t: math.nan if t > 1.5 else 1)]}, "at the time 1.50.*: it gives nan"),
         ({"hamiltonian": [("X0", lambda t: 1 / t)]}, "fails at the time 0"),
         ({"hamiltonian": [("X0", lambda t: None)]}, "gives None"),
         ({"hamiltonian": [("X0", lambda t: hash(t) % 7)]}, "not smooth"),

@@ -73,7 +73,7 @@ def _observables(path: Path, lines: Iterator[tuple[int, str]]) -> list[str]:
     if not observables:
         raise BadInput(
             f"{path}: it holds no observable.",
-            "write one on each line, or leave it out for Z on every qubit.",
+            'write one on each line, as in "0.5 Z0 Z1".',
         )
     return observables
 

@@ -57,7 +57,7 @@ def evolve(
         max_bond: As in `run`.
         observables: As in `run`.
         step: The longest step in time. By default it follows from the weights, or from the `tolerance`.
-        **options: Those of `run`, but for noise, light cones, sweeps, `after`, and when to read or stop.
+        options: Those of `run`, but for noise, light cones, sweeps, `after`, and when to read or stop.
     """
     call = Call(hamiltonian, max_bond, observables, options)
     return run_for_python(partial(evolution_jobs, times=times, step=step), call)

@@ -58,5 +58,5 @@ def parse_times(text: str) -> list[float]:
             raise ValueError
         return [float(first + at * spacing) for at in range(int(count) + 1)]
     except (ValueError, ArithmeticError):
-        fix = f"write 0.5,1,2; or 0:4:0.5 for 0, 0.5 and so on to 4. Give at most {MAX_POINTS:,} times."
+        fix = f"write 0.5,1,2; or 0:4:0.5 whose spacing ends just at 4. Give at most {MAX_POINTS:,} times."
         raise BadInput(f"the times cannot be {text[:60]!r}.", fix) from None

@@ -56,7 +56,7 @@ def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **option
         max_bond: The bond cap.
         start_bits: Qubit 0 first. If the Hamiltonian conserves their count of ones or its parity, so does the
             search. By default all are 0.
-        **options: Those of `evolve`, but for thresholds, compensation, error bars and tolerances. Also
+        options: Those of `evolve`, but for thresholds, compensation, error bars and tolerances. Also
             `observables`, and `cooling_time`: how long to cool. By default, while the energy falls.
     """
     observables, time = options.pop("observables", None), options.pop("cooling_time", None)

@@ -26,9 +26,11 @@ _HALF = (
 FOURTH_ORDER, SECOND_ORDER = np.array([*_HALF, *reversed(_HALF)]), np.array([0.5, 0.5])
 MOST_STEPS = 10**5
 MOST_SPLITS = 1000  # Of one step. A drive that needs more is noise.
+SAMPLES, LEAST_SAMPLES = 2**14, 2**10  # Of all drives, and of each. No longer pulse is missed.
 INSET = 1e-9  # Drives are read this share of a step inside its ends, and so on the right side of any jump.
 # In shares of a drive's size: its Chebyshev coefficients from the seventh on, its last few, and rounding.
 CURVED, ROUGH, ROUNDING = 1e-4, 1e-5, 1e-13
+MISSED = 1e-3  # A sample is so far from the polynomial only if that has missed something.
 ROUGH_IN_A_LADDER = 1e-7  # A longer step would not show the error of many faint kinks, as in a table.
 SMOOTH_WITHIN = 2**-8  # What is still rough in this share of a step is a jump or a kink.
 _NODES = -np.cos(np.linspace(0, np.pi, 24))
@@ -55,15 +57,15 @@ class Stepper:
     def __init__(self, hamiltonian: Hamiltonian, times: Sequence[float], is_ladder: bool) -> None:
         self._rough = ROUGH_IN_A_LADDER if is_ladder else ROUGH
         self._hamiltonian, self._times, self._inset = hamiltonian, times, 0.0
-        inside = np.linspace(0, times[-1], 1001)[:-1] + 0.382e-3 * times[-1]
-        self._samples = abs(hamiltonian.drives_at(np.array([0.0, *times, *inside])))
-        self._sizes = self._samples.max(axis=0)
+        count = max(LEAST_SAMPLES, SAMPLES // len(hamiltonian.drives)) if hamiltonian.drives else 1
+        self._sampled = np.union1d([0.0, *times], (np.arange(count) + 0.382) / count * times[-1])
+        self._samples = hamiltonian.drives_at(self._sampled)
+        self._sizes = abs(self._samples).max(axis=0) + np.finfo(float).tiny
 
     @property
     def typical_drives(self) -> Array:
         """Errors go as a high power of a drive, but a brief peak should not shorten every step."""
-        sizes = np.where(self._sizes > 0, self._sizes, 1)
-        return np.asarray(sizes * np.mean((self._samples / sizes) ** 4, axis=0) ** 0.25)
+        return np.asarray(self._sizes * np.mean((self._samples / self._sizes) ** 4, axis=0) ** 0.25)
 
     def ends(self, step: float) -> list[Array]:
         """For each time: the ends of the steps that lead to it, with the time before as the first."""
@@ -126,10 +128,22 @@ class Stepper:
             high = low + width
         if high - low < SMOOTH_WITHIN * (last - first) / 2:
             return (low + high) / 2
-        return (first + last) / 2 if curved > CURVED else None
+        return (first + last) / 2 if curved > CURVED else self._missed_pulse(first, last)
 
-    def _shape(self, low: float, high: float) -> tuple[float, float]:
+    def _missed_pulse(self, first: float, last: float) -> float | None:
+        """The time of a sample that is far from the step's polynomials. An end there will see the pulse."""
+        low, high = first + self._inset, last - self._inset
+        own = slice(*np.searchsorted(self._sampled, [low, high]))
+        places = 2 * (self._sampled[own] - low) / (high - low) - 1
+        fitted = chebvander(places, len(_NODES) - 1) @ self._coefficients(low, high)
+        misses = (abs(fitted - self._samples[own]) / self._sizes).max(axis=1)
+        return float(self._sampled[own][misses.argmax()]) if np.any(misses > MISSED) else None
+
+    def _coefficients(self, low: float, high: float) -> Array:
         values = self._hamiltonian.drives_at(low + (high - low) * (1 + _NODES) / 2)
         self._sizes = np.maximum(self._sizes, abs(values).max(axis=0))
-        shares = abs(_TO_COEFFICIENTS @ values) / np.where(self._sizes > 0, self._sizes, 1)
+        return np.asarray(_TO_COEFFICIENTS @ values)
+
+    def _shape(self, low: float, high: float) -> tuple[float, float]:
+        shares = abs(self._coefficients(low, high)) / self._sizes
         return float(shares[7:].max()), float(shares[-6:].max())

@@ -40,7 +40,7 @@ def with_verdict(result: Result, header: Header) -> Result:
     decay = min(fall / before, SLOWEST_DECAY) if before else SLOWEST_DECAY
     doubts, notes = [], []
     if (rest := fall * decay / (1 - decay)) > MOST_FALL * size:
-        doubts.append(f"{STILL_FALLING}, and may fall by about {rest:.0e} more. Go on from its state.")
+        doubts.append(f"{STILL_FALLING}, and may have {rest:.0e} or more to go. Go on from its state.")
     if result.variance > MOST_VARIANCE * scale * size or result.wiped_out:
         is_at_cap = max(result.plain_bond_dimensions, default=1) >= result.max_bond
         remedy = "Raise the bond cap." if is_at_cap else "Go on from its state, or lower the cutoff."
