@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks import figures, large_bonds
+from benchmarks import figures, large_bonds, spread_layers
 from benchmarks.cases import CASES, Case
 from benchmarks.quenches import KINDS
 from benchmarks.timing import Checkout, Place, Round
@@ -66,3 +66,16 @@ def test_a_threshold_is_timed_against_a_cap_with_the_same_error():
 def test_the_cases_of_lending_fill_their_bonds_and_agree_with_their_exact_answers():
     command = [sys.executable, "-m", "benchmarks.lending", "short_chain", "hot_region", "--size", "tiny"]
     subprocess.run(command, cwd=TOP, check=True)
+
+
+def test_replayed_layers_take_longer_than_their_computing_and_longer_on_slower_links(monkeypatch, capsys):
+    monkeypatch.setattr(
+        sys,
+        "argv",
+        ["spread_layers", "u1", "--gbit", "1", "10", "--bond", "8192", "--groups", "2", "--layers", "2"],
+    )
+    spread_layers.main()
+    slow, fast = (
+        [float(cell) for cell in row.split("|")[3:5]] for row in capsys.readouterr().out.splitlines()[2:]
+    )
+    assert slow[0] > 1.5 * fast[0] and fast[0] > fast[1] > 0
