@@ -69,6 +69,7 @@ HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 SMALLEST_GATE_S = 4e-6
+CLUSTER_SITE_S = 4e-6  # For each site of each point, beside this:
 CLUSTER_POINT_S = 7e-4  # For each point of a series, at least: journal/readout/series-in-the-loop.md.
 SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
@@ -213,6 +214,12 @@ def _meet_needs(client: Client, host: HostOptions, status: Status) -> None:
 def check_cancelled(cancelled: threading.Event) -> None:
     if cancelled.is_set():
         raise RunFailed("the run was cancelled")
+
+
+def _points_s(job: JobDescription, program: Program) -> float:
+    """What its series costs a cluster beyond what it costs this process."""
+    point_s = CLUSTER_POINT_S + CLUSTER_SITE_S * program.site_count * (not job.ladder)
+    return point_s * len(series_layers(job.request, program.header))
 
 
 class _TooSlow(Exception):
@@ -378,8 +385,7 @@ class Execution:
         if self._compiled.listed or not self._job.request.wants_series:
             return False
         with self._compiled.path.open("rb") as file:
-            point_count = len(series_layers(self._job.request, Program(file).header))
-        return CLUSTER_POINT_S * point_count > SMALLEST_GATE_S * self._compiled.gate_count
+            return _points_s(self._job, Program(file)) > SMALLEST_GATE_S * self._compiled.gate_count
 
     def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
         """A coordinator that is down is started again. If that does not help, the user must hear of it."""
@@ -478,7 +484,7 @@ class Execution:
         with _checked(self._compiled.path) as file:
             if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
                 program = Program(file)
-                patience_s += CLUSTER_POINT_S * len(series_layers(job.request, program.header))
+                patience_s += _points_s(job, program)
                 count = threads or usable_cores()
                 with OwnThreads(count, lambda done: on_gate(done, ()), is_one_run=not job.ladder) as own:
                     for_gates, for_readings = (_Patience(patience_s, clock=own.clock_s) for _ in range(2))

@@ -23,6 +23,7 @@ from bondchain.readout.steps import Step, StepDone
 
 MOST_THREADS = 8  # Python's part of so short a job would leave more of them idle.
 PACE = TilePace(0.01, 2e-4, 1e-3, 1.0, 0)
+SERIES_PACE = TilePace(0.05, 2e-4, 1e-3, 1.0, 0)  # Of helpers, while the caller's thread makes points.
 NAP_S = 2e-4  # Of a thread that waits for the gates of the others.
 SHARED_STEP_S = 3e-3  # A shorter step of a reading is mostly Python's.
 
@@ -40,8 +41,8 @@ class OwnThreads:
         self._is_one_run = is_one_run
         self._reader: Reader | None = None  # Once it is known to allow that.
         self._points: dict[int, Point] = {}
-        self._count, self._on_gates = min(count, MOST_THREADS), on_gates
-        self._helpers = ThreadPoolExecutor(self._count, "bondchain")  # It starts none until one is needed.
+        self._all_count, self._count, self._on_gates = count, min(count, MOST_THREADS), on_gates
+        self._helpers = ThreadPoolExecutor(count, "bondchain")  # It starts none until one is needed.
         self._helped_s: dict[int, float] = {}  # The CPU time of each helper.
         self._began_s = time.monotonic(), time.thread_time()
 
@@ -65,6 +66,8 @@ class OwnThreads:
         loop, tasks = series.loop if series else TileLoop(program, truncation, 1), list[Future[None]]()
         tallies = [Spent(gate_count=sum(site.clock for site in sites) // 2)]  # One for each thread's stay.
 
+        count, pace = (self._all_count, SERIES_PACE) if series else (self._count, PACE)
+
         def nap_if_idle() -> None:
             if loop.counts.tiles and not loop.counts.ready:
                 time.sleep(NAP_S)
@@ -72,7 +75,7 @@ class OwnThreads:
         def help_out(spent: Spent) -> None:
             while loop.counts.ready or loop.counts.tiles:
                 spent.modelled_s = 0
-                self._timed(partial(loop.advance, PACE, spent, most_sites=0))
+                self._timed(partial(loop.advance, pace, spent, most_sites=0))
                 nap_if_idle()
 
         def should_pause() -> bool:
@@ -81,7 +84,7 @@ class OwnThreads:
             for task in [each for each in tasks if each.done()]:
                 tasks.remove(task)
                 task.result()
-            for _ in range(min(self._count, loop.counts.ready) - 1 - len(tasks)):
+            for _ in range(min(count, loop.counts.ready) - 1 - len(tasks)):
                 tallies.append(Spent())
                 tasks.append(self._helpers.submit(help_out, tallies[-1]))
             if series:
