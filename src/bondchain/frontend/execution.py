@@ -68,9 +68,10 @@ from bondchain.system.rate import MovingRate
 HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
-SMALLEST_GATE_S = 4e-6
-CLUSTER_SITE_S = 4e-6  # For each site of each point, beside this:
 CLUSTER_POINT_S = 7e-4  # For each point of a series, at least: journal/readout/series-in-the-loop.md.
+# And for each of its sites, up to a limit: a longer job may be tried for seconds before its bonds grow.
+CLUSTER_SITE_S, MOST_SITES_S = 4e-6, 2.0
+SMALLEST_GATE_S = 4e-6
 SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 TELL_OF_OUTAGE_S = 20.0
@@ -218,8 +219,9 @@ def check_cancelled(cancelled: threading.Event) -> None:
 
 def _points_s(job: JobDescription, program: Program) -> float:
     """What its series costs a cluster beyond what it costs this process."""
-    point_s = CLUSTER_POINT_S + CLUSTER_SITE_S * program.site_count * (not job.ladder)
-    return point_s * len(series_layers(job.request, program.header))
+    count = len(series_layers(job.request, program.header))
+    sites_s = 0.0 if job.ladder else min(CLUSTER_SITE_S * program.site_count * count, MOST_SITES_S)
+    return CLUSTER_POINT_S * count + sites_s
 
 
 class _TooSlow(Exception):
