@@ -35,6 +35,13 @@ def test_it_stays_in_the_sector_of_its_start_bits(bits):
     assert result.values.sum() == pytest.approx(8 - 2 * bits.count("1")) and result.reading == "traversed"
 
 
+def test_it_leaves_a_false_vacuum():
+    terms = [("ZZ", [at, at + 1], -1.0) for at in range(13)]
+    terms += [(letter, [at], weight) for at in range(14) for letter, weight in (("X", 0.15), ("Z", 0.01))]
+    lowest, _ = exact.lowest_in_sector(exact.operator(terms, 14), "0" * 14)
+    assert cool(terms, 16, "").energy == pytest.approx(lowest, abs=1e-6)
+
+
 def test_a_mirror_does_not_hide_the_lowest_state():
     hops = [(pair, at, w) for at, w in (([0, 1], 0.3), ([1, 2], 0.3), ([0, 2], 1.0)) for pair in ("XX", "YY")]
     assert cool(hops, 4, "010").energy == pytest.approx(-2, abs=1e-6)  # It is (100 - 001) / √2.
@@ -60,6 +67,28 @@ def test_it_cools_for_longer_while_the_energy_falls():
         "010101",
         [exact.operator([("Z", [at], 1)], 6) for at in range(6)],
     )
+
+
+def test_a_long_chain_with_a_gap_needs_only_a_short_job():
+    terms = [("ZZ", [at, at + 1], -1.0) for at in range(99)] + [("X", [at], -2.0) for at in range(100)]
+    result, modes = cool(terms, 8, ""), np.linalg.svd(2 * np.eye(100) + np.eye(100, k=1), compute_uv=False)
+    assert result.converged and result.energy == pytest.approx(-modes.sum(), abs=1e-6)
+    assert not result.start_digest and result.series.times[-1] < 25
+
+
+@pytest.mark.parametrize(
+    "hamiltonian, bits, energy",
+    [
+        ("X0 + Z0 + 30 I", "0", 30 - 2**0.5),
+        ("3 I", "0", 3),
+        ("X0 X1 + Y0 Y1 + Z0 Z1", "00", 1),
+        ("X0 X1 + Y0 Y1 + Z0 Z1 + X2 X3 + Y2 Y3 + Z2 Z3 + Z5", "110110", 1 - 3 + 1),
+        ("Z0 Z1 + Z1 Z2 + Z0 Z2", "000", 3),
+    ],
+)
+def test_parts_that_nothing_joins(hamiltonian, bits, energy):
+    result = bondchain.ground_state(hamiltonian, 4, bits, progress=False)
+    assert result.converged and result.energy == pytest.approx(energy, abs=1e-9) and len(result.series) == 5
 
 
 def test_it_warns_of_a_start_that_it_cannot_leave():

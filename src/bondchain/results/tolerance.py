@@ -9,10 +9,11 @@ So a default climb can be cut short at any time, and then has the very result of
 
 Most of the time goes into the last rung. Errors go as the root of the threshold, so each rung forecasts the
 one that will do, and the next leaps towards that. A rung's cap is a generous guess at its bonds, and so binds
-only at the limit. journal/readout/climb.md has the measurements.
+only at the limit or at half of it. journal/readout/climb.md has the measurements.
 """
 
 import math
+from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND, Truncation
 from bondchain.mps.program import Header
+from bondchain.mps.tensor import Array
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
@@ -56,11 +58,14 @@ DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
 SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 8, 12
-ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.44, "bars": 0.45}  # Of the threshold.
+ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.5, "bars": 0.45}  # Of the threshold.
 MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
-SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little.
+SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little,
+WHOLE_SHARE = 0.999  # and with this one nothing, even at the early points of a series.
+# A point will probably miss once the cuts along a chain of gates add up to so many tolerances.
+PATH_PER_TOLERANCE: Mapping[Trust, float] = {"estimate": 10, "bars": 0.25}
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its bonds.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
@@ -85,6 +90,7 @@ class Judged(NamedTuple):
     misses: Mapping[Trust, Miss]
     cautious: Miss  # Of the estimates, with the worst case for what the rungs share,
     likely: Miss  # and as they will probably go on.
+    by_point: Array  # What must be below the tolerance beside the estimates that are shown.
 
 
 def judge(results: Sequence[Result]) -> Judged:
@@ -104,9 +110,9 @@ def judge(results: Sequence[Result]) -> Judged:
     if partners:
         estimates = np.minimum(parts.own + parts.likely_floor, parts.worst) if has_three else None
         last = with_error_bars(results[partners[0]], last, estimates)
+    by_point = np.minimum(own + parts.floor, parts.worst).max(axis=1, initial=0)
     deciding, most_own, lasting, worst = (
-        float(each.max(initial=0))
-        for each in (np.minimum(own + parts.floor, parts.worst), parts.own, parts.lasting, parts.worst)
+        float(each.max(initial=0)) for each in (by_point, parts.own, parts.lasting, parts.worst)
     )
     bar, drift = _width(largest_bar(last)), float((parts.floor - parts.lasting).max(initial=0))
     by_estimate = Miss(max(deciding, _width(largest_estimate(last))), most_own, lasting, drift)
@@ -116,9 +122,8 @@ def judge(results: Sequence[Result]) -> Judged:
     cautious, likely = (
         by_estimate._replace(own=float(each.max(initial=0))) for each in (parts.cautious, parts.likely)
     )
-    return Judged(
-        last, next(iter(partners), None), {"estimate": by_estimate, "bars": by_bars}, cautious, likely
-    )
+    misses: Mapping[Trust, Miss] = {"estimate": by_estimate, "bars": by_bars}
+    return Judged(last, next(iter(partners), None), misses, cautious, likely, by_point)
 
 
 def _only_cutoff_cuts(cutting: Cutting, cutoff: float) -> bool:
@@ -134,6 +139,7 @@ class _EndedRung(NamedTuple):
     misses: Mapping[Trust, Miss]
     cautious: Miss  # Of the estimates, with the worst case for what the rungs share,
     likely: Miss  # and as they will probably go on.
+    misses_by_cap: bool  # The cap makes most cuts, up to the first point of the series that misses.
 
 
 class RungSearch:
@@ -190,8 +196,19 @@ class RungSearch:
                 for each in members
             ]
             judged, cutting = judge(results), Cutting.of(results[-1])
-            self._ended[members] = _EndedRung(rung_of(members[-1], judged, results), cutting, *judged[2:])
+            rung, by_cap = rung_of(members[-1], judged, results), self._misses_by_cap(results[-1])
+            self._ended[members] = _EndedRung(rung, cutting, *judged[2:5], by_cap)
         return self._ended[members]
+
+    def _misses_by_cap(self, result: Result) -> bool:
+        """A cap that binds only after the first point that misses is not why that one does."""
+        cuttings, most_path = (
+            Cutting.by_layer(result),
+            PATH_PER_TOLERANCE[self._ladder.trust] * self._tolerance,
+        )
+        *points, whole = (cuttings[probes.layer] for probes in result.probes if probes.has_values)
+        first = next((each for each in points if each.path * self._scale > most_path), whole)
+        return first.share_of_cap > 0.5 or whole.share_of_cap > WHOLE_SHARE
 
     def _is_at_its_end(self, last: _EndedRung, stage: Trust) -> bool:
         """No finer rung would meet the tolerance, or give a much better answer."""
@@ -209,7 +226,9 @@ class RungSearch:
             return True
         if stage == "bars" and miss.error == math.inf and is_at_limit:  # Only a larger cap would give bars.
             return cutting.share_of_cap > SPENT_SHARE
-        return cutting.share_of_cap > SPENT_SHARE and self._is_beyond_limit(last, stage)
+        return (
+            cutting.share_of_cap > SPENT_SHARE and last.misses_by_cap and self._is_beyond_limit(last, stage)
+        )
 
     def _is_beyond_limit(self, last: _EndedRung, stage: Trust) -> bool:
         """What the limit cuts seems to miss the tolerance by itself."""
@@ -231,28 +250,35 @@ class RungSearch:
         last, limit = ended[-1], self._ladder.max_bond
         if (footing := Footing.of(last.rung.member)) is None:
             return min(2 * last.rung.max_bond, limit)
-        leap = self._leap(ended, stage)
+        leap, may_do = self._leap(ended, stage)
+        # A rung at the limit is dear, and needs a partner at half of it. So only the last should go there,
+        # unless rungs are so tiny that their number counts for more than their bonds.
+        if not may_do and footing.cap <= limit // 2 and last.cutting.work_s > CHEAP_S / 100:
+            if last.misses_by_cap and footing.cap == limit // 2:
+                leap = LEAP
+            else:
+                limit //= 2
         step = min(footing.step + leap, LAST_STEP)
         growth = 2 ** (MOST_GROWTH * leap) * SPARE_BOND * (2 if last.cutting.is_at_cap else 1)
         cap = max(footing.cap, rounded_cap(last.cutting.widest * growth))
         if step == LAST_STEP or len(ended) + 1 >= MOST_RUNGS:
-            step, cap = LAST_STEP, limit
+            step, cap, limit = LAST_STEP, self._ladder.max_bond, self._ladder.max_bond
         return Footing(step, NO_DRIFT if stage == "bars" else self._drift_halvings, min(cap, limit)).number
 
-    def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> int:
-        """In steps. One that cannot be the last ends far enough below that to be compared with it."""
+    def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> tuple[int, bool]:
+        """In steps, and whether that may do. If not, it ends far enough below the last to be its partner."""
         last, cuttings = ended[-1], [each.cutting for each in ended]
         needed = self._steps_left(last.misses[stage], stage)
         if self._is_beyond_limit(last, stage):  # The next is to be the best that the limit allows.
-            return LONG_LEAP
+            return LONG_LEAP, True
         if stage == "bars":
-            return min(LONG_LEAP, needed - LEAP) if needed > LONG_LEAP else max(needed, GAP)
+            return (min(LONG_LEAP, needed - LEAP), False) if needed > LONG_LEAP else (max(needed, GAP), True)
         miss = last.misses[stage]  # While errors are large, the fitted exponent is low and overrates them.
         needed = self._steps_left(miss._replace(own=max(last.likely.own, miss.own / 2)), stage)
-        leap = (
-            min(LEAP, max(GAP, needed - LAST_LEAP + 1)) if needed > LAST_LEAP else max(needed, SHORTEST_LEAP)
-        )
-        if last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond:
+        leap = max(needed, SHORTEST_LEAP)
+        if needed > LAST_LEAP:
+            leap = min(LAST_LEAP, max(GAP, needed - LAST_LEAP + 1))
+        if last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond // 2:
             leap = max(leap, LEAP)  # Any further rung costs about the same.
         elif not can_estimate(cuttings):
             leap = GAP
@@ -261,10 +287,11 @@ class RungSearch:
         # While rungs are cheap they aim at the worst case, which needs no comparison across the leap.
         left_s = CHEAP_S - sum(each.work_s for each in cuttings)
         if left_s <= 0 or last.cutting.is_at_cap:
-            return leap
+            return leap, leap >= needed
         affordable = math.log2(left_s / max(last.cutting.work_s, 1e-6)) / TIME_EXPONENT
         wanted = min(LONG_LEAP, self._steps_left(last.cautious, stage))
-        return max(leap, min(wanted, max(GAP, math.floor(affordable))))
+        leap = max(leap, min(wanted, max(GAP, math.floor(affordable))))
+        return leap, leap >= needed
 
     @property
     def _drift_halvings(self) -> int:
@@ -324,6 +351,19 @@ def largest_estimate(result: Result) -> Bar:
     return _largest([result.error_estimates.values()], [result.plain_correlation_error_estimates.values()])
 
 
+def met_until(result: Result, tolerance: float, trust: Trust, by_point: Array | float = 0.0) -> int | None:
+    """The last layer of the series up to which every point meets the tolerance. See `Judged.by_point`."""
+    if not (result.error_estimates and (series := result.plain_series)):
+        return None
+    errors = [*series.error_estimates.values(), *series.correlation_error_estimates.values()]
+    if trust == "bars":
+        errors = [*series.error_bars.values(), *series.correlation_error_bars.values()]
+    largest = np.max([each.reshape(len(series), -1).max(axis=1) for each in errors], axis=0)
+    are_met = (MARGIN * largest if trust == "bars" else np.maximum(largest, by_point)) < tolerance
+    count = np.logical_and.accumulate(are_met).sum()
+    return series.plain_layers[count - 1] if count else None
+
+
 def _largest(rows: _Rows, groups_of_tables: Iterable[Iterable[_Rows]]) -> Bar:
     of_tables = (row for tables in groups_of_tables for table in tables for row in table)
     return max((each for row in (*rows, *of_tables) for each in row), key=_width, default=None)
@@ -340,6 +380,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at {describe_rung(last)}, {bar}."
+    missed += how_far_it_holds(result)
     terms = Terms(result.settings.request, result)
     least_bar = max(float(floor_at_any_cap(part, result.probes[-1]).max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < MARGIN * least_bar:
@@ -365,6 +406,13 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
             f" The estimates were below it at {describe_estimate_met(climb)}, where --trust estimate stops."
         )
     return f"{missed} {advice}"
+
+
+def how_far_it_holds(result: Result) -> str:
+    layers = result.plain_series.plain_layers if result.plain_series else []
+    if (until := result.tolerance_met_until) is None:
+        return ""
+    return f" It holds for the first {bisect_right(layers, until):,} of this run's {len(layers):,} points."
 
 
 def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance: float) -> float:
