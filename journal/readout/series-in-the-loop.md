@@ -71,7 +71,7 @@ A short job already ran on the caller's threads, but stopped them at every point
 
 | Change | What it gained by itself |
 |---|---|
-| The horizon rises by half its window of readings, and not by each saved point. A saved point places parked sites again only if they lacked room | With one thread, 22 rises became 8, and the gates' phase took 4.1 s for 4.5. With 32 the window never binds |
+| The horizon rises by half its window of readings, and not by each saved point. A saved point places parked sites again only if they lacked room | With one busy thread, some 20 rises became 8, and the gates took 4.1 s for 4.4. With 32 the window never binds |
 | The result's columns come from `zip`, and its child starts at the first point | Cap 16 on one node: 1.53, 1.50 and 1.67 times the plain run, so within the noise |
 | The caller's loop reads a series in passing (`readout/in_passing.py`). A large file is tried there if its points would cost a cluster more than its gates | 2,000 points of 20 qubits: 2.9 s to 1.15, on three busy cores |
 | ... and a point's cost counts its sites, and such a series gets all threads | 1,500 × 200: 3.5 s to 1.5 at cap 16 |
