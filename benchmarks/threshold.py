@@ -1,13 +1,14 @@
 """One run at the best threshold, against the least cap with the same error, on quenches that grow to the end.
 
-    python -m benchmarks.threshold [--seeds N ...] [--only hubbard xxz] [--against PYTHON] [--quick]
+    python -m benchmarks.threshold [--seeds N ...] [--only hubbard xxz] [--against PYTHON] [--race SECONDS]
 
 Each quench runs once at its cap, and then at thresholds until two of them enclose that run's error: the worst
 of all Z, ZZ and XX at the end, against exact values. The threshold's figures are interpolated between those.
 A whole climb to 1e-3 by the estimates is held against the cap that would leave that error, going by the
 thresholds' cost. Each run has one core and a process of its own, and they go side by side. With `--against`,
-the capped runs are those of that Python's bondchain, which may be release 0.3. A run that is far off fails
-the benchmark. On 32 cores, `strong` takes about seven minutes, and all the others together three.
+the capped runs are those of that Python's bondchain, which may be release 0.3. With `--race SECONDS` that one
+climbs too, for at most so long. A run that is far off fails the benchmark. On 32 cores, `strong` takes about
+seven minutes, and all the others together six for each seed.
 """
 
 import argparse
@@ -17,7 +18,9 @@ import random
 import subprocess
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from threading import Semaphore
 from typing import NamedTuple
@@ -74,6 +77,8 @@ class Climbed(NamedTuple):
     cpu_s: float
     of_values: float  # The median estimate over the error.
     of_sums: float
+    wall_s: float
+    race: str = ""  # That of the other Python's climb.
 
 
 class Run(NamedTuple):
@@ -108,7 +113,7 @@ def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore)
         step_count, cap = round(QUICK_STEPS * step_count), round(QUICK_CAP * cap)
         threshold *= QUICK_THRESHOLD
     circuit = make(step_count, seed)
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(5) as pool:
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(6) as pool:
         (path := Path(folder, "circuit.qasm")).write_text(circuit.qasm)
 
         def solve() -> dict[str, float]:
@@ -125,14 +130,22 @@ def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore)
         def run_at(threshold: float) -> Run:
             return run(sys.executable, threshold, max_bond=2**20, threshold=threshold)
 
-        def climb() -> Climbed:
-            sums, tolerance = means_of(circuit.names), TOLERANCE * (30 if options.quick else 1)
-            texts = (" ".join(f"{c:+} {term}" for term, c in own.items()) for own in sums.values())
-            asked = [str(path), tolerance, circuit.names + list(map("{} = {}".format, sums, texts))]
+        sums, tolerance = means_of(circuit.names), TOLERANCE * (30 if options.quick else 1)
+        texts = (" ".join(f"{c:+} {term}" for term, c in own.items()) for own in sums.values())
+        goal = json.dumps([str(path), tolerance, circuit.names + list(map("{} = {}".format, sums, texts))])
+
+        def timed_climb(python: str, most_s: float | None = None) -> tuple[str, float]:
+            """What it printed, if it ended in time, and the seconds from the file to that."""
             with cores:
-                found = subprocess.check_output(
-                    [sys.executable, "-c", CLIMB], input=json.dumps(asked), text=True
-                )
+                began_s, found = time.monotonic(), ""
+                with suppress(subprocess.TimeoutExpired):
+                    found = subprocess.check_output(
+                        [python, "-c", CLIMB], input=goal, text=True, cwd=folder, timeout=most_s
+                    )
+                return found, time.monotonic() - began_s
+
+        def climb() -> Climbed:
+            found, wall_s = timed_climb(sys.executable)
             (values, estimates, cpu_s, is_met), right = json.loads(found), exact.result()
             right = right | {
                 key: sum(c * right[term] for term, c in own.items()) for key, own in sums.items()
@@ -146,8 +159,9 @@ def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore)
                 )
                 for keys in (circuit.names, sums)
             )
-            return Climbed(max(errors.values()), cpu_s, *medians)
+            return Climbed(max(errors.values()), cpu_s, *medians, wall_s)
 
+        rival = pool.submit(timed_climb, options.against, options.race) if options.race else None
         capped, exact = pool.submit(run, options.against, cap, max_bond=cap), pool.submit(solve)
         climbed = pool.submit(climb)
         runs = list(pool.map(run_at, [threshold * STRIDE**0.5, threshold / STRIDE**0.5]))
@@ -160,7 +174,9 @@ def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore)
     _, log_errors, log_costs, *_ = np.log(runs).T
     for_tolerance = (error / TOLERANCE) ** np.clip(np.polyfit(log_errors, log_costs, 1)[0], -1.5, -0.5)
     scaled_s = climbed.result().cpu_s * (1 if options.quick else for_tolerance)
-    return capped.result(), at_error(runs, error), climbed.result()._replace(cpu_s=scaled_s)
+    found, wall_s = rival.result() if rival else ("", 0)
+    race = f", {'' if found else 'over '}{wall_s:.0f}" if rival else ""
+    return capped.result(), at_error(runs, error), climbed.result()._replace(cpu_s=scaled_s, race=race)
 
 
 def main() -> None:
@@ -168,6 +184,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=[random.randrange(2**31)])
     parser.add_argument("--only", nargs="+", choices=FAMILIES, default=list(FAMILIES))
     parser.add_argument("--against", type=os.path.abspath, default=sys.executable, metavar="PYTHON")
+    parser.add_argument("--race", type=float, metavar="SECONDS")
     parser.add_argument("--quick", action="store_true", help="at small bonds, only to see that it works")
     options = parser.parse_args()
     cores, gains = Semaphore(len(os.sched_getaffinity(0))), []
@@ -175,13 +192,13 @@ def main() -> None:
     print(f"Seeds {options.seeds}. Each pair of figures is the cap's, and then the threshold's.\n")
     print(
         "| Quench | Error | Threshold | Largest bond | CPU s | Gain | ... in the longest chain "
-        "| ... in the peak state | Climb ÷ cap | Its error | Estimate ÷ error | ... of sums |"
+        "| ... in the peak state | Climb ÷ cap | Its error | Estimate ÷ error | ... of sums | Wall s |"
     )
-    print("|---" * 12 + "|")
+    print("|---" * 13 + "|")
     with ThreadPoolExecutor(len(cases)) as pool:
         found = pool.map(lambda case: compare(*case, options, cores), cases)
         for (name, _), (capped, best, climbed) in zip(cases, found, strict=True):
-            gains.append([*np.divide(capped[2:5], best[2:5]), climbed.cpu_s / capped.cpu_s, *climbed[2:]])
+            gains.append([*np.divide(capped[2:5], best[2:5]), climbed.cpu_s / capped.cpu_s, *climbed[2:4]])
             cells = [
                 name,
                 f"{capped.error:.1e}",
@@ -189,7 +206,8 @@ def main() -> None:
                 f"{capped.bond:,.0f}, {best.bond:,.0f}",
             ]
             cells += [f"{capped.cpu_s:.3g}, {best.cpu_s:.3g}", *(f"{each:.2g}" for each in gains[-1][:4])]
-            cells += [f"{climbed.error:.1e}", *(f"{each:.0f}" for each in climbed[2:])]
+            cells += [f"{climbed.error:.1e}", *(f"{each:.0f}" for each in climbed[2:4])]
+            cells += [f"{climbed.wall_s:.0f}{climbed.race}"]
             print("|", " | ".join(cells), "|", flush=True)
             if capped.error > MOST_ERROR:
                 sys.exit(f"{name} is far off.")
@@ -200,7 +218,7 @@ def main() -> None:
         ("Most", np.nanmax(gains, 0)),
     ):
         cells = [f"{each:.3g}" for each in row]
-        print(f"| {label} | | | | |", " | ".join([*cells[:4], "", *cells[4:]]), "|")
+        print(f"| {label} | | | | |", " | ".join([*cells[:4], "", *cells[4:], ""]), "|")
 
 
 if __name__ == "__main__":
