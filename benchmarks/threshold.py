@@ -175,7 +175,7 @@ def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore)
     for_tolerance = (error / TOLERANCE) ** np.clip(np.polyfit(log_errors, log_costs, 1)[0], -1.5, -0.5)
     scaled_s = climbed.result().cpu_s * (1 if options.quick else for_tolerance)
     found, wall_s = rival.result() if rival else ("", 0)
-    race = f", {'' if found else 'over '}{wall_s:.0f}" if rival else ""
+    race = f", {wall_s:.0f}" if found else f", over {options.race:.0f}" if rival else ""
     return capped.result(), at_error(runs, error), climbed.result()._replace(cpu_s=scaled_s, race=race)
 
 
