@@ -113,3 +113,15 @@ In the new family `repeated_turns`, on the same 358 circuits, coverage rose from
 On the held-out ladders the median bar stayed the same, and no family's grew by more than 3.2%. The three circuits above were not kept, and so not tried again. Nor were the other families of traps, whose bars can only have widened.
 
 On the same held-out ladders, the median bar went from 305.8 to 301.8 times the error, and the worst miss from 0.72 to 0.65 bars. The median is wider by over 2% in three families: by 8%, 23% and 45%.
+
+## What the search finds
+
+| Circuit | What happens | Circuits with a value off by ten estimates | Worst miss, in estimates |
+|---|---|---|---|
+| Returning pairs | Weak gates part a weak pair, which is dropped, and bring it back | 0.3% | 22 |
+| Nested pairs | Weak pairs lie one inside the other, and both caps drop some | 0.3% | 13 |
+| Masked turns | A full bond cuts the same small turn again and again, while the smaller cap loses far more there | 4% | 25 |
+
+In the other 13 families the worst miss was 8 estimates. Every family had at least 95% of its values covered. A circuit that is tuned against the rule can be off by hundreds, and no rule can prevent that: two circuits can give the same values and losses at both caps, while their errors differ 300-fold. The bar holds both.
+
+On IBM's kicked Ising circuit (127 qubits, 5 kicks of π/4), no cap up to 512 gets a bar. At 512 the magnetisation is off by 0.026, which is within its estimate.

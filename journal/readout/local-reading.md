@@ -113,3 +113,13 @@ The gates of `small/disordered` took 3 to 7% longer in each round. At bf396372, 
 
 With two charges on 52 qubits at bond 4,096, on 32 nodes with links of 1 Gbit/s, the reading took 0.3, 0.5 and 0.2 s at 1bc5997d, and 7.4, 6.1 and 6.3 s at 1ff255f4. That is 1% of the job, for 14%.
 The jobs took 41.2, 41.3 and 39.2 s against 49.8, 47.5 and 46.0, with one digest. So the reading is all of that gain, and the more frequent checkpoints cost nothing that shows.
+
+## In one table
+
+The error of local readings over that of a traversal, in 126 families with exact answers, at caps of 8 to 64:
+
+| | One qubit | Pairs | Strings | Sums | Z summed over a region |
+|---|---|---|---|---|---|
+| Geometric mean | 0.79 | 0.86 | 0.89 | 0.79 | 0.68 |
+| Median | 0.96 | 0.97 | 0.98 | 0.94 | 0.92 |
+| Worst family | 1.18 | 1.03 | 1.27 | 2.11 | 1.12 |

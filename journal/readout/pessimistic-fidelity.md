@@ -32,3 +32,14 @@ beside it, and the warning gives both and says "may" unless both are low.
 - A state saved by 0.1 has no sum of roots. √(Σ ε) would be the optimistic guess again. We take √(n Σ ε) for a site with n
   gates, the largest that the sum can be. It can fall short only if that state was itself continued, which resets n.
 - The state digest does not cover the new sum, so equal tensors keep the digest that they had in 0.1.
+
+## Against state vectors
+
+`python -m benchmarks.accuracy fidelity` holds both against state vectors of 14 qubits. The ratios are of infidelities, so one below 1 is a false reassurance. **This is evidence from short chains, and no bound.**
+
+| Circuits | Estimate ÷ true | Pessimistic ÷ true |
+|---|---|---|
+| Random gates and kicks | 0.98 to 1.2 | 1.1 to 460 |
+| Quenches in steps of 0.2 | 0.48 to 0.94 | 1.2 to 19 |
+| Quenches in steps of 0.04 to 0.008 | 0.018 to 0.34 | 1.04 to 27 |
+| An echo, which undoes its errors | 1.1 to 18 | 19 to 2,300 |

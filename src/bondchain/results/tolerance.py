@@ -304,7 +304,10 @@ class RungSearch:
         last, trust = ended[-1], self._ladder.trust
         own, narrower = last.cutting, (each.cutting for each in ended[-2::-1])
         before = next((each for each in narrower if each.widest <= FAR_ENOUGH * own.widest), None)
-        if not (before and before.path > own.path > 0):
+        is_too_early = (
+            trust == "estimate" and len(ended) < 3 and not own.is_at_cap
+        )  # It has no estimates yet.
+        if is_too_early or not (before and before.path > own.path > 0):
             return climb
         steps = self._steps_left(last.misses[trust] if trust == "bars" else last.likely, trust)
         slope = math.log2(before.path / own.path) / (own.widest**0.5 - before.widest**0.5)
