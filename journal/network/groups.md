@@ -51,9 +51,20 @@ The last reading is 5 s of H's gain, and 3 s of U's. It has become local since 0
   That did nothing for U, whose ten large sites among 120 fell to two nodes: 3.8 s. Cut by bytes, it takes 1.6 s.
 - **Members load what they saved,** and send only headers. Otherwise a restart would send all of a range through its owner's link, twice. On 96 machines, loading took 10 s. The other way was not timed there.
 - **Blocks go by the work that waits for them.** A holder first served the reader with the costliest part, to its end, so the other reader's first wave came last. On the 18 machines, members waited 3 to 10 s for that.
-  Each excerpt now has its own urgency. This was not timed by itself.
+  Each excerpt then had its own urgency. [Now all of a layer go side by side](../gate/replayed-layers.md).
 - **Measured speeds count, the more the longer a gate is.** Lending had taken speeds within a factor of 1.7 for equal, since short parts are timed badly. On the 18 machines, equal members differed by 1.2 to 1.4,
   and each gate waited 2 to 14 s for the slower. This was not timed by itself either.
+
+## The figures
+
+After the changes of [replayed-layers.md](../gate/replayed-layers.md), at 601046d8, both jobs were timed again on a quiet host, alternately. Their bits were those of 0.3.
+
+| Seconds | Release 0.3 | With groups | Gain of the median | Before those changes |
+|---|---|---|---|---|
+| H | 46.2, 46.2, 47.6 | 28.9, 29.9, 29.3 | 1.58 | 1.58 |
+| U | 47.4, 46.2, 47.4 | 35.5, 35.0, 31.1 | 1.35 | 1.39 |
+
+U's quickest run had its cuts at 58 and 60, and the slowest at 57, 59 and 61. One traced gate on seven nodes took 0.7 s until its rows had crossed, 0.6 s to be reduced, and 0.45 s to be written.
 
 ## What stands in the way
 
