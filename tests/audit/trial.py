@@ -19,17 +19,6 @@ class Checkpoint(NamedTuple):
     was_restarted_from: bool
 
 
-def _with_members(history: list[Line]) -> list[Line]:
-    """A plain run that is extended becomes the one rung of its ladder that need not be started."""
-    kinds = [event["event"] for event in history]
-    if "extended" not in kinds or "member" in history[0]:
-        return history
-    at = kinds.index("extended")
-    started = {event["member"] for event in history if event["event"] == "member_started"}
-    first = min(history[at]["caps"], key=lambda cap: (cap in started, cap))
-    return [event | {"member": first} for event in history[:at]] + history[at:]
-
-
 class Trial:
     def __init__(self, lines: list[Line]) -> None:
         self.counts, self.lines = Counter[str](), defaultdict[str, list[Line]](list)
@@ -54,7 +43,7 @@ class Trial:
         self.submissions: dict[str, Line] = {}  # For each run, the call that first confirmed it.
         for call in self.answers("submit"):
             self.submissions.setdefault(call["body"]["run"], call)
-        self.histories = {run: _with_members(self.longest_history(run)) for run in self.submissions}
+        self.histories = {run: self.longest_history(run) for run in self.submissions}
 
     def longest_history(self, run: str) -> list[Line]:
         return max((call["body"] for call in self.answers("history", run)), key=len, default=[])
