@@ -196,6 +196,12 @@ def exact_means(circuit, texts):
         qubits = [circuit.find_bit(qubit).index for qubit in item.qubits]
         if item.name == "measure":
             made.append(pauli_error([("Z", 0.5), ("I", 0.5)]), qubits)
+        elif isinstance(error := getattr(item.operation, "_quantum_error", None), PauliLindbladError):
+            for generator, rate in zip(
+                error.generators, error.rates, strict=True
+            ):  # Whole, it would not fit.
+                own = np.flatnonzero(generator.x | generator.z).tolist()
+                made.append(PauliLindbladError([generator[own]], [rate]), [qubits[at] for at in own])
         else:
             made.append(item.operation, qubits)
     for text in texts:

@@ -53,3 +53,6 @@ all caps lose the same, and agree on 0.
 
 The last is the chance that both directions have lost the same string. Its base was tried from 1.5 to 2.8, and the one that the weight predicts did best. It falls steeply with the cap, as the others do not.
 So it also tells how far the change before last has faded. The power 0.5 of its ratio held 94% or more in each fitted family, the power 1 only 88%, and we took 0.3.
+
+The factors were then frozen, and scored against Aer's density matrices: grids, rings, learned noise, random gates, QAOA, monitored and damped chains, five circuits each.
+All 120 values of each family held. But in three families few values were cut at all: 6 in the monitored, 16 in the learned and 22 in QAOA. Larger circuits would test those better.

@@ -50,7 +50,7 @@ def gradient(
     memory: str | int | None = None,
     noise_model: None = None,
 ) -> tuple[float, Array]:
-    """A value at one point, and its slopes in the order of `circuit.parameters`, for the cost of a few runs.
+    """A value at one point, and its slopes in the order of `circuit.parameters`, all at once.
 
     It runs in this process, and warns if truncation makes the slopes unreliable. See docs/gradients.md.
 
