@@ -23,6 +23,7 @@ from qiskit_aer import noise as aer
 import bondchain
 from benchmarks import noisy_circuits as noisy
 from bondchain import BadInput
+from bondchain.density import ladder, meeting
 from bondchain.frontend import density as front
 from bondchain.primitives import Backend, Estimator, Sampler
 from bondchain.report.repeating import command
@@ -155,6 +156,21 @@ def test_estimates_hold_where_the_cap_cuts(family):
         assert np.all(abs(rung.values - exact) <= rung.estimated_errors)
     assert 1e-7 < abs(result.values - exact).max() < 0.05
     assert run(circuit, 32, texts, threads=1).observables == result.observables
+
+
+@pytest.mark.parametrize("first", range(3))
+def test_a_loss_between_two_looks_at_lengths_is_doubted(first, monkeypatch):
+    """It counts by what the density matrix had dropped at its own time, and not at the next look."""
+    rng, half = np.random.default_rng(0), QuantumCircuit(6)
+    for edge in (noisy.bonds(6) * 3)[3 * first :]:
+        half.unitary(random_unitary(4, rng), edge)
+    monkeypatch.setattr(ladder, "estimate", lambda at_cap, cap: at_cap(cap).doubt)
+    doubts = []
+    for layers in 1, 100:
+        monkeypatch.setattr(meeting, "LOOK_EVERY", layers)
+        with warnings.catch_warnings(action="ignore"):
+            doubts += run(noisy.there_and_back(half), 8, "Z2").error_estimates.values()
+    assert 1e-4 < doubts[0] < 100 * doubts[1]
 
 
 def test_a_tolerance_is_met_by_the_estimates():

@@ -61,6 +61,7 @@ class _Traced:
 
     def __init__(self, density: OperatorChain) -> None:
         self.tensors, self.lefts, self.rights = list[Array](), [np.ones(1)], [np.ones(1)]
+        self.beyond_cap = density.beyond_cap
         for tensor in density.tensors:
             left = self.lefts[-1] @ tensor[:, 0]
             size = left[abs(left).argmax()]
@@ -85,7 +86,8 @@ class _Backward:
         )
         self.sites = range(min(letters), max(letters) + 1)
         self.forwards = self.backwards = self._mean_in(last)
-        self.correction = self.lost = self.doubt = self._lost_at_look = 0.0
+        self.correction = self.lost = self.doubt = 0.0
+        self._losses = list[tuple[float, float]]()  # Each with the largest share that ρ had dropped by then.
         self._shares = np.append(np.zeros(len(letters)), 1)
 
     def undo(self, layer: Layer, before: _Traced, settings: DensitySettings) -> None:
@@ -99,21 +101,26 @@ class _Backward:
         self.chain = old.with_pairs(pairs, settings.cap, settings.cutoff, settings.mapper)
         self.backwards = self._mean_in(before)
         self.correction += old.norm * before.mean_of(blocks, sites) - self.backwards
-        self.lost -= old.norm**2 * math.expm1(old.discarded - self.chain.discarded)
+        self.lost += (loss := -(old.norm**2) * math.expm1(old.discarded - self.chain.discarded))
+        self._losses.append((loss, max(before.beyond_cap, settings.cutoff, LEAST_CUTOFF)))
         self._narrow()
 
-    def look_at_lengths(self, dropped: float) -> None:
+    def look_at_lengths(self) -> None:
         """Add the losses since the last look to the doubt, as far as ρ may have lost their counterparts.
 
-        Until now ρ has dropped shares up to `dropped`, and a string of k letters has at most WEIGHT^2k.
+        A string of k letters has at most the share WEIGHT^2k of ρ. It counts in full if ρ drops as much.
         """
-        longest = math.ceil(math.log(min(dropped, 0.5), WEIGHT**2))
+        if not self._losses:
+            return
+        losses, dropped = np.transpose(self._losses)
+        longest = math.ceil(math.log(min(dropped.min(), 0.5), WEIGHT**2))
         shares = shares_by_length(self._tensors, longest) if self.chain.norm else np.zeros(1)
-        self.doubt += (self.lost - self._lost_at_look) * max(
-            float(each @ np.minimum(1, dropped * (WEIGHT**-2) ** np.arange(len(each))))
+        blind = [
+            np.minimum(1, np.outer(dropped, (WEIGHT**-2) ** np.arange(len(each)))) @ each
             for each in (shares, self._shares)
-        )
-        self._shares, self._lost_at_look = shares, self.lost
+        ]
+        self.doubt += float(losses @ np.maximum(*blind))
+        self._shares, self._losses = shares, []
 
     def mean(self, density: OperatorChain) -> Mean:
         spared = [self.forwards] * (not density.beyond_cap) + [self.backwards] * (not self.chain.beyond_cap)
@@ -166,7 +173,7 @@ def means(
             for way in ways:
                 way.undo(layers[time], traced, settings)
                 if time % LOOK_EVERY == 0:
-                    way.look_at_lengths(max(density.beyond_cap, settings.cutoff, LEAST_CUTOFF))
+                    way.look_at_lengths()
                 done += 1
                 check(way.chain)
         found += [way.mean(last) for way in ways]
