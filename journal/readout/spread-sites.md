@@ -34,6 +34,8 @@ Seconds on 32 cores with slowed links, in three rounds of 5ef68f95 and b60a919c.
 The readings' CPU time rose by a third, as it now includes putting blocks together, and some are copied twice. The host was robbed of over 100 core-seconds in each first run.
 S was called wrong in both versions, by 1e-3. Its exact state has 8e-4 of its weight beyond the bond, and the check had assumed 1e-8. It now goes by that weight.
 
+On one node the local reading took 0.5, 0.1 and 0.3 s of `hubbard`'s 26.4, 24.5 and 23.4 in the medium size. At 5ef68f95, whose one node reads alike, it took 0.5, 0.2 and 0.0 s of `ising`'s 16.7, 15.0 and 13.3, and 0.2, 0.3 and 0.2 s of `strong`'s 20.3, 18.4 and 15.9.
+
 **The last digest still gathers each site.** It is XXH3 over the entries in their dense order, which 0.3 has documented. A digest of the blocks' digests would need no gather, but would break a program that follows that page.
 XXH3's sums over each KiB could be made by the holders, at a sixteenth of the bytes, but only by our own copy of its inner loop. So the gather stays, and runs beside the pairs. Kept states are checkpoints, and are gathered as those are.
 
@@ -55,5 +57,8 @@ We replayed the steps' CPU times of Hubbard on 52 qubits at 4,096 for 26 nodes o
 | ... and through sectors to which truncation has left no way | **3.0** |
 | ... in the order of their charges, or of the sum of those | 2.9, 3.1 |
 | ... with 40 steps for a site | 2.9 |
+
+On 32 real nodes with such links, H with `--layers 0 --exact-readout` read in 5.5, 4.3 and 4.7 s at 49904dd2, and in 6.9, 7.7 and 5.7 s at 5ef68f95. That is 1.5 times as fast, and the aim was 1.8.
+There a group's sites are first gathered by its owner, which then reads them all, while the members idle.
 
 We first blamed the order of the sectors. The cause was that many sites have a sector with no block, and each of those waited for the whole environment.

@@ -68,8 +68,10 @@ from bondchain.system.rate import MovingRate
 HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
-SMALLEST_GATE_S = 4e-6
 CLUSTER_POINT_S = 7e-4  # For each point of a series, at least: journal/readout/series-in-the-loop.md.
+# And for each of its sites, up to a limit: a longer job may be tried for seconds before its bonds grow.
+CLUSTER_SITE_S, MOST_SITES_S = 4e-6, 2.0
+SMALLEST_GATE_S = 4e-6
 COOLING_PATIENCE_S = 30.0  # Its pace is steady and its bonds stay small, so only more threads would help it.
 SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
@@ -214,6 +216,13 @@ def _meet_needs(client: Client, host: HostOptions, status: Status) -> None:
 def check_cancelled(cancelled: threading.Event) -> None:
     if cancelled.is_set():
         raise RunFailed("the run was cancelled")
+
+
+def _points_s(job: JobDescription, program: Program) -> float:
+    """What its series costs a cluster beyond what it costs this process."""
+    count = len(series_layers(job.request, program.header))
+    sites_s = 0.0 if job.ladder else min(CLUSTER_SITE_S * program.site_count * count, MOST_SITES_S)
+    return CLUSTER_POINT_S * count + sites_s
 
 
 class _TooSlow(Exception):
@@ -379,8 +388,7 @@ class Execution:
         if self._compiled.listed or not self._job.request.wants_series:
             return False
         with self._compiled.path.open("rb") as file:
-            point_count = len(series_layers(self._job.request, Program(file).header))
-        return CLUSTER_POINT_S * point_count > SMALLEST_GATE_S * self._compiled.gate_count
+            return _points_s(self._job, Program(file)) > SMALLEST_GATE_S * self._compiled.gate_count
 
     def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
         """A coordinator that is down is started again. If that does not help, the user must hear of it."""
@@ -479,7 +487,7 @@ class Execution:
         with _checked(self._compiled.path) as file:
             if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
                 program = Program(file)
-                patience_s += CLUSTER_POINT_S * len(series_layers(job.request, program.header))
+                patience_s += _points_s(job, program)
                 count = threads or usable_cores()
                 if program.header.is_cooling and count <= MOST_THREADS:
                     patience_s = COOLING_PATIENCE_S
