@@ -56,3 +56,9 @@ So it also tells how far the change before last has faded. The power 0.5 of its 
 
 The factors were then frozen, and scored against Aer's density matrices: grids, rings, learned noise, random gates, QAOA, monitored and damped chains, five circuits each.
 All 120 values of each family held. But in three families few values were cut at all: 6 in the monitored, 16 in the learned and 22 in QAOA. Larger circuits would test those better.
+
+A second reader found an echo of 7 qubits that was five times beyond its estimate. The losses of four layers had all been judged by what the density matrix had dropped at the earliest of them, which was nothing.
+Each now counts by its own time. The seven families were scored again, and held as before. Routed circuits at cap 8 still miss now and then, by up to 1.4 times.
+
+We had expected only the last bits to depend on the processor. But the random columns meet each bond in whatever signs LAPACK gave it, so two machines make slightly different cuts.
+At cap 16, the kicks were within 0.002 on one and not on the other.

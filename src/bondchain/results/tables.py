@@ -35,7 +35,7 @@ SERIES_COLUMNS_WITH_BARS = 3
 ESTIMATE = "error estimate"  # The heading of such a column.
 DENSITY_NOTE = (
     "An error estimate is meant to hold the exact mean 95 times in 100, on ordinary circuits. The density "
-    "method has no guarded bars, and its last digits depend on the machine's BLAS."
+    "method has no guarded bars, and its values depend on the machine's BLAS, by about their error."
 )
 WORTH_COMPENSATING = 1e-3  # With a smaller truncation error, a hint would mostly be noise.
 
