@@ -160,6 +160,7 @@ def measure(name, who, *settings):
     if case.before:
         start = by_dmrg(case, case.before, 64)[1]
         start = start if who == "tenpy" else bondchain.State.from_tenpy(start)
+    bondchain.ground_state("X0 X1 + Z0", 2, progress=False)  # Imports are timed for neither.
     began_s = time.perf_counter()
     if case.end:
         value = (tenpy_quench if who == "tenpy" else own_quench)(case, start, *settings)

@@ -40,6 +40,12 @@ None of 200 drawn models had shown this, nor did 40 more of 14 spins that were d
 Now the first quarter of the rough steps cools under only the terms that flip bits, and the weak fields. That spreads the state over its sector, so every valley gets weight, and one
 that is lower shows as an energy that falls. Both cases are now right. The disordered chain takes three jobs and 20 s, and the others cost the same as before.
 
+## Close levels
+
+Two levels 6e-4 apart passed for converged, with 94% of the weight in the upper. The energy fell steadily, but the end of a fast decay made the second fall half of the first.
+So only a ratio below a third now counts as a decay. That made 200 spins at cap 32 cool three times as long for 1e-8, beside 5e-4 from the cap.
+So a fall that is small beside the variance no longer counts.
+
 ## Wide terms
 
 A wide term is its core between controlled gates. Those conserve the count only if they are CZ, which serves a fermion's hop. With others, rounding would leak into a lower sector

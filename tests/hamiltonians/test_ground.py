@@ -91,6 +91,14 @@ def test_parts_that_nothing_joins(hamiltonian, bits, energy):
     assert result.converged and result.energy == pytest.approx(energy, abs=1e-9) and len(result.series) == 5
 
 
+def test_a_fast_decay_does_not_hide_two_close_levels():
+    hops = " + ".join(
+        f"{w} {p}{a} {p}{b}" for w, a, b in ((0.5, 3, 1), (0.5, 0, 1), (0.05, 3, 4)) for p in "XY"
+    )
+    hamiltonian = [hops, "-X4 Y0 + Z3 Z0 Z2 + Z2 Z1 + X2 Z1"]  # Its two lowest levels are 6e-4 apart.
+    assert bondchain.ground_state(hamiltonian, 4, "01001", progress=False).converged is False
+
+
 def test_it_warns_of_a_start_that_it_cannot_leave():
     with pytest.warns(UserWarning, match="start bits are an eigenstate"):
         assert cool(heisenberg(4), 4, "").energy == pytest.approx(3)

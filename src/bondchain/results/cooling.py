@@ -14,7 +14,8 @@ from bondchain.readout.request import PauliString
 from bondchain.results.result import Result
 
 MOST_FALL, MOST_VARIANCE = 2e-8, 1e-6
-SLOWEST_DECAY = 0.99  # Of the energy's fall, from one interval to the next.
+# Of the energy's fall, from one interval to the next. Above the first, a fast decay may hide a steady fall.
+CLEAR_DECAY, SLOWEST_DECAY = 1 / 3, 0.99
 ROUNDING = 1e-12
 STILL_FALLING = "Not converged: the energy was still falling"
 
@@ -37,9 +38,10 @@ def with_verdict(result: Result, header: Header) -> Result:
         return result
     start, first, second, third, last = energies
     before, fall, size = abs(first - second), abs(second - third), scale * result.qubit_count
-    decay = min(fall / before, SLOWEST_DECAY) if before else SLOWEST_DECAY
+    decay = fall / before if fall < CLEAR_DECAY * before else SLOWEST_DECAY
     doubts, notes = [], []
-    if (rest := fall * decay / (1 - decay)) > MOST_FALL * size:
+    of_the_cap = result.variance / scale / 3 if scale else 0  # About the error that more time would leave.
+    if (rest := fall * decay / (1 - decay)) > max(MOST_FALL * size, of_the_cap):
         doubts.append(f"{STILL_FALLING}, and may have {rest:.0e} or more to go. Go on from its state.")
     if result.variance > MOST_VARIANCE * scale * size or result.wiped_out:
         is_at_cap = max(result.plain_bond_dimensions, default=1) >= result.max_bond
