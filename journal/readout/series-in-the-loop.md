@@ -64,6 +64,39 @@ These are the seconds of `python -m benchmarks.series --seed 11` at e323e4e1, in
 Of the 9 to 10 s that the long series adds, 5 to 6 are in the gates' phase, and about 4 lie outside compiling, gates and reading. At caps 2 and 16 on one node, 0.8 to 1.2 s pass in the last reading's phase, for 0.1 in the plain run.
 Our limit on a round's time cut off `hop` each time. Only Aer's part of it ended, in 2.07 and 1.98 s, which is less than the 2.5 s that we had seen before.
 
+## In the caller's process
+
+What was left was spread thinly: the node's interpreter spent 0.45 s placing sites again, 0.2 s on points and 0.14 s taking rows, and the result 0.35 s. So we looked for the jobs that need none of that.
+A short job already ran on the caller's threads, but stopped them at every point, and a large file was never tried there.
+
+| Change | What it gained by itself |
+|---|---|
+| The horizon rises by half its window of readings, and not by each saved point. A saved point places parked sites again only if they lacked room | With one busy thread, some 20 rises became 8, and the gates took 4.1 s for 4.4. With 32 the window never binds |
+| The result's columns come from `zip`, and its child starts at the first point | Cap 16 on one node: 1.53, 1.50 and 1.67 times the plain run, so within the noise |
+| The caller's loop reads a series in passing (`readout/in_passing.py`). A large file is tried there if its points would cost a cluster more than its gates | 2,000 points of 20 qubits: 2.9 s to 1.15, on three busy cores |
+| ... and a point's cost counts its sites, and such a series gets all threads | 1,500 × 200: 3.5 s to 1.5 at cap 16 |
+
+These are the seconds of `python -m benchmarks.series --seed 12` at 49904dd2, on 32 cores. The host was robbed of 405 core-seconds in the first round, in which `disordered` passed our limit of 90 s for both its runs.
+
+| Case | Through | Plain | Series |
+|---|---|---|---|
+| `cap-2` | Python | 2.38, 2.16, 2.08 | 1.89, 1.51, 1.31 |
+| | The command line | 2.93, 2.86, 2.37 | 2.18, 2.45, 1.88 |
+| | A cluster | 2.44, 2.38, 2.24 | 3.47, 3.92, 4.29 |
+| `cap-16` | Python | 2.73, 2.26, 2.38 | 1.60, 1.48, 1.52 |
+| | The command line | 3.19, 2.76, 2.80 | 2.28, 2.00, 2.04 |
+| | A cluster | 2.55, 2.72, 2.08 | 4.82, 4.34, 5.18 |
+| `bars` | Python | 2.53, 2.13, 2.22 | 5.03, 4.49, 4.89 |
+| | The command line | 2.44, 2.29, 2.51 | 4.73, 5.46, 5.76 |
+| | A cluster | 1.65, 1.62, 1.47 | 3.14, 3.76, 3.28 |
+| `hop`, where Aer took 2.07, 1.99, 2.12 | Python | 1.38, 1.49, 1.38 | 0.94, 1.04, 1.08 |
+| | The command line | 1.41, 1.59, 1.68 | 1.55, 1.48, 1.73 |
+| | A cluster | 0.86, 0.87, 0.89 | 1.96, 2.08, 2.42 |
+| `disordered` | Python | 28.24, 27.88 | 40.49, 40.42 |
+
+`disordered` was tried in the caller's process too, which cost it some 3 s, as its first layers are cheap. The sites' cost now counts for 2 s at most, so it is not tried. That was not timed again.
+The plain runs would be quicker in the caller's process too, so the ratios below 1 flatter the series. Ladders do not read in passing, since a rung may be ended between two points.
+
 ## The plain run
 
 Its gates had seemed 3 to 7% slower than those of 1ff255f4. With one checkpoint each they were not: 19.7 and 20.6 s against 20.3 and 20.5. With two they took 24.6 against 23.9, and with none 18.5, 20.3 and 20.1.
