@@ -19,8 +19,7 @@ def _kill_the_leader(nemesis: Nemesis, holders: list[str]) -> None:
 
 
 def _empty_a_disk(nemesis: Nemesis, holders: list[str]) -> None:
-    if holders[0] not in nemesis.cluster.workers:  # The workers are taken already.
-        nemesis.take(holders[0])
+    nemesis.line["victims"].append(holders[0])  # It may be a coordinator.
     with nemesis.off(holders[0]):
         nemesis.cluster.wipe(holders[0])
 
