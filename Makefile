@@ -169,7 +169,7 @@ ifndef FAULTS  # The whole campaign goes on with the cluster's own swings and ti
 	done
 endif
 
-audit: dev etcd firewall  ## Check tests/promises.md from outside, with each kind of fault once: about 90 minutes. Try AUDIT=--help.
+audit: dev etcd firewall  ## Check tests/promises.md from outside, with each kind of fault once: about three hours. Try AUDIT=--help.
 	$(BIN)/python -m tests.audit $(AUDIT)
 
 # A copy of the package with its own native modules, so that the ordinary build stays as it is.

@@ -1394,3 +1394,5 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | The campaign's `copies_are_in_two_racks` | A third copy has no event | It counts from when a witness saw it in another rack |
 | The audit's `_is_fair_answer` | It knew the refusal of more caps by words that are gone, and took it at any time | Only a plain run that has not been seen done may refuse them |
 | The audit's drains | After a fault had damaged every copy of a cancelled run's file, a drain rightly waited for the operator | The operator removes that file, as the guide says, and no other. The 120 s stay |
+| The audit's `Trial` | It gave the history of a plain run that was extended to one of the rungs, which all begin anew now | That history stays its own, under the same checks |
+| The audit's "a kept state loses a disk as it is copied" | It may empty a coordinator's disk, but named only the workers | It names that machine too |
