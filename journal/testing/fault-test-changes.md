@@ -1396,3 +1396,4 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | The audit's drains | After a fault had damaged every copy of a cancelled run's file, a drain rightly waited for the operator | The operator removes that file, as the guide says, and no other. The 120 s stay |
 | The audit's `Trial` | It gave the history of a plain run that was extended to one of the rungs, which all begin anew now | That history stays its own, under the same checks |
 | The audit's "a kept state loses a disk as it is copied" | It may empty a coordinator's disk, but named only the workers | It names that machine too |
+| The simulator's `ending.py` | A job that is done but has lost its kept state keeps the shards that are left, in case the others turn up. The check wanted them gone (seed 10¹⁷ + 650,018) | Just those may stay, and only while the job lacks its state |

@@ -111,7 +111,10 @@ def _may_stay(ledger, folder):
         return True
     if kind == "work" and ledger.job(name).phase == "failed":  # All of a job's runs share it.
         return True
-    return folder in map(folder_of, files_of(ledger.saved[name].manifests))
+    run, saved = ledger.runs[name], ledger.saved[name]
+    if run.phase == "done" and run.spec.keep_state and not saved.manifests:  # Its state may yet turn up.
+        return folder in map(folder_of, saved.given_up.files)
+    return folder in map(folder_of, files_of(saved.manifests))
 
 
 def _dead_keys(cluster):
