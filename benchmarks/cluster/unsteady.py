@@ -35,7 +35,7 @@ from tests.faults.jobs import Job
 GRACE_S = 10.0  # The default.
 CALM_S = 15.0  # The speed is measured for so long before the faults.
 STEADY = Job("lab", qubits=64, layers=30_000, max_bond=64, every_layers=100)
-LARGE, NODE_BYTES = Job("lab", qubits=220, layers=1000, max_bond=256, every_layers=8), 600 * 2**20
+LARGE, NODE_BYTES = Job("lab", qubits=220, layers=1000, max_bond=256, every_layers=8), 420 * 2**20
 
 
 class Scene:

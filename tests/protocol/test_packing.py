@@ -86,6 +86,18 @@ def test_a_ledger_that_is_read_in_portions_is_whole_and_in_order(ledger, tmp_pat
     assert not cache.ledger.saved.unpacked
 
 
+def test_the_key_of_a_job_at_rest_changes_with_its_entry_and_with_its_files(ledger):
+    keys = [ledger.packed_job(job := "r7-kqxwbd")]
+    for change in (lambda draft: draft.update(ended_at=5.0), lambda draft: draft.save(points=())):
+        change(draft := draft_job(ledger, job, 0.0))
+        ledger.apply(draft.changes(ledger))
+        keys.append(ledger.packed_job(job))
+    assert all(keys) and len(set(keys)) == 3
+    (draft := draft_job(ledger, job, 0.0)).reopen()
+    ledger.apply(draft.changes(ledger))
+    assert ledger.packed_job(job) is None
+
+
 def test_a_job_that_is_decoded_again_is_the_same_and_is_not_committed_again(ledger):
     draft, expected = draft_job(ledger, "r7-kqxwbd", 0.0), finished(7)
     forget_what_is_decoded()

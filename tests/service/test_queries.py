@@ -180,6 +180,17 @@ def test_the_list_holds_the_runs_that_have_ended_last_in_the_order_of_their_ids(
     assert [each.id for each in client.runs(limit=11)] == [long_run, *runs[2:]]
 
 
+def test_the_list_is_the_same_when_repeated_and_forgets_a_deleted_run(cluster, tmp_path):
+    client, circuit = cluster.user().client, workload("lab", tmp_path, 8, 12)
+    client.wait(run := client.submit(circuit, submission(key="listed")))
+    [first] = client.runs()
+    assert client.runs() == [first] and first.state == "done"
+    client.delete(run)
+    assert client.runs() == []
+    client.wait(again := client.submit(circuit, submission(key="listed")))
+    assert [(each.id, each.ended_at) for each in client.runs()] == [(again, client.status(again).ended_at)]
+
+
 def climb(*caps: int):
     return submission(caps[-1], key="ladder", keep_state=True, ladder=Ladder(caps))
 

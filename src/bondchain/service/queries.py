@@ -6,10 +6,11 @@ The API and its messages call a job a run, as most jobs are one.
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Iterator, Mapping
+from collections.abc import Collection, Container, Hashable, Iterator, Mapping
 from contextlib import nullcontext, suppress
 from functools import partial
 from heapq import nlargest
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -89,6 +90,7 @@ class Reported(NamedTuple):
         return cls(without_unsure_verdict(status, ledger), ended, FinalPoint.of(ledger, status.id))
 
 
+REMEMBERED_SUMMARIES = 2000  # Of ended jobs. Not those with a reason, which may tell of the present.
 LONG_SERIES_SITES = 2**9  # Of all points so far. Whoever watches these will soon want a large result.
 
 
@@ -98,6 +100,7 @@ class Queries:
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
         self._snapshots = Snapshots(self._status_and_main_run)
         self._endings = SlowReads(self._totals_of_point)
+        self._summaries: dict[Hashable, Summary] = {}  # By `Ledger.packed_job`.
         process.around_tick = self._snapshots.around_tick
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
@@ -215,12 +218,17 @@ class Queries:
         last_ended = nlargest(limit, all_ended, key=ledger.ended_at)
         with self._process.leading() as term:
             ledger = term.ledger
-            ended = [job for job in last_ended if job in ledger.runs and job not in term.unfinished]
-            excerpt = ledger.excerpt(ended)
+            ended = (job for job in last_ended if job in ledger.runs and job not in term.unfinished)
+            keys, known = {job: ledger.packed_job(job) for job in ended}, self._summaries
+            excerpt = ledger.excerpt(job for job, key in keys.items() if key not in known)
             unfinished = [job for job in term.unfinished if _may_see(caller, ledger.runs[job])]
             summaries = [_summarise(ledger, job, roster, term.controllers) for job in unfinished]
-        summaries += [_summarise(excerpt, job, roster, {}) for job in ended]  # These need no lock.
-        return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
+        of_ended = [known.get(key) or _summarise(excerpt, job, roster, {}) for job, key in keys.items()]
+        newest = {
+            key: each for key, each in zip(keys.values(), of_ended, strict=True) if key and not each.reason
+        }
+        self._summaries = dict(islice((newest | known).items(), REMEMBERED_SUMMARIES))
+        return sorted(summaries + of_ended, key=lambda summary: (len(summary.run), summary.run))
 
     def runs_of_command(self, caller: Caller, digest: str) -> list[Summary]:
         """Its caller takes one of these for a confirmation, which a job without its files must not get."""

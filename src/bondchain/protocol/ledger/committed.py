@@ -145,6 +145,11 @@ class Ledger(Struct):
         """0 if it has not, or is gone. This and the next decode no entry."""
         return (self.jobs.header(job) or self.runs.header(job) or (0.0,))[0]
 
+    def packed_job(self, job: str) -> tuple[bytes, bytes] | None:
+        """All that is known of a plain job which is at rest, as a key for what is worked out from it."""
+        run, saved = self.runs.packed(job), self.saved.packed(job)
+        return (run, saved) if run and saved and job not in self.jobs else None
+
     def jobs_that_may_have(
         self, owner: str, upload_digest: bytes = b"", command_digest: str = ""
     ) -> list[str]:

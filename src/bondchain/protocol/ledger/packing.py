@@ -58,6 +58,10 @@ class Entries(MutableMapping[str, T], Generic[T]):
         """Is this the very value that it has given? One that is decoded again can only be an equal one."""
         return self.unpacked[name] is value if name in self.unpacked else self.get(name) == value
 
+    def packed(self, name: str) -> bytes:
+        """Empty if it is held unpacked."""
+        return found if isinstance(found := self._all[name], bytes) else b""
+
     def header(self, name: str) -> tuple[float, int, int] | None:
         """Of a job or a run: when it ended, and `digest_of` its upload and of its command."""
         if (found := self._all.get(name)) is None:
