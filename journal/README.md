@@ -208,6 +208,7 @@ Release 0.3 added these:
 | [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [soak.md](testing/soak.md) | Hours of ordinary faults, as a profile of that campaign |
+| [fifty-hours.md](testing/fifty-hours.md) | Fifty simulated hours on 96 machines, with a quickened calendar |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [breaking-the-trash.md](testing/breaking-the-trash.md) | The trash, formatted disks, the tokens' wait and the upgrade from 0.3, tried from outside on real processes |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |

@@ -19,7 +19,10 @@ But that store does not need those very files. It needs to go on from at least a
 That checkpoint was the run's newest manifest, so it is whole, and all readings up to it are saved. An earlier term has named it, so it stays as a leftover whatever becomes of the run, and for just as long as the erased ones would have stayed.
 The next term does the same with a later one. So a shelved store always finds its own checkpoint, or a later one.
 
-Three more conditions cost nothing. The latest three leftovers always stay. The inherited checkpoint must be on the disks. And nothing goes early while there is a sign of a newer store.
+Three more conditions cost nothing. The latest three leftovers always stay. The inherited checkpoint must have been seen whole in this term. And nothing goes early while there is a sign of a newer store.
+
+At first it had to be whole at each sweep. In [fifty hours](../testing/fifty-hours.md) it lost a shard, and from then on nothing went: 48 folders that returning machines had brought back stayed, and were even copied.
+They had all been due while it was whole, so erasing them later risks nothing more. With that, the same story keeps six.
 
 ## How it is checked
 The simulator's observer lets a shelved store's file go only if a later, inherited checkpoint is whole on the disks, and from then on holds that one to the old rule in its place.

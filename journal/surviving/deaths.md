@@ -79,6 +79,18 @@ The changes between those two runs do not touch what a death costs under one lea
 
 So the next gain must come from a cheaper checkpoint, which lowers both large parts, or from keeping the survivors' work.
 
+## The aim of 88% is missed
+`churn kill:20 --side-by-side --layers 950` at 753727b4, on a quiet host, with three seeds:
+
+| Calm | With deaths | Deaths | Discarded at the first; at the others | Speed left | Without the first death and its period |
+|---|---|---|---|---|---|
+| 95.2 s | 122.7 s | 6 | 11.4 s; 1.3 to 2.3 | 78% | about 85% |
+| 92.0 s | 109.9 s | 5 | 8.6 s; 1.0 to 2.2 | 84% | about 90% |
+| 78.3 s | 101.2 s | 5 | 11.7 s; 1.7 to 3.0 | 77% | about 87% |
+
+That is no better than 0.3, whose run was longer and so spread its first death over more. The first death is half of the loss, as a calm run is now saved only about every 19 s.
+Saving it sooner would meet the aim in this benchmark and cost every calm run, so the table of options above still holds. Nothing was changed.
+
 ## Eight losses an hour at the target's size
 This is a projection. 96 machines of 8 cores hold 1.2 GB each, and a layer takes 30 s. The load above ran at 115 MB/s a node, and we assume the same of a write, so each takes 10 s. The interval is then 34 s, which we round up to two layers.
 

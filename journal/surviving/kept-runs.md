@@ -90,6 +90,27 @@ All three had peaked at 560 MiB in their first reading. From a cold start to a c
 In one process, a new term on such a ledger takes 0.03 s of CPU time until its second tick. Taking in the listings then needs about 25 s more, page by page, which submissions do not wait for.
 What is left to save is the cache's set of keys, at about 30 MiB, and the keys of the index by content.
 
+## On a quiet host
+The same command with `--failovers 2`, once, with 3ae8bab2 and a7ebd2ff side by side on eight cores each:
+
+| | Before | After |
+|---|---|---|
+| The leader, before the first and the second failover | 408, 473 MiB | 383, 454 MiB |
+| From its kill to a confirmed submission | 4.0, 4.2 s | 3.0, 3.3 s |
+| Peak of a coordinator, in its first reading; of etcd | 572; 1,057 MiB | 524; 1,006 MiB |
+| From a cold start to a confirmed submission | 83 s | 84 s |
+
+Nothing that changed should shorten a failover, so that gain is chance. In one process, with a program for each job and three copies of each file:
+
+| Change | Bytes for each job, held | At the peak of the first reading |
+|---|---|---|
+| None | 3,750 | 3,890 |
+| A point's key among equal contents is spelled as its name, a run's two entries share their id, and the reading is applied in portions (a7ebd2ff). Not measured apart | 3,480 | 3,370 |
+| Memory is given back after each portion (58151226). With 40,000 jobs, not 30,000, which fill the tables better | 3,200 | 2,770 |
+
+The last should bring the peak to about 420 MiB. That was not tried on real processes. The key is now right for working copies too, as it names the folder `points` wherever the file is.
+A digest as the key was rejected on paper: as bytes it costs the dictionaries their compact form, and as text it saves less. The cold start was not shortened.
+
 ## What still grows
 The ledger and the listings stay in memory, at 3.4 kB for each kept run. A follower's question makes etcd go through the
 ledger's keys every 5 s. A coordinator that starts reads the whole ledger, and its etcd member checks the whole store before it serves.

@@ -45,6 +45,21 @@ One trial each, on four cores of a busy host, with four workers of one thread, 6
 
 In the simulator, a run that needs both of two workers is done 2 s after a cut of 20, 45, 70, 100 or 200 s is mended. Before, that took 2, 111, 86, 56 and 483 s.
 
+## Measured again
+Later single trials of those scenes gave 52 to 55%, again as lower bounds, and groups were suspected. We could not repeat that: on a quiet host the same script gave 69% with 8 s down and 1 s up.
+Its run has a fixed length, and counts as standing still once it has ended, so faster gates lower the figure. That is the likely cause, but the logs of those trials are gone.
+`benchmarks/cluster/unsteady.py` has a run that outlasts the faults. Three trials at a7ebd2ff, with other benchmarks on the host's other cores:
+
+| Scene | Speed left | Restarts |
+|---|---|---|
+| 8 s down, 1 s up | 71%, 59%, 62% | 0 |
+| 6 s down, 2 s up | 79%, 68%, 71% | 0 |
+| Loses power 8 s after each boot | 74%, 65%, 67% | 1 |
+
+The first is near what the rule allows. Two outages take 17 s of the 65, and three workers have 87% of the speed, which leaves 64%. Only a rollback within the grace period could gain more. The calm speed, taken over 15 s, itself varied by 9%.
+
+On real processes, a run that needs the memory of both of two workers went on 2.5 s after a cut of 200 s was mended (once, on a busy host). In two earlier tries the run fitted one worker after all, so the benchmark now checks that it stood still.
+
 ## What it does not do
 - A silence of less than 2.5 s is no stall, and is not charged. On a crowded host, sound nodes are often that late.
 - A new leader knows nothing of the accounts, so a flapping machine costs it two outages again.

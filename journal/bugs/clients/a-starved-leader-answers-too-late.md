@@ -42,4 +42,8 @@ The shorter turns improve it on a quiet host although they do not help a real cl
 Followers compile, and the status of a watched job comes from a snapshot. The model still left 39 of 60 calls unanswered on a crowded host, and [seed 82000 still fails on two cores](../../testing/release-campaign.md#the-failures), so the bug stays open.
 [Seeds 77100 and 77101](../../testing/release-campaign.md#seeds-77100-and-77101-after-the-later-fixes) failed in the same way.
 
+**One piece of work was to blame after all,** in [the soak](../../testing/soak.md#the-two-hours-failed-after-one). A list of runs made the statuses of 1,000 ended jobs anew each time, on a thread that never waits, and the leader was inside such calls for over half of the time.
+It now remembers them by their packed entries. With 1,500 kept runs, once each on two busy cores, a repeated list took 0.025 s in place of 0.44.
+With a quarter of a core and two callers who keep listing, a newcomer's handshake and status took 0.23 s in place of 0.47, at the median. Neither version left one unanswered, so that trial does not repeat the failure, and the bug stays open.
+
 **What is left to try.** Handshakes and HTTP could move to a process of their own.
