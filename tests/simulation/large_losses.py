@@ -97,6 +97,7 @@ def _in_groups(workload):
         patch("bondchain.protocol.run.chain.Balancer", PairingBalancer),
         patch.object(Hardware, "cargo_scale", WIDE_SITE_BYTES / site_bytes),
         constants_set_to({"LEAST_SPREAD_GAIN": 0.0, "LEAST_UNWRITTEN_BYTES": site_bytes}),
+        constants_set_to({"LEAST_KEPT_BYTES": site_bytes / 4}),
         constants_set_to({"MOST_EXCERPT_BYTES": int(site_bytes / 32), "WINDOW_BYTES": site_bytes / 16}),
     ):
         yield
