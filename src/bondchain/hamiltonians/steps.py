@@ -10,6 +10,7 @@ from itertools import pairwise
 
 import numpy as np
 from numpy.polynomial.chebyshev import chebvander
+from numpy.polynomial.legendre import leggauss
 
 from bondchain.circuit.models.model import Ramps
 from bondchain.errors import BadInput
@@ -25,28 +26,46 @@ _HALF = (
 FOURTH_ORDER, SECOND_ORDER = np.array([*_HALF, *reversed(_HALF)]), np.array([0.5, 0.5])
 MOST_STEPS = 10**5
 MOST_SPLITS = 1000  # Of one step. A drive that needs more is noise.
+SAMPLES, LEAST_SAMPLES = 2**14, 2**10  # Of all drives, and of each. No longer pulse is missed.
 INSET = 1e-9  # Drives are read this share of a step inside its ends, and so on the right side of any jump.
 # In shares of a drive's size: its Chebyshev coefficients from the seventh on, its last few, and rounding.
 CURVED, ROUGH, ROUNDING = 1e-4, 1e-5, 1e-13
+MISSED = 1e-3  # A sample is so far from the polynomial only if that has missed something.
 ROUGH_IN_A_LADDER = 1e-7  # A longer step would not show the error of many faint kinks, as in a table.
 SMOOTH_WITHIN = 2**-8  # What is still rough in this share of a step is a jump or a kink.
 _NODES = -np.cos(np.linspace(0, np.pi, 24))
 _TO_COEFFICIENTS = np.linalg.inv(chebvander(_NODES, len(_NODES) - 1))
+_MOMENTS = np.cumsum([0, *FOURTH_ORDER])  # In shares of a step.
+_GAUSS_NODES, _GAUSS_WEIGHTS = leggauss(12)
+_GAUSS_SHARES = (1 + _GAUSS_NODES) / 2
+
+
+def _with_true_means(drives: Array, chosen: Array) -> Array:
+    """[ramp, part], from [step, moment, part]. Inside a step, a drive is shifted and tilted a little.
+
+    It then has its true mean, and its true centre. Otherwise a short pulse has errors in those, which a
+    longer step may happen to share.
+    """
+    own, powers = drives[:, chosen], np.vander(_MOMENTS[chosen], 2)
+    lines, sums = powers * (chosen % len(FOURTH_ORDER) > 0)[:, None], powers.T * FOURTH_ORDER
+    true_sums = np.vander(_GAUSS_SHARES, 2).T * _GAUSS_WEIGHTS / 2 @ drives[:, len(_MOMENTS) :]
+    own[:, :, 1:] += (lines @ np.linalg.solve(sums @ lines, true_sums - sums @ own))[:, :, 1:]
+    return own.reshape(-1, drives.shape[2])
 
 
 class Stepper:
     def __init__(self, hamiltonian: Hamiltonian, times: Sequence[float], is_ladder: bool) -> None:
         self._rough = ROUGH_IN_A_LADDER if is_ladder else ROUGH
         self._hamiltonian, self._times, self._inset = hamiltonian, times, 0.0
-        inside = np.linspace(0, times[-1], 1001)[:-1] + 0.382e-3 * times[-1]
-        self._samples = abs(hamiltonian.drives_at(np.array([0.0, *times, *inside])))
-        self._sizes = self._samples.max(axis=0)
+        count = max(LEAST_SAMPLES, SAMPLES // len(hamiltonian.drives)) if hamiltonian.drives else 1
+        self._sampled = np.union1d([0.0, *times], (np.arange(count) + 0.382) / count * times[-1])
+        self._samples = hamiltonian.drives_at(self._sampled)
+        self._sizes = abs(self._samples).max(axis=0) + np.finfo(float).tiny
 
     @property
     def typical_drives(self) -> Array:
         """Errors go as a high power of a drive, but a brief peak should not shorten every step."""
-        sizes = np.where(self._sizes > 0, self._sizes, 1)
-        return np.asarray(sizes * np.mean((self._samples / sizes) ** 4, axis=0) ** 0.25)
+        return np.asarray(self._sizes * np.mean((self._samples / self._sizes) ** 4, axis=0) ** 0.25)
 
     def ends(self, step: float) -> list[Array]:
         """For each time: the ends of the steps that lead to it, with the time before as the first."""
@@ -72,13 +91,11 @@ class Stepper:
             np.repeat(starts, division)[:, None] + lengths * (np.arange(len(lengths)) % division)[:, None]
         )
         inset = np.minimum(self._inset, lengths / 4)
-        moments = starts + np.clip(lengths * np.cumsum([0, *FOURTH_ORDER]), inset, lengths - inset)
+        moments = starts + np.clip(lengths * np.append(_MOMENTS, _GAUSS_SHARES), inset, lengths - inset)
         drives = self._hamiltonian.drives_at(moments).reshape(*moments.shape, len(self._sizes))
-        # The first group of terms has the times between two pairs of ramps, and all others those within one.
+        # The first group of terms has the moments between two pairs of ramps, and the others those within.
         numbers = np.arange(len(FOURTH_ORDER))
-        outer, inner = (
-            drives[:, at].reshape(-1, len(self._sizes)) for at in (numbers + numbers % 2, numbers | 1)
-        )
+        outer, inner = (_with_true_means(drives, at) for at in (numbers + numbers % 2, numbers | 1))
         readings = len(FOURTH_ORDER) * division * np.cumsum([len(each) - 1 for each in ends])
         return Ramps(
             np.ravel(lengths * FOURTH_ORDER).tolist(), outer.tolist(), inner.tolist(), readings.tolist()
@@ -111,10 +128,22 @@ class Stepper:
             high = low + width
         if high - low < SMOOTH_WITHIN * (last - first) / 2:
             return (low + high) / 2
-        return (first + last) / 2 if curved > CURVED else None
+        return (first + last) / 2 if curved > CURVED else self._missed_pulse(first, last)
 
-    def _shape(self, low: float, high: float) -> tuple[float, float]:
+    def _missed_pulse(self, first: float, last: float) -> float | None:
+        """The time of a sample that is far from the step's polynomials. An end there will see the pulse."""
+        low, high = first + self._inset, last - self._inset
+        own = slice(*np.searchsorted(self._sampled, [low, high]))
+        places = 2 * (self._sampled[own] - low) / (high - low) - 1
+        fitted = chebvander(places, len(_NODES) - 1) @ self._coefficients(low, high)
+        misses = (abs(fitted - self._samples[own]) / self._sizes).max(axis=1)
+        return float(self._sampled[own][misses.argmax()]) if np.any(misses > MISSED) else None
+
+    def _coefficients(self, low: float, high: float) -> Array:
         values = self._hamiltonian.drives_at(low + (high - low) * (1 + _NODES) / 2)
         self._sizes = np.maximum(self._sizes, abs(values).max(axis=0))
-        shares = abs(_TO_COEFFICIENTS @ values) / np.where(self._sizes > 0, self._sizes, 1)
+        return np.asarray(_TO_COEFFICIENTS @ values)
+
+    def _shape(self, low: float, high: float) -> tuple[float, float]:
+        shares = abs(self._coefficients(low, high)) / self._sizes
         return float(shares[7:].max()), float(shares[-6:].max())
