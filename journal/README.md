@@ -155,6 +155,7 @@ Release 0.3 added these:
 |---|---|
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
 | [frequent-checkpoints.md](saving/frequent-checkpoints.md) | Large sites are saved every layer or two, with two checkpoints pending, and a restart keeps the cuts |
+| [two-writers.md](saving/two-writers.md) | Two machines gather and write a spread site side by side, and unrelated deaths cost no members |
 | [long-gates.md](saving/long-gates.md) | A gate of minutes is judged by its count of work, and is stopped when somebody waits |
 | [large-horizon.md](saving/large-horizon.md) | A site that is too large to be retained waits at a horizon of its own |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
