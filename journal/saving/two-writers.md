@@ -52,6 +52,6 @@ One power loss cost 100 s: gates ran again after 24 s, with all their members. T
 - **That gathers should also give way to later gates.** One layer later, or always last, the run took the same time.
 - **That quarantine had to end sooner.** Keeping the members made that needless. Eight kills an hour still keep a run in quarantine, where it shares no node. After a real crash, the suspect layers still run whole.
 - **At 1 Gbit/s the model's links are full,** and the interval does not know what a checkpoint takes from them. A rule that counts the links' time was not built.
-- **Gathering from what the next gate fetches** would save up to half of the remaining bytes. Parts get only some rows of each block, so it was not built.
+- **Gathering from what the next gate fetches** might save half of the remaining bytes. It was not built.
 - **Choosing members whose names are far apart** would gain pairs up to 4% at 1 Gbit/s. Larger groups mostly have such a pair anyway.
 - **The first checkpoint after a restart is two layers on,** since cheap sites pass the next one before it is named. Naming it at once would save about 2 s for each loss.
