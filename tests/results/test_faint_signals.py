@@ -40,6 +40,30 @@ def test_a_weak_bond_that_the_first_three_rungs_lose_makes_no_false_claim(monkey
     assert all(error < rung.errors[0] for error, rung in zip(errors[2:], result.ladder[2:], strict=True))
 
 
+def test_the_bar_holds_a_distant_pair_that_three_rungs_get_equally_wrong(monkeypatch):
+    """Its correlation has only begun to grow, in an XXZ quench of ten small steps."""
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
+    step = [(edge, hop(1 / 60, ZZ=0.0114)) for edge in bricks(13)]
+    gates, tolerance = filled([2, 3, 6, 7, 10, 11]) + step * 10, 9e-6
+    (oracle,) = by_state_vector(13, [gates])
+    exact, circuit = oracle(((3, "X"), (8, "Y"))), built(13, gates)
+    hasty, safe = (
+        climb(circuit, 64, ["X3 Y8"], np.inf, tolerance=tolerance, trust=trust, cutoff=1e-20)
+        for trust in ("estimate", "bars")
+    )
+    assert hasty.tolerance_met and tolerance < abs(hasty.values[0] - exact) < hasty.errors[0]
+    assert safe.tolerance_met and abs(safe.values[0] - exact) < safe.errors[0] < tolerance
+
+
+@pytest.mark.parametrize("n", [200, 1000])
+def test_a_long_chain_may_drift_no_more_in_all_than_a_short_one(n, monkeypatch):
+    """A cat state, which takes minutes, has been off by 0.012 of the drift summed over its bonds."""
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
+    gates, tolerance = [(edge, turn(XX=0.02, ZI=0.3)) for edge in bricks(n)] * 3, 4.5e-4
+    result = climb(built(n, gates), 64, ["Z9"], np.inf, tolerance=tolerance, trust="estimate")
+    assert 0 < 0.012 * n * result.settings.drift < tolerance / 2
+
+
 def test_no_bar_vouches_for_a_difference_whose_steps_cancel_better_than_its_errors():
     """An ancilla reads a two-time correlation of an XXZ chain, with and without a small turn at the start."""
     step = [((left + 1, right + 1), hop(0.253, ZZ=0.1265)) for left, right in bricks(11)]

@@ -55,6 +55,7 @@ from bondchain.results.result import Bar, Result, Rung
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to an estimate.
+DRIFTING_SITES = 256  # A longer chain shares the drift of so many: in a cat state, all bonds' add up.
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
 SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 8, 12
@@ -297,6 +298,7 @@ class RungSearch:
     def _drift_halvings(self) -> int:
         """A drift moves a value by up to twice itself, for each unit of its coefficients."""
         excess = 2 * MOST_DRIFT * self._scale / DRIFT_SHARE / self._tolerance
+        excess *= max(1, self._header.site_count / DRIFTING_SITES)
         return math.ceil(min(math.log2(max(excess, 1)) - 1e-9, NO_DRIFT))
 
     def _with_outlook(self, climb: Climb, ended: Sequence[_EndedRung]) -> Climb:
