@@ -4,7 +4,8 @@
 
 WHO is bondchain or tenpy. A quench's settings are a cap and a step, and for TeNPy an order. A ground state's
 are a cap, and for DMRG a number of sweeps.
-Only `driven` and `heisenberg` were used in choosing the steps. Needs: physics-tenpy.
+No quench had a say in the steps. The rules for cooling have seen all ground states but `critical`,
+`frustrated` and `stiff`. Needs: physics-tenpy.
 """
 
 import logging

@@ -56,3 +56,8 @@ A short Gaussian pulse falls into steps of many lengths, whose errors in its are
 A π pulse of 0.02 in a time of 100 fell between all the nodes, and a tolerance was met with the wrong sign. Now 16,384 even samples are also held against each step's polynomial.
 
 Qiskit's operators can be called, so a list of two passed for a pair of an operator and its drive. The test of refusals found that.
+
+## Against TeNPy
+
+[The manual](../../docs/performance.md#hamiltonians) has the medians. With the cap 128 that the aim was set at, the driven quench took 1.8, 3.8 and 4.5 s, for an error of 3e-7.
+So short a job may leave for a cluster, which gains nothing on one core. That was left as it is, since a quench's pace is not steady.
