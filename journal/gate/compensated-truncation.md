@@ -246,3 +246,30 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 | three weak links | 64 | 1.8e-01 | 1.01 | 1.01 | 1.01 |  |  |  | 1.01 |  |
 | cloud on a barrier | 16 | 4.1e-02 | 1.18 | 0.79 | 2.45 |  |  |  | 2.86 |  |
 | cloud on a barrier | 64 | 2.0e-02 | 0.68 | 0.69 | 0.69 |  |  |  | 2.69 |  |
+
+## The derivation
+
+The symbols are those of [the method](../../docs/method.md#2-the-update).
+
+Write the state as $\sum_a |a\rangle |\phi_a\rangle$, over the states $a$ of the pair's *left* bond. The cut is a projection $P = V_k V_k^\dagger$ that acts
+on $\phi_a$ alone, and takes a share $e_a$ of its weight. The SVD serves the heavy states first, so $e_a$ is near 0 for them and large for the light ones. Dividing by the one norm $N$ then
+multiplies the weight of $a$ by $(1 - e_a) / (1 - \varepsilon)$. Weight flows from the light states to the heavy ones, as if the chain had been measured and only the likely outcomes kept.
+
+An observable's error has two parts. What was cut interferes with what was kept, in order $\sqrt{\varepsilon}$. In a chaotic circuit that part has a new phase at each gate, and mostly cancels.
+The flow of weight is only of order $\varepsilon$, but it has the same direction at every gate, so it adds up. `--truncation compensated` stops it, by giving each $a$ a norm of its own:
+
+```math
+(B_i)_a \leftarrow d_a \, (\Theta V_k)_a / N', \qquad d_a^2 = \min \left( \frac{1}{1 - e_a}, \, 4 \right), \qquad 1 - e_a = \frac{\lVert (\Theta V_k)_a \rVert^2}{\lVert \Theta_a \rVert^2}
+```
+
+$N'$ normalises the state, and is the norm of $\Lambda_i \Theta$ unless a factor was limited. A real factor for each row keeps every zero, and takes time $O(\chi^2)$. It is applied only where the cap has cut, and not where the cutoff has.
+
+The factors commute with $P$, so the fidelity of the step is a product. With $p_a$ the weight of $a$ after the plain cut, the gate reports as discarded
+
+```math
+\varepsilon' = 1 - (1 - \varepsilon) \, \frac{\left( \sum_a p_a d_a \right)^2}{\sum_a p_a d_a^2} \; \approx \; \varepsilon + \tfrac{1}{4} \mathrm{Var}(e_a) .
+```
+
+That is at most $2 \varepsilon$. The fidelities, the error bars and the checks of a saved state all go by it. So compensation gives up a little fidelity, for which the SVD is best, to remove a bias.
+It [loses](../../docs/accuracy.md#compensated-truncation) where the bias was not the main error. A step of a [staircase](../../docs/method.md#9-measurement-and-noise) that has no gate in it is never compensated.
+*Code:* `compensated` in `mps/update.py`, and `mps/kernel/compensation.c`.

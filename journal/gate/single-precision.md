@@ -168,3 +168,5 @@ change of rounding draws its error anew.
 - The balancer's costs and sizes do not know a site's precision. They are up to twice too high for these sites.
 - Near the ends of the chain, where the cap cannot cut, gates stay in double though their neighbours hold less.
 - Strassen's method would save an eighth of two products, or about 3% (by counting). We did not build it.
+
+[The rule](../../docs/method.md#5-single-precision) compares discarded weights with amplitudes of rounding, because rounding can repeat itself from gate to gate, and an observable feels it in first order, while it may feel truncation only in second.

@@ -96,3 +96,12 @@ The state was 0.8 to 4 times the real one, and the time 0.9 to 9 times, on a hos
 | `kicked` | 144, 37.8 | 3.8 | 3.9 | 2.2 |
 | `square` | 135, 41.5 | 3.2 | 3.1 | 2.0 |
 | `xxz` | 11.7, 1.92 | 6.1 | 6.6 | 2.1 |
+
+## When a gate in single precision stands, as of release 0.4
+
+The symbols are those of [the method](../../docs/method.md#6-the-threshold).
+
+Where $W (\chi / 256)^2 \ge 3 \times 10^{-10}$ for the old bond $\chi$, a gate may go in single precision whatever has been discarded. Its rounding then *drifts* unhidden, so the $\delta$ of a bond may add up to
+only $10^{-4}$, which is spent on its last gates. Such a gate stands if each kept weight is right within a tenth. Single precision cannot resolve a loss below $10^{-6}$,
+so that is measured, as the norm of $\Lambda_i \Theta$ less what was kept. If it is over twice what the eigenvalues say, beyond four states at the threshold, the gate is done again in double precision, and the bond then needs twice the weight for another try.
+*Code:* `choose_kept` in `mps/kernel/gate.c`, `may_drift` in `mps/precision.py`, and `mps/kernel/residual.c`.

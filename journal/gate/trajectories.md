@@ -179,3 +179,14 @@ These were run once each at ab184f7, with nothing truncated. A truncated traject
 - Random gates on 10 qubits for 4,000 layers, with 1,308 measurements. A state vector that was given the same outcomes agreed on every ⟨Z⟩ to 9e-15.
   The probabilities of the outcomes that were drawn fitted Born's rule, within 1.2 standard deviations.
 - A GHZ state of 1,500 qubits, with all but its ends measured along X and the phase corrected by feed-forward. Over four shots, the ends had ⟨XX⟩ = ⟨ZZ⟩ = 1.
+
+## Cost and accuracy, as of release 0.4
+
+**What it costs.** One pair of staircases serves all draws that are ready. If gates have come since the last, a leftward staircase goes first, so that the draws see what truncation has cut off. On $n$ entangled qubits all that is up to $3n$ gates, the work of six layers, and they run *one after another*.
+So more cores give more trajectories, but hardly make one faster. Spreading one over many machines gives it their memory.
+
+**How right it is.** Without truncation it is exact. With truncation the probabilities are those of the truncated state. On chains of 100 qubits their error was smaller than that of
+the final $\langle Z \rangle$ in all 11 cases. The fidelities count only truncation, along the trajectory that was drawn. An unlikely outcome
+can magnify an earlier error by up to $1/p_k$ in weight, and a measurement can also remove one. So the logarithm of one trajectory's pessimistic fidelity is
+multiplied by $1 / \prod p_k$, up to $10^5$: only one trajectory in $10^5$ can be magnified more. In a mean of shots the magnifications cancel, and it is not.
+On 14 qubits, the mean of the true $1 - F$ was 0.3 to 3 times the estimate's, and below the pessimistic figure's. *Code:* `mps/dynamic/`.

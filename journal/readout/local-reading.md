@@ -123,3 +123,15 @@ The error of local readings over that of a traversal, in 126 families with exact
 | Geometric mean | 0.79 | 0.86 | 0.89 | 0.79 | 0.68 |
 | Median | 0.96 | 0.97 | 0.98 | 0.94 | 0.92 |
 | Worst family | 1.18 | 1.03 | 1.27 | 2.11 | 1.12 |
+
+## The equations that keep a charge
+
+In a truncated state, neighbouring bonds disagree a little on the weights of their sectors, so single qubits would not add up to a conserved charge. Let $w_i(l, s, r)$ be the weight of the block of $\Lambda_i B_i$
+between the sectors $l$ and $r$. These weights make a Markov chain, along which charges add up exactly:
+
+```math
+p_{i+1}(r) = \sum_{l, s} p_i(l) \, \frac{w_i(l, s, r)}{\sum_{s', r'} w_i(l, s', r')}
+```
+
+A qubit's density matrix weighs each block by the mean of its terms in this chain and in the one from the right.
+A chain also runs both ways from each site, and counts with 0.3 times the square of the weight that its bond has discarded. *Code:* `readout/local.py` and `mps/kernel/local.c`.

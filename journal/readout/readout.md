@@ -118,3 +118,18 @@ one. The run ends at the same layer, with the same bits, on any layout.
 generated circuits), Aer (120 qubits), stim (1,200 qubits) and free fermions (1,000 qubits). Those never truncate,
 so `tests/readout/test_reading.py` reads a hard-truncated state against a dense copy of that same state, and first asserts that
 the one-site shortcut would be wrong on it.
+
+## Each kind of reading, as of release 0.4
+
+The symbols are those of [the method](../../docs/method.md#8-the-readout).
+
+| What | How | Code in `readout/` |
+|---|---|---|
+| A Pauli string on one qubit, or on two neighbours | from their density matrix | `short_strings.py` |
+| Schmidt values and entropies | their squares are the eigenvalues of $L_i R_i$ | `environment.py` |
+| A longer string, or a row of a table | $L$ is carried along with the letters inside, and closed with $R$; or the other way round. Once that is a multiple of the bare $L$ to 1e-13, the rest are products of means | `pauli_strings.py` |
+| A sample | a row vector $v$ is carried along; $s$ is drawn with weight $v B^s R B^{s\dagger} v^\dagger$. Shots with the same bits so far share $v$. The others go in single precision from bond 16 on | `samples.py` |
+| An amplitude | the same with given bits, kept as a logarithm and a phase | `walks.py` |
+| A density matrix | one $L$ for each entry of the qubits so far; the last few are opened from the right | `densities.py` |
+| The distribution of a charge | one $L$ for each count so far: $L^{(k)}_{i+1} = \sum_s B_i^{s\dagger} L_i^{(k-s)} B_i^s$ | `densities.py` |
+| A matrix element with a bra $A$ | the same two recursions with $A^\dagger$ in place of $B^\dagger$, divided by both norms | `bra.py` |

@@ -90,3 +90,15 @@ Our limit on the series cut off the third round. Every value agreed with Aer's t
 | `strings` | 0.56, 0.66, 0.46 | 1.08, 1.10, 1.18 | 0.32, 0.40, 0.34 |
 | `xxz` | 0.53, 0.53 | 0.78, 0.84 | 0.21, 0.21 |
 | `qaoa` | 1.72, 1.57 | 0.54, 0.51 | 0.19, 0.20 |
+
+## How small members run, as of release 0.4
+
+Which members are small is a guess, on which only the speed depends. A member runs in *turns* of about a second, each with a limit on its memory. A turn may end
+after any gate, and one that overruns its memory is taken again with more (`reference/members.py`). A batch that takes long has checkpoints, which hold its
+results so far and the state of its paused members (`protocol/run/begun_batches.py`). A shot that outgrows its node is *set apart*: it becomes an ordinary run, whose result later takes its place among the others.
+If the node was killed for memory, all shots of that group are set apart. A whole circuit can be set apart too. Each rung of its ladder is then a run.
+A point of a sweep is first compiled on the leader's machine, and its program is saved among the job's inputs (`protocol/leader/point_programs.py`).
+
+A small member is mostly Python, so each of a node's threads hands its member to a confined *worker* process, whose death is the node's (`runtime/members.py`). It is killed when its turn is no longer wanted.
+On one host, the same workers run a list with no cluster at all. The *points* of a sweep share a *shape*, which is the circuit as it was read, and each has only
+a row of angles. A worker makes the compiler's later passes for its own point, so each gets the program that it would get alone (`circuit/sweep.py`).

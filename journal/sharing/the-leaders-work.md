@@ -71,3 +71,14 @@ A tick now says how long the coordinator computed and meant to listen. Only the 
 ## What is left
 A plan names every participant and is sent to each, so its bytes are quadratic. They are encoded in C, and the count of lines does not see them.
 The store's client takes a tenth of the leader's samples.
+
+## A tick, as of release 0.4
+
+The leader decides in rounds, called *ticks*, and a tick touches only the runs that are under way. A waiting run is a few
+hundred bytes until it is granted nodes (`protocol/leader/queue.py`). The files of runs that wait or have ended are looked over a few
+at a time (`protocol/cluster/scrubbing.py`), and file keepers report only what has changed. The other coordinators keep their copies of the
+ledger nearly current (`runtime/store/cache.py`), so taking over reads little.
+
+A tick's work is in proportion to the machines, and ticks and reports come less often as they cost more. Time-outs count the time of a slow tick, but not a time in which the leader was frozen.
+During a long tick, the status of a job that is being watched comes from a *snapshot* made just before it (`service/snapshots.py`).
+Uploads are compiled by another coordinator with the same compiler, or else by the leader. Those who have lately compiled least go first (`service/compiling/`).
