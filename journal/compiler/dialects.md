@@ -19,3 +19,23 @@ Stim 1.16 exports feedback with a register and gates that its file does not decl
 
 **The backend** was tried with qiskit-experiments 0.14: tomography, randomised benchmarking and quantum volume ran with `backend_run=True`. Without that, qiskit-ibm-runtime 0.52 builds an Aer simulator from the backend's description,
 and fails as ours has no coupling map. Giving it one would only make Aer run under our name.
+
+## Rare forms of input, as of release 0.4
+
+A line ends with LF, CR LF or CR. An OpenQASM 2 file that mixes them is refused if a lone CR ends a comment
+before a statement, because Qiskit would drop that statement.
+
+A `for` loop gives a long circuit a small file. If its body does not use the loop's variable, it is read as fast as plain gates. One that ramps an angle takes up to six times as long, if its innermost loops only call gates. A gate that the file defines then costs a millisecond for each different angle.
+
+**Qiskit may call a block with the wrong arguments.** It defines the block in terms of the circuit's parameters and loop indices, sorted by name, but calls it with the block's own angles. If those are formulas, or in another order,
+the file is another circuit than was exported, as for a `QAOAAnsatz` or a `PauliEvolutionGate` by `t / 2`. So such a call is refused, if the definition has Qiskit's name `_gate_q_0` for a qubit. Save the circuit as QPY, or decompose the block first.
+
+| Refused | Why | Instead |
+|---|---|---|
+| A state that is given by an integer which Qiskit rounds to 53 bits | Its last bits are lost | Give it by a label, such as `"1000"` |
+| A controlled block with such a gate after `reverse_ops()`, in a file or if Qiskit's synthesis of it cannot be confirmed | Qiskit reverses only that synthesis | Reverse the block before adding the control |
+| `inverse()` of an `Isometry` or a `UCGate` | Qiskit drops their matrices | Use `inverse(annotated=True)` |
+| A file with a `StatePreparation` or an `Isometry` on qubits that may not be in \|0⟩, or with a `UCGate` that has `up_to_diagonal` | What Qiskit makes of these depends on the processor, and is not in the file | Pass the `QuantumCircuit` itself, or save it after `transpile(circuit, basis_gates=["u", "cx"], optimization_level=0)` |
+
+A noise model is also refused for a field that Aer does not write in an error,
+an error that names no operation, or two errors for the same operation and qubits.

@@ -67,3 +67,17 @@ Both [changed the trajectories](../bugs/circuits/measuring-channel-became-flips.
   The largest files of QASMBench were not tried. On the small circuits Aer is far quicker: 0.05 s where we take 2 to 4.
 
 Steps are scheduled in Python, at some 40 µs each. A circuit of a million steps should be expected to compile for about a minute.
+
+## Which noise is refused, as of release 0.4
+
+If the model has errors for gates but for none of the circuit's, and that has gates on several qubits, the job is refused. A list, or a primitive's call, is refused only if that holds for all its circuits.
+Any other circuit whose gates all stay ideal runs and warns, as does a stage `after` another. A model with only readout errors warns only if nothing is measured.
+
+These are refused:
+
+- An error on three qubits or more, unless it is such a `PauliLindbladError`.
+- A gate that may be your block or an inverse of a library gate, such as a `QFTGate` that is inverted twice, if its parts would get noise. Decompose it.
+- A controlled block whose parts would get noise, if its definition was changed so that it is no longer those parts.
+- A definition called `mcx` or the like on more than 12 qubits, if its parts would get noise, since its matrix cannot be checked.
+- A `delay` under a model from a backend, because Aer adds that relaxation by code, which is not in the model's data. A file does not say where its model
+  is from, so one with relaxation on named qubits counts as a backend's, unless you add `"has_noise_passes": false` to it.

@@ -40,3 +40,10 @@ pennylane-qiskit 0.45 needs Qiskit up to 2.3.0, Aer 0.17 and autoray 0.8.4. Our 
 One environment would have held every test and benchmark back, with an older Aer as the rival. Overriding the plugin's limits would
 test what no user can install. So `make pennylane` installs it with its own pins into a folder, and one test runs a process with that folder first on its path.
 That also tries us on an older Qiskit.
+
+## Starts and layouts, as of release 0.4
+
+The start of a primitive or the backend is that of your own qubits, and follows a transpiled circuit's initial layout. One that also covers the spare qubits of a wider device has that device's numbers.
+The state of a transpiled run is moved from its final layout to the next circuit's initial one. If those differ, and that circuit has the trivial layout or another number of qubits, it might be written in the device's numbers, so it is refused. A circuit that is not transpiled takes the state as it is, with a warning.
+
+The `Estimator` defaults to a cutoff of 1e-24 and to double precision, since optimisers find slopes by steps of about 1e-8.

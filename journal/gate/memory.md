@@ -109,3 +109,12 @@ other's reservations, and the default is one node. An address limit would be a h
   Retained layers are still limited only by 5% of the node's memory: a tighter limit would leave more work unsaved behind a hot spot.
 - A run that waits in the queue is still given room to grow as if it were dense, because the leader has not yet opened its program. So are short
   Pauli strings, when it is decided how many go at once. Both cost only time.
+
+## What tasks ask for, as of release 0.4
+
+Every gate, reading and load waits until the memory that it will allocate is free, with 128 MiB and 4% to spare. Small tasks ask for a fixed bound instead:
+up to 72 MB for gates on bonds up to 384, and 32 MiB for a step of a reading. A step that grows by many small pieces, as for a density matrix, is measured after every 16 MiB.
+While no other task runs, it may use the 128 MiB too.
+Further readings of a series may take a tenth of a node's memory, and then the
+gates wait for them. Pauli strings and samples take turns likewise.
+Other nodes' sites wait until it has room for them, but for 4 MiB on each link.

@@ -46,3 +46,22 @@ It now allows 0.23 µs for each entry of the state. An allowance alone gained no
 A folder is read once for its check and its survey together. A run that does need a cluster still pays for sending, and the command for starting Python and reading the folder twice.
 
 At bond 32 the three took 0.03 s, 1.9 s and 0.5 s, and `submit --after` with `result --wait` 2.0 s.
+
+## Speed of the conversions
+
+Seconds, for 28 qubits with a conserved number of ones, of which 9 bonds are at 1,024 (58 MB). They are the range of three runs on four cores of an AMD EPYC with AVX2,
+by `python -m benchmarks.states forms --bond 1024`.
+
+| A run of three layers | `from_tenpy` | `to_tenpy` | `from_quimb` | `to_quimb` | `load` | `save` |
+|---|---|---|---|---|---|---|
+| 2.7–3.6 | 0.18–0.65 | 1.1–1.6 | 1.4–1.9 | 0.30–0.82 | 0.13–0.22 | 0.06–0.09 |
+
+Most of that run is the start of its cluster. `to_tenpy` and `from_quimb` had to bring a truncated state to canonical form, which takes longer than its gates, and is no faster on 32 cores.
+A state that is canonical already needs a quarter to a half of that.
+
+## Rare cases of going on, as of release 0.4
+
+- To go on with the same `every_layers`, the earlier circuit must have a multiple of so many layers. A stage of only one-qubit gates opens the next step, so its point lasts only until the next stage.
+- A barrier before the first instruction has no second point. A global phase is no instruction, and a `delay` is one.
+- A circuit's initial layout must be the earlier one's final layout. One that is not transpiled has each qubit in its own place, also if it only measures. An empty one passes the layout on. After only empty ones any layout will do, and the start has that circuit's numbers.
+- A stage that is transpiled from fewer qubits has the first ones. The others stay where they were, unless its routing moves them. `result.final_layout` has the places of all.

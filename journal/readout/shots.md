@@ -75,3 +75,15 @@ and remembering them by their outcomes would save their gates. But each shot's f
 The simulator's seeds from 5·10¹⁷ run shots in groups of 1 to 4, as runs of their own, in lists and from a saved state. Each batch is held against the plain loop from gate 0, and the
 combined result against single shots that were never grouped. One planted bug shares the first draw, and another drops the last group. `tests/faults/scenes/test_lists.py`
 kills a node, the leader twice and a machine during 300 shots, and one of the campaign's researchers submits shots.
+
+## Standard errors and costs, as of release 0.4
+
+An observable is computed exactly in each trajectory, not estimated from its sample. So its standard error is at most about that of as many shots on
+hardware, and often far less. It allows for one outcome that was never drawn, so that of a Pauli string is at least 2 / `shots`.
+Gates can spread one error to every term of a sum, so a sum's is at least that times its weights, added up. Whatever the circuit, an unseen event then moves a mean by k standard errors in under e⁻ᵏ of runs.
+
+- A staircase stops where the circuit shows that nothing is entangled, and a qubit that has just been measured needs none. Teleporting hop by hop takes at most three steps a qubit.
+- Qubits that no gate touches cost nothing, if the run starts from |0…0⟩ and reads only observables and samples.
+
+Some shots become ordinary runs, which can use several machines and their memory: one that may take over five minutes, each of a few that take over a second,
+and up to 1,024 others that turn out not to fit on one node, unless their entropies need a sorted copy. Any shot has checkpoints if it takes long. A job may have 2²⁰ shots, and 2²⁶ bits in their samples.

@@ -63,3 +63,22 @@ has confirmed may go with it. A planted drain that moves only the runs which the
 - A bare mount point can get `DRAINED` if the store has never seen the machine's disk, and [the machine's own note](what-a-store-cannot-see.md) is lost too. That is why the guide says to look at the disk.
 - The file speaks of the moment at which it was written. Files that somebody copies into the folder later are not covered.
 - A leader whose own machine is drained still keeps there the circuits that it needs. Those copies do not count.
+
+## Notice and drains in detail, as of release 0.4
+
+| Order | Files that are copied | The machine waits for them |
+|---|---|---|
+| 1 | Circuits and results that no staying machine has | Until `--notice` is up: 60 s, or 100 s in [the unit](../../deploy/bondchain-node.service) |
+| 2 | Checkpoints, kept states and all other files that no staying machine has | Likewise |
+| 3 | Files whose staying copies are damaged. To find them, one staying machine reads each file | Likewise |
+| 4 | A second copy of each, in the same order | For at most 5 s after it has handed over its work |
+
+While last copies are moving, drains, third copies and the repairs of runs that are not under way wait. So do the runs that have sites on that machine, even in the middle of handing them over. If those copies are short of time, the runs on all other machines under notice wait too. A slow receiver is replaced within seconds.
+The reading goes at about 500 small files a second, so give a machine that holds over 25,000 files a longer notice.
+
+A node with sites waits for a silent coordinator until its notice is up. One that has none, or is revoked, ends after 10 s of silence without moving its files, and logs the same.
+
+A coordinator whose member does not serve takes up one of those places, and one that you declare `gone` even has the file removed from another. Look at `store status` before you wipe a coordinator.
+Under `cluster up` each folder counts as a disk, so there `m0` does say it.
+
+Even after a drain, a machine shows as `draining` in three cases: it is off; its old copies are the only ones in reach; or its folder is not formatted.

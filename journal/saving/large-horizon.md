@@ -39,3 +39,9 @@ On three separate machines, one got notice while gates of seconds were under way
 
 The warning that checkpoints will not fit did not come at first, on 200 qubits with a cap of 2,048. A few sites had run ahead to the cap while the rest were at 256, so the widest bond foretold no growth.
 The leader now scales by the median bond too, and the warning came after 3 s.
+
+## The rule, as of release 0.4
+
+A checkpoint needs all sites at one layer, but cheap sites may be `--run-ahead` layers ahead of the slowest. So nodes keep some old values of those sites.
+A site that has over 32 MiB, and over a sixteenth of a node's room for old values, is held back instead. It gets only as far ahead as the slowest can make up in a quarter of `--max-unsaved`,
+or in `--checkpoint-every` if that is less, but it may always be two layers ahead. Such a run names its next checkpoint while the last is still pending, so that every layer can be saved.

@@ -129,3 +129,11 @@ tolerance. `tests/faults/scenes/test_ladders.py` kills a real leader just before
 Seeds from 10¹⁷ have lists, with batches as small as one member. At every commit each saved batch must hold the results of the plain loop, no member
 may be both saved and dealt or be either twice, and a finished list must have them all. Four planted bugs show that those checks can fail.
 `tests/faults/scenes/test_lists.py` kills a node inside a member, the leader before and after it saves a batch, and then a whole machine.
+
+## Rare cases of an extension that fails, as of release 0.4
+
+| If, when it was extended | Then |
+|---|---|
+| the run was making a lost file again | It finishes that first. Until then a further `cancel` is [refused, unless the run is suspended](../../docs/operating/troubleshooting.md#files-that-are-lost-and-turn-up) |
+| the run had failed for the loss of its circuit | If you cancel before the circuit is saved again, it is `failed` as before, keeps what it had, and refuses a further `cancel` |
+| an earlier version was leading | It goes back too, but a tolerance becomes the ladder of the caps that it had run |
