@@ -205,9 +205,9 @@ calibration: dev  ## Score error bars and estimates against exact answers, and t
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.sums
 
 # The groups of benchmarks/cases.py that need only this host, and then the benchmarks that have scripts of their own.
-ROWS ?= small large steps shapes hot readings peers tenpy whole balancing gates recovery leader queue
+ROWS ?= small large steps shapes hot readings whole balancing gates recovery leader queue
 BENCH_PYTHON := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
-bench: $(ROWS:%=bench-%)  ## Every benchmark on this host: hours. Or choose: ROWS="small peers". Try BENCH=--help.
+bench: $(ROWS:%=bench-%)  ## Every benchmark on this host: hours. Or choose: ROWS="small large". Try BENCH=--help.
 bench-%: dev
 	$(BENCH_PYTHON) -m benchmarks $* $(BENCH)
 bench-balancing: dev

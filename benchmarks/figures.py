@@ -1,4 +1,4 @@
-"""The file of measured figures, and the tables and plots that are made from it.
+"""The file of measured figures, and the tables that are made from it.
 
     python -m benchmarks.figures      make them again, after an edit of figures.jsonl
 
@@ -10,7 +10,6 @@ sizes of the cluster instead. tests/test_benchmarks.py fails if the docs and the
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from statistics import median
 
 import msgspec
 
@@ -67,7 +66,6 @@ def publish(new: list[Series]) -> None:
     replaced = {(series.case, series.machines) for series in new}
     write(PUBLISHED, [old for old in read() if (old.case, old.machines) not in replaced] + new)
     DOCUMENT.write_text(with_tables(DOCUMENT.read_text()))
-    plot_peers()
 
 
 def with_tables(text: str) -> str:
@@ -112,28 +110,6 @@ def _caption(all_series: list[Series], measures: list[str]) -> str:
 def _published(group: str) -> list[Series]:
     all_series = read()
     return [series for name in matching(group) for series in all_series if series.case == name]
-
-
-def _new_axes(**settings: object):
-    from matplotlib.figure import Figure  # It is slow to load, and only needed here.
-
-    return Figure(figsize=(6.4, 3.4), layout="constrained").add_subplot(**settings)
-
-
-def plot_peers() -> None:
-    axes = _new_axes(title="One core, and no symmetry", ylabel="time of the gates, relative to bondchain")
-    seconds: dict[str, dict[str, float]] = {}  # By simulator and case.
-    for series in _published("peers"):
-        seconds.setdefault(series.variant, {})[series.case] = median(series.measures["gates_s"])
-    names, width = matching("peers"), 0.8 / len(seconds)
-    for offset, (simulator, by_case) in enumerate(seconds.items()):
-        places = [names.index(name) - 0.4 + (offset + 0.5) * width for name in by_case]
-        ratios = [each / seconds["bondchain"][name] for name, each in by_case.items()]
-        axes.bar_label(axes.bar(places, ratios, 0.95 * width, label=simulator), fmt="%.1f")
-    axes.set_xticks(range(len(names)), [f"bond {CASES[name].max_bond}" for name in names])
-    axes.margins(y=0.25)
-    axes.legend(ncols=len(seconds), frameon=False, loc="upper center")
-    axes.figure.savefig(DOCUMENT.parent / "images" / "performance.png", dpi=110)
 
 
 if __name__ == "__main__":

@@ -19,8 +19,9 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
+from multiprocessing import get_context
 from pathlib import Path
 from threading import Semaphore
 from typing import NamedTuple
@@ -117,8 +118,8 @@ def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore)
         (path := Path(folder, "circuit.qasm")).write_text(circuit.qasm)
 
         def solve() -> dict[str, float]:
-            with cores:
-                return circuit.exact_values()
+            with cores, ProcessPoolExecutor(1, get_context("spawn")) as apart:  # Aer would stall all threads.
+                return apart.submit(circuit.exact_values).result()
 
         def run(python: str, setting: float, **settings: float) -> Run:
             asked = json.dumps([str(path), f"{path}.{setting}", settings, circuit.names])

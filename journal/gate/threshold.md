@@ -96,3 +96,17 @@ The state was 0.8 to 4 times the real one, and the time 0.9 to 9 times, on a hos
 | `kicked` | 144, 37.8 | 3.8 | 3.9 | 2.2 |
 | `square` | 135, 41.5 | 3.2 | 3.1 | 2.0 |
 | `xxz` | 11.7, 1.92 | 6.1 | 6.6 | 2.1 |
+
+Three more seeds at 3ae8bab2 took 391, 356 and 304 s. Each cell has them in the order 1847575408, 1968023994, 1236936700.
+
+| Quench | Gain | Climb ÷ cap | Median estimate ÷ error | ... of sums |
+|---|---|---|---|---|
+| `ising` | 4.5, 3.9, 3.7 | 1.4, 1.5, 0.93 | 32, 26, 22 | 8, 6, 5 |
+| `grid` | 5.7, 5.3, 6.0 | 2.9, 2.2, 1.3 | 96, 121, 106 | 953, 521, 1,587 |
+| `hubbard` | 5.4, 5.9, 5.2 | 0.85, 0.73, 1.0 | 22, 27, 22 | 58, 432, 79 |
+| `hot_spot` | 4.4, 5.2, 5.6 | 1.1, 0.85, 0.68 | 79, 107, 69 | 30, 24, 43 |
+| `tilted` | 4.7, 7.8, 7.0 | 1.3, 2.2, 1.3 | 89, 117, 84 | 52, 94, 90 |
+| `kicked` | 3.9, 4.4, 3.7 | 0.87, 0.78, 1.1 | 25, 24, 28 | 18, 18, 14 |
+| `square` | 3.4, 3.7, 3.4 | 1.5, 1.8, 2.6 | 16, 24, 24 | 23, 35, 34 |
+| `xxz` | 4.8, 4.9, 3.7 | 0.67, 0.75, 0.94 | 63, 68, 65 | 35, 41, 30 |
+| Geometric mean | 4.57, 4.99, 4.63 | 1.20, 1.23, 1.14 | 43, 50, 43 | 43, 54, 50 |

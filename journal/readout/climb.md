@@ -121,11 +121,27 @@ These are single runs on a busy host, and none is from a quiet one. Climbs went 
 | `kicked` | 204 | 112 | not known | |
 | `grid` | 191 | 78 | 6.4e-5 | 108 |
 
-With the final rule, `hot_spot` on a new seed took 0.59 of its cap's time, and its median estimates were 55 errors for values and 25 for sums. We had aimed for 20. An estimate takes the largest change of 15 Paulis on seven bonds, times 2.5, and most values move far less than that.
-A call of the whole benchmark with three seeds on 26 cores printed no row within 450 s, and we did not find why.
+[A quiet host](../gate/threshold.md#on-a-quiet-host) then gave 1.2 times the cap's time, and up to 2.9. We recorded every step of 17 quenches and 24 small circuits, and tried rules on those.
 
-`benchmarks.time_to_accuracy --seed 83`, for a worst error of 1e-3 on 22 qubits, in seconds of gates. Aer's LAPACK mode is left out of that benchmark, as a call that had it lost a process.
+A climb cost 6.9 times the one run whose *true* error meets the tolerance. The largest estimate is about 5 times the largest error, which is 3.6 of that. Earlier rungs and overshooting are the rest.
 
-| Circuit | bondchain | quimb | TeNPy | Times sooner |
-|---|---|---|---|---|
-| kicked_ising | 0.0439 | 0.825 | 1.67 | 18.8 |
+| Tried | Result | Kept |
+|---|---|---|
+| Some 1,300 settings of the leaps | The best gain 7%, so the search is near its limit. The power 0.5, and leaps of 8 on the way, have that | yes |
+| A gap of 5 steps between partners. At 4, single cuts of `grid` stall by chance, for up to 13 errors | No gain in the mean | no |
+| Fewer Paulis around a value, or half their change. We had blamed those for the loose median | It fell by a tenth to a third, and `hubbard` had errors of 1.4 estimates. The drift and the heaviest state make the median | no |
+| A smaller factor than 2.5 | Not tried: the tightest estimates are 1.4 errors | no |
+| A quarter of the drift's worst case. In states of 10 and 13 qubits that were built for it, single precision did at most 0.07 of that | By the powers, 14% less time at 1e-3 | up to 25 sites |
+
+The two that we kept gained 9% on the recordings. One quiet seed at 4bde080c, 1772895133, gave 0.88 times the cap's time: 1.1, 1.4, 0.57, 0.52, 0.93, 0.89, 1.3 and 0.77, in the order of that table. Its median estimates were 35 errors, and 34 for sums.
+After those changes, 504 traps made 759 claims and 450 other circuits 636, a third of them with a series. None was false. The tuned masks still fool it.
+
+**Two things were wrong in that,** as a search by a model that had written none of it showed.
+
+- The drift adds up over the bonds of a cat state, by 0.006 of the worst case for each. So estimates now count 0.01 for each site, and all of it from 100 on.
+- A distant pair in ten small steps was wrong in three rungs alike, by 4 times the heaviest dropped state. The old leaps made 1 false claim in 70 there, and the new ones 5. Such a string now counts 8 times that state if any gate's angle is below 1/8, and the worst error is 0.48 tolerances.
+
+**Against release 0.3's `--trust estimate` there is no quiet figure.** A call with `--race 420` printed no row in 700 s. Aer held the interpreter's lock while it solved, and so stalled the benchmark's threads. That probably explains the earlier call with three seeds too. It now has its own process.
+On a busy core, from the file to the answer, `xxz` took 8.3 CPU seconds against 60, and 300 small steps on 60 qubits 6.3 against 7.0.
+
+[The manual](../../docs/performance.md#one-core-at-equal-error) has the times of other simulators. A third seed ran out of time, and 15 s was too low a limit for two of the circuits.

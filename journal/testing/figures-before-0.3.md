@@ -408,3 +408,36 @@ The figures below are **release 0.1's**, and were not measured again.
 | Bond 1,024, by blocks, on 96 machines | A machine has only eight short gates in a layer. A quarter of its cores' time goes to waiting for one another and to the wire |
 | A narrow hot spot | One long chain of gates, which threads share imperfectly, and which crosses a link in every layer |
 | Small bonds on 24 machines or more | The longest chain of gates, the waits at the cuts, and compiling |
+
+## Other simulators at equal cap
+
+The manual had these until it compared at equal error. A cell has three circuits. `make bench ROWS="peers tenpy"` runs them.
+
+### One core, with no symmetry (`peers`)
+
+| Circuit, qubits × layers | `bondchain` | `aer` | `quimb` | `tenpy` |
+| --- | --- | --- | --- | --- |
+| `lab`, 40 × 40, cap 64 | 0.532, 0.393, 0.508 | 4.01, 2.81, 3.84 | 3.4, 3.28, 4.1 | 6.58, 5.19, 4.7 |
+| `lab`, 30 × 26, cap 128 | 1.12, 1.38, 1.17 | 33.9, 32.2, 34.1 | 7.22, 6.9, 7.36 | 6.55, 7.35, 5.69 |
+| `lab`, 26 × 20, cap 256 | 3.48, 2.45, 3.28 | 116, 94.2, 114 | 15.7, 17.5, 15 | 10.4, 14.4, 10.6 |
+
+Seconds of gates. Measured at 4605e94c, on one virtual core of an AMD EPYC. Each rival has the faster of its two methods.
+
+From bond 128 on, Aer's LAPACK mode failed on this processor, so it used its own, slower SVD.
+
+### One core, with Sz conserved (`tenpy`)
+
+| Circuit, qubits × layers | `tenpy` | `tenpy-qr` |
+| --- | --- | --- |
+| `heisenberg`, 30 × 60, cap 128 | 13, 17, 9.3 | 21, 18, 11 |
+| `heisenberg`, 26 × 60, cap 256 | 8.7, 7.2, 7.9 | 9.2, 7.8, 8.5 |
+| `heisenberg`, 26 × 60, cap 512 | 4.6, 5, 4.5 | 4.3, 4.9, 4 |
+| `heisenberg`, 26 × 60, cap 1,024 | 2.5, 2.7, 3 | 2.4, 2.8, 2.5 |
+| `fsim`, 30 × 20, cap 128 | 9.4, 11, 20 | 11, 15, 20 |
+| `fsim`, 26 × 20, cap 256 | 8.9, 6, 9.5 | 8.3, 6.2, 9 |
+| `fsim`, 26 × 20, cap 512 | 5.9, 6.3, 5.7 | 3.6, 3.6, 3 |
+| `fsim`, 26 × 20, cap 1,024 | 3.4, 3.3, 3.7 | 1.7, 1.6, 1.6 |
+
+The time of the gates divided by ours. Measured at 4605e94c, on one virtual core of an AMD EPYC.
+
+We aimed for 5 at bond 1,024, and **miss** that. TeNPy's SVD agrees with our ⟨Z⟩ to 6e-7. Its QR update differs by up to 0.2.

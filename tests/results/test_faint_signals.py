@@ -53,3 +53,15 @@ def test_no_bar_vouches_for_a_difference_whose_steps_cancel_better_than_its_erro
     difference = bondchain.weighted_sum(members, [1, -1])
     error = abs(difference.values[0] - (exact[0] - exact[1]))
     assert error > 2 * difference.estimated_errors[0] and np.isnan(difference.errors[0])
+
+
+@pytest.mark.parametrize("tolerance", [6e-6, 9e-6, 1.2e-5])
+def test_a_distant_pair_that_has_only_begun_to_grow_meets_its_tolerance(tolerance, monkeypatch):
+    """In ten small steps of an XXZ quench, three rungs get it equally wrong."""
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
+    gates = filled([2, 3, 6, 7, 10, 11]) + [(edge, hop(1 / 60, ZZ=0.0114)) for edge in bricks(13)] * 10
+    (oracle,) = by_state_vector(13, [gates])
+    options = {"tolerance": tolerance, "trust": "estimate", "cutoff": 1e-20}
+    result = climb(built(13, gates), 64, ["X3 Y8"], np.inf, **options)
+    assert result.tolerance_met
+    assert abs(result.values[0] - oracle(((3, "X"), (8, "Y")))) < result.estimated_errors[0] < tolerance

@@ -10,7 +10,8 @@ estimate has four parts. A cut's *amplitude* is the root of the share of the wei
     stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
               threshold, each held against the same gate's (mps/cuts.py)
     weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it
-    heaviest  the amplitude of the heaviest state that was dropped
+    heaviest  the amplitude of the heaviest state that was dropped, and eight times that for a distant
+              string in small steps
 
 The last three count within the value's light cone. The estimate is the larger of the last and the sum of the
 others, and then gets what no rung can lower: the floor, and the worst that a saved start state's losses can
@@ -42,10 +43,13 @@ EXPONENTS = np.linspace(0.1, 0.5, 41)  # Those that q may take.
 USUAL_EXPONENT = 0.45
 # The error of a string whose ends are further apart falls more slowly than the probes', in small steps.
 SEEN_SPAN, FAR_EXPONENT = 2, 0.3
+# Gates with angles below 1/8 lose the same faint part of such a string again and again, in all rungs.
+SMALL_OCTAVE, FAR_REPEATS = 4, 8
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
-LIKELY_DRIFT = 0.25  # Of the most that single precision can do. The most that we have seen is 0.07.
+# Of the most that single precision can do on one bond. A cat state adds up 0.006 for each of its sites.
+LEAST_DRIFT, DRIFT_PER_SITE = 0.25, 0.01
 BINDING_SHARE = 0.05  # Of all amplitudes. A cap that cuts more has a say in a rung's errors.
 
 
@@ -149,6 +153,7 @@ def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
     """For the last of one rung, or of three that `can_estimate`. One alone has only its worst case."""
     late = Comparison(rungs[len(rungs) // 2], rungs[-1])
     parts = EstimateParts(*np.zeros((7, len(late.readings), late.terms.value_count)))
+    drift_share = min(max(LEAST_DRIFT, DRIFT_PER_SITE * rungs[-1].held_count), 1)
     for part in late.parts():
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -156,7 +161,7 @@ def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
             cones = part.widest_cones(terms, reading)
             of_start, at_worst = terms.scale * cones.inherited_path, 2 * terms.scale * cones.inherited
             least = floor_at_any_cap(terms, reading.probes)
-            floor = least + LIKELY_DRIFT * (floor_of(terms, cones) - least)
+            floor = least + drift_share * (floor_of(terms, cones) - least)
             parts.floor[at, own], parts.likely_floor[at, own] = floor + at_worst, floor + of_start
             parts.lasting[at, own] = least + at_worst
             parts.worst[at, own] = part.worst_errors(at)
@@ -197,9 +202,11 @@ def _lower_by_rule(
             far_weight = max(seen.stalled.max(), seen.heaviest.max()) ** 2
             by_term = 2 * (stalled + far_weight) + _weak_turns(seen.turns, cones.largest(seen.largest))
             shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
-            heaviest = terms.largest(cones.largest(seen.heaviest))
-
             is_far = terms.largest(terms.last - terms.first > SEEN_SPAN) > 0
+            has_small_steps = seen.turns is None or any(seen.turns[SMALL_OCTAVE:])
+            heaviest = terms.largest(cones.largest(seen.heaviest))
+            heaviest *= np.where(is_far & has_small_steps, FAR_REPEATS, 1)
+
             factor, usual_factor = (
                 SAFETY / (ratio ** np.where(is_far, min(each, FAR_EXPONENT), each) - 1)
                 for each in (exponents[at], USUAL_EXPONENT)
