@@ -139,9 +139,9 @@ After those changes, 504 traps made 759 claims and 450 other circuits 636, a thi
 **Two things were wrong in that,** as a search by a model that had written none of it showed.
 
 - The drift adds up over the bonds of a cat state, by 0.006 of the worst case for each. So estimates now count 0.01 for each site, and all of it from 100 on.
-- A distant pair in ten small steps was wrong in three rungs alike, by 4 times the heaviest dropped state. The old leaps made 1 false claim in 70 there, and the new ones 5. Such a string now counts 8 times that state if any gate's angle is below 1/8, and the worst error is 0.48 tolerances.
+- A distant pair in ten small steps was wrong in three rungs alike, by 4 times the heaviest dropped state. The old leaps made 1 false claim in 70 there, and the new ones 5. Such a string now counts 8 times that state if any gate's angle is below 1/8, and the worst error is 0.48 tolerances. 168 new traps then made 237 claims, and none was false.
 
 **Against release 0.3's `--trust estimate` there is no quiet figure.** A call with `--race 420` printed no row in 700 s. Aer held the interpreter's lock while it solved, and so stalled the benchmark's threads. That probably explains the earlier call with three seeds too. It now has its own process.
-On a busy core, from the file to the answer, `xxz` took 8.3 CPU seconds against 60, and 300 small steps on 60 qubits 6.3 against 7.0.
+On a busy core, from the file to the answer, `xxz` took 8.3 CPU seconds against 60, `hot_spot` 22 against over 333, and 300 small steps on 60 qubits 6.3 against 7.0.
 
 [The manual](../../docs/performance.md#one-core-at-equal-error) has the times of other simulators. A third seed ran out of time, and 15 s was too low a limit for two of the circuits.
