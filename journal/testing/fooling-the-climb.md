@@ -60,7 +60,7 @@ Two aimed attempts did make false claims, with nothing patched. The rules of 3ae
   A threshold without a tolerance still allows each bond 1e-4, and left that circuit off by 6e-4, within its estimate.
 - **A distant pair that has only begun to grow.** After ten XXZ steps of 1/120, `X3 Y8` is 8e-6. Three rungs from 1e-4 to 2.4e-8 were off by 8e-6, 9e-6 and 1.2e-5, while their cuts shrank, and the last one's estimate was 2.9e-6. It claimed 8e-6 once other qubits made the rungs dear.
   Of 70 nearby depths and tolerances, 5 were claimed falsely, by up to 1.37. With the earlier leaps it was 1, by 1.06. In 102 more such quenches, 6 had a value outside its estimate at some early point and rung, by up to 2.7, but none made a false claim: a later point kept the climb going.
-  This is not mended. Only a quarter of the worst case would cover it, which would cost every distant pair about as much as the bars. `tests/results/test_faint_signals.py` keeps it.
+  Such a string [now counts](../readout/climb.md#what-a-climb-costs) 8 times the heaviest dropped state. That was fitted to this circuit, and no search has tried it since. `tests/results/test_faint_signals.py` keeps the circuit.
 
 The same check held 883 short series against the reference's loop, of which 354 were [read in passing](../../src/bondchain/readout/in_passing.py), on 1 to 16 threads. They had thresholds, start bits and states, barriers, shuffled qubits, idle sites, entropies and spectra, and 13 stopped below a fidelity.
 All had the reference's bits in every field of the result but its times, origin and warnings, which were not compared. The 255 that were held against a state vector, with only the cutoff cutting, were within 4e-7.
