@@ -155,6 +155,7 @@ Release 0.3 added these:
 |---|---|
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
 | [frequent-checkpoints.md](saving/frequent-checkpoints.md) | Large sites are saved every layer or two, with two checkpoints pending, and a restart keeps the cuts |
+| [two-writers.md](saving/two-writers.md) | Two machines gather and write a spread site side by side, and unrelated deaths cost no members |
 | [long-gates.md](saving/long-gates.md) | A gate of minutes is judged by its count of work, and is stopped when somebody waits |
 | [large-horizon.md](saving/large-horizon.md) | A site that is too large to be retained waits at a horizon of its own |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
@@ -208,6 +209,7 @@ Release 0.3 added these:
 | [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [soak.md](testing/soak.md) | Hours of ordinary faults, as a profile of that campaign |
+| [fifty-hours.md](testing/fifty-hours.md) | Fifty simulated hours on 96 machines, with a quickened calendar |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [breaking-the-trash.md](testing/breaking-the-trash.md) | The trash, formatted disks, the tokens' wait and the upgrade from 0.3, tried from outside on real processes |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
