@@ -7,7 +7,7 @@ They ran within two hours, on a host of 32 cores that other work kept at a load 
 |---|---|---|---|
 | `make audit`, in two parts, seeds 10401 and 10402 | 3ae8bab2 | All 164 kinds of fault: 172,516 calls, and 1,966 results, 556 saved states and 194 checkpoints compared. 5,771 checkpoints were loaded, and runs restarted 434 times | [51 breaches](#the-audit) |
 | `make faults` | [Several](#the-campaign) | About 260 of its 1,299 faults | Eight clusters gave up |
-| New seeds | [Five](#the-seeds) | 13,572, of the 20,000 that were the aim | 3 |
+| New seeds | [Five](#the-seeds) | 17,413, of the 20,000 that were the aim | 4 |
 | `make fuzz` | 3ae8bab2 | Ten minutes in 12 processes: 1,898 cases in 35 targets | None |
 | `make accuracy`, seed 1961656871 | 3ae8bab2 | 122 runs. Under a threshold, single precision took the error of `held` from 1.6e-7 to 3.9e-6, where it may add 1e-5 | None |
 | `make calibration` | 3ae8bab2 | 820,249 values, the search's 5,015 circuits, 1,180 climbs, readings and sums. No tolerance was met falsely | None |
@@ -22,7 +22,7 @@ They ran within two hours, on a host of 32 cores that other work kept at a load 
    Under a tolerance above that, the limit never seemed to be in the way, so it went on lowering a threshold that cut nothing. It now ends. Test: `test_a_climb_that_gets_no_bars_at_its_limit_ends_there_under_any_tolerance`.
 3. **A job is failed on a small machine of another arithmetic,** though the others have room (seed 17·10¹⁸ + 68). It keeps the arithmetic of its first node. That stays open, as a known issue.
 
-Eight checks were wrong, and [were replaced](fault-test-changes.md#the-long-checks-of-04).
+Nine checks were wrong, and [were replaced](fault-test-changes.md#the-long-checks-of-04).
 
 ## Who gets the cores
 
@@ -40,6 +40,8 @@ The audit met the last three in turn. The harnesses were not changed. Run them u
 
 ## The audit
 
+A short audit of three faults at eaaa547c met only the first and third of these, and its record passes the mended checker but for the third.
+The operator who gives up a file, and the naming of an emptied disk, have not yet run on real processes.
 Each part took 86 minutes, and 8 more for the references. So on three cores the whole needs over three hours.
 
 | Breaches | Check | Cause |
@@ -71,7 +73,8 @@ Each part took 86 minutes, and 8 more for the references. So on three cores the 
 | `hostile` | 91203 | 3ae8bab2 | 5 for three | 17 of 25 | | Gave up on repairs. A third of the calls got no answer, and the witness was blind most of the time. Not run again |
 | `old` | 82000 | 3ae8bab2, 1c115eb3 | 5 for three, then 2 | 4 and 4 of 14 | | Gave up twice, in the failover with thousands of kept files |
 | `unitary`, only that failover | 21301 | 1c115eb3 | 2 | 1 of 2 | | Gave up on repairs, though each file that we looked at had three copies. The check needs the status of 700 runs, each within 1 s, and even a follower's refusal took 0.5 s |
-| ... on cores of its own | 21301 | d36eedb2 | 3 | 2 | 49 | No breach |
+| ... on cores of its own | 21301; 21401, 21410, 22000 | d36eedb2; eaaa547c | 3 | 8 | 191 | No breach |
+| `old`, on cores of its own | 82000 | eaaa547c | 3 | 14 |  | It bore all its faults. Its checker had not ended in time, so there is no verdict |
 
 
 **Not run:** `plain` with seeds 1 to 9, 72001 and 81002 (508 faults); the ten seeds of `unitary` with 45 faults (450); three quarters of `own-sizes` (75); and seed 1 of `false-losses` (16).
@@ -79,7 +82,7 @@ A cluster needs about 20 s for a fault, and its checker 5 to 15 minutes of one c
 
 ## The seeds
 
-56 families took turns in a fixed mix. Among them were thresholds, members, groups, bras and large sites. A seed took about 2.5 s of CPU.
+55 families took turns in a fixed mix. Among them were thresholds, members, groups, bras and large sites. A seed took about 2.5 s of CPU.
 
 | Commit | From so far into each family | Seeds | Failed |
 |---|---|---|---|
@@ -87,9 +90,9 @@ A cluster needs about 20 s for a fault, and its checker 5 to 15 minutes of one c
 | c986a9ab | 620,000 | 3,654 | 0 |
 | 1c115eb3 | 630,000 | 3,767 | 0 |
 | d36eedb2 | 640,000 | 2,414 | 0 |
-| eaaa547c | 650,000 | 387 | 0 |
+| eaaa547c | 650,000 | 4,228 | 1 |
 
-One of the first three failures was the hang above. For the other two, and for seeds 17·10¹⁸ + 17 and + 68, the checks were changed.
+One failure was the hang above. For the other three, and for seeds 17·10¹⁸ + 17 and + 68, the checks were changed.
 The 22 seeds that are named as failing in [the last checks of 0.3](last-checks-of-0.3.md) all pass at 3ae8bab2. But a seed's story changes with the code, so that proves no fix.
 
 ## The scripts of earlier bugs
