@@ -15,6 +15,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend import execution
 from bondchain.launch import one_host
+from bondchain.mps.tiles import TilePace
 from bondchain.reference.export import to_quimb
 from bondchain.reference.state import save_state
 from tests.circuits import brickwork, ghz
@@ -195,8 +196,11 @@ def test_a_run_that_turns_out_long_moves_to_a_cluster_and_tells_no_point_twice(c
 
     with monkeypatch.context() as patch, pytest.warns(UserWarning):
         expected = bondchain.run(circuit, 8, every_layers=2)
-        for name, seconds in {"CLUSTER_START_S": 0.0, "CLUSTER_RUN_S": 0.0, "PACE_WINDOW_S": 60.0}.items():
-            patch.setattr(execution, name, seconds)
+        for name in "CLUSTER_START_S", "CLUSTER_RUN_S", "CLUSTER_POINT_S", "CLUSTER_SITE_S":
+            patch.setattr(execution, name, 0.0)
+        patch.setattr(execution, "PACE_WINDOW_S", 60.0)
+        for name in "PACE", "SERIES_PACE":  # Or the gates would end before their pace is known.
+            patch.setattr(f"bondchain.frontend.own_threads.{name}", TilePace(1e-4, 2e-5, 1e-4, 1.0, 0))
         patch.setattr("bondchain.launch.one_host.usable_cores", lambda: 2)
         result = bondchain.run(circuit, 8, every_layers=2, on_series=on_series)
     assert len(clusters_started) == 1 and result.state_digest == expected.state_digest
