@@ -1394,3 +1394,20 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | The campaign's `copies_are_in_two_racks` | A third copy has no event | It counts from when a witness saw it in another rack |
 | The audit's `_is_fair_answer` | It knew the refusal of more caps by words that are gone, and took it at any time | Only a plain run that has not been seen done may refuse them |
 | The audit's drains | After a fault had damaged every copy of a cancelled run's file, a drain rightly waited for the operator | The operator removes that file, as the guide says, and no other. The 120 s stay |
+
+## The second reading of those, and of all changes since 3ae8bab2
+
+Read by a model that wrote none of them. What it tried on real processes is in [a record of its own](spread-sites-under-faults.md).
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The seeds that fill memory | **No.** P77 promises a run the cluster's memory, and the cluster had room | **The change is undone,** as it hid every small machine of another arithmetic. Seed 17·10¹⁸ + 68 fails again, and others like it will until the known issue is mended. Its scripted expected failure stays |
+| The audit's drains | Yes | Looser than its reason: the operator could remove any file of a run that a fault had touched. **Now only the very files that were destroyed.** No audit was run with that |
+| The quarantine in `test_choosing_members.py`, and P123 | They held a rule that was changed on purpose | A planted bug that never takes members away is caught. Nothing said any more that they come back: **that is asserted again** |
+| `bundles.py`: no rest while a reading is pending | Yes, by reading: a reading keeps blocks that no header names | It judges 100 moments for 152, and 180 for 229 in series. But neither rule ever judges a calm series. A planted reading that never frees its blocks passed 8 seeds of series, and the first 65 of `MEMBERS_FROM`. **`test_spread_readings.py` now catches it** |
+| The run that fits nowhere | Yes | As strict: other harmful runs still may not finish, and this one owes the right answer |
+| `copies_are_in_two_racks` | Yes | Sound. A status may leave out its warning for a second before the sighting, which is the witness's own slack |
+| `_is_fair_answer` | Yes | Stricter than before |
+| `census.py`, `test_deaths.py`, `test_large_sites.py`, `random_groups.py`, `groups.py`, `test_dealing.py` | They follow new fields and rules | As strict |
+| `test_cargoes.py` | Equal urgencies now go side by side, on purpose | As strict. `harness/hardware.py` still sends them in turn, so its figures are of the older rule |
+| The soak | It had 220 faults, and now ends after two hours | A slow host gets fewer faults than before. Its checks are the same |

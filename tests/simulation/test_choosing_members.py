@@ -184,5 +184,6 @@ def test_a_run_that_fails_twice_at_a_gate_has_no_members_and_its_nodes_are_membe
             others = {name for run in runs.values() if run.plan for name in run.plan.layout.members}
             assert not plan.layout.members and others.isdisjoint(plan.participants)
             cluster.world.run_for(0.1)
+        cluster.until(lambda: runs["r1"].plan and runs["r1"].plan.layout.members)
         cluster.until(lambda: all(run.phase == "done" for run in runs.values()), within_s=600)
         finish(cluster, lambda: bob.is_content)

@@ -78,6 +78,21 @@ def test_a_series_gathers_no_site_of_many_blocks_before_its_end(monkeypatch):
     assert {layer for layer, site in gathered if len(site.tensor.pattern.places) > 4} == {20}
 
 
+@pytest.mark.parametrize("leaks", [False, True])
+def test_the_blocks_of_old_points_are_freed_while_the_gates_go_on(leaks, monkeypatch):
+    """promises/bundles.py looks for forgotten blocks only at rest, and a calm series never rests."""
+    if leaks:
+        monkeypatch.setattr(SpreadReadings, "_let_go", lambda *_: None)
+    with scene_with_groups(1, 0.05, owners=OWNERS, machine_count=6) as cluster:
+        workload = series_of(tuple(f"X{at} X{at + 1}" for at in range(9)))
+        cluster.submit_workload(workload, Tuning())
+        cluster.until(lambda: cluster.run and cluster.status().point_count >= 12)
+        nodes = (cluster.processes[name].core for name in cluster.run.plan.participants)
+        held = [name for node in nodes for name in node.run_shares[cluster.run.id].sites.group.bundles.held]
+        old = [name for name in held if name.clock <= workload.clock_at(name.site, 45)]  # Ten layers.
+        assert held and bool(old) == leaks
+
+
 def test_a_guest_is_sent_no_header_of_a_pair(monkeypatch):
     """Its node would refuse one."""
     lone, take_piece = [], SpreadReadings.take_piece

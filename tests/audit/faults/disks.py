@@ -93,7 +93,6 @@ def destroy_both(
     runs = nemesis.load.operator().insist("runs", "GET", f"/runs?limit={ended_count}")["body"]
     doomed = [each["run"] for each in runs if each["owner"] not in ("gus", "fay")]
     nemesis.line.update(runs=doomed, how=how)
-    nemesis.destroyed.update(doomed)
     victim, disks = nemesis.pick("worker"), inventory(nemesis.cluster.folder / "disks")
     for run in doomed:
         names = {
@@ -101,6 +100,7 @@ def destroy_both(
         }
         names = sorted(name for name in names if any(kind in name for kind in kinds))
         for name in names if "/input/" in kinds else nemesis.rng.sample(names, min(2, len(names))):
+            nemesis.destroyed.add(name)
             for path in (nemesis.cluster.files(machine) / name for machine in disks):
                 with suppress(OSError):
                     path.unlink() if how == "removed" else os.truncate(path, path.stat().st_size // 2)

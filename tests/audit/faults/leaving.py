@@ -83,7 +83,7 @@ def _give_up_what_was_destroyed(nemesis: Nemesis, machine: str) -> None:
     if found := re.match(r"it cannot read (\S+),", nemesis.machine(machine).get("why_not_drained", "")):
         file, run = found[1], found[1].partition("/")[0].partition("_")[0]
         status = nemesis.load.operator().ask("status", run)
-        if run in nemesis.destroyed and status["code"] == 200 and status["body"]["state"] == "cancelled":
+        if file in nemesis.destroyed and status["code"] == 200 and status["body"]["state"] == "cancelled":
             (nemesis.cluster.files(machine) / f"{file}.damaged").unlink(missing_ok=True)
 
 

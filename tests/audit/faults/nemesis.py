@@ -26,7 +26,7 @@ class Nemesis:
         self._stubborn_share = stubborn_share
         self.cluster, self.load, self.rng, self.record = cluster, load, Random(seed), cluster.record
         self.taken: set[str] = set()  # The victims of faults that are under way.
-        self.destroyed: set[str] = set()  # The runs of whose files a fault has spoilt every copy.
+        self.destroyed: set[str] = set()  # The files of which a fault has spoilt every copy.
         self._own, self._lock, self._is_whole = threading.local(), threading.Lock(), True
         self._own.line = {"victims": []}
         self.visitor = load.researcher("vic")

@@ -28,7 +28,6 @@ def make_fillable(shape, random):
     states = STATES_THAT_SUFFICE * random.choice([1, 1, 1.3, 2])
     node_count = shape.machine_count * shape.nodes_per_machine
     shape.memory_bytes = int(states * STATE_BYTES / node_count) + NODE_BYTES_BESIDE
-    shape.odd_memory_bytes = shape.machine_count * shape.memory_bytes  # A run keeps to one arithmetic.
     shape.can_fill_memory, shape.kills_when_full = True, random.random() < 0.25
 
 

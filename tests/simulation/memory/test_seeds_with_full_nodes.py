@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.harness.simulation import FULL_NODES_FROM, WITH_GROUPS, simulate
 
-ONCE_FAILED = [24, 95, 100, 122, 161, 162, 640165, 640173, 660255, WITH_GROUPS + 17, WITH_GROUPS + 68]
+ONCE_FAILED = [24, 95, 100, 122, 161, 162, 640165, 640173, 660255, WITH_GROUPS + 17]
 
 
 @pytest.mark.parametrize("number", ONCE_FAILED)
