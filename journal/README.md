@@ -245,6 +245,7 @@ Release 0.3 added these:
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 | [local-readings-and-thresholds.md](testing/local-readings-and-thresholds.md) | Generated cases and kills against both features, and what they found |
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |
+| [spread-sites-under-faults.md](testing/spread-sites-under-faults.md) | Two writers and readings by blocks, tried on real processes through the commands |
 | [record-of-groups.md](testing/record-of-groups.md) | The same with groups, climbs and unsteady machines, and a node that stood still |
 | [defaults-for-clients.md](testing/defaults-for-clients.md) | `accept`, added shots, readout errors and the other short cuts, against exact answers and 0.3 |
 | [hubbard-quench.md](testing/hubbard-quench.md) | A published quench on 120 qubits: what is the paper's, how it is checked, and how far a limit gets |
