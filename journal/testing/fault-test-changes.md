@@ -1420,5 +1420,6 @@ Read by a model that wrote none of them. What it tried on real processes is in [
 | `_is_fair_answer` | Yes | Stricter than before |
 | `census.py`, `test_deaths.py`, `test_large_sites.py`, `random_groups.py`, `groups.py`, `test_dealing.py` | They follow new fields and rules | As strict |
 | `test_cargoes.py` | Equal urgencies now go side by side, on purpose | As strict. `harness/hardware.py` still sends them in turn, so its figures are of the older rule |
+| The leftovers in `fifty_hours.py`: bytes at the end, for folders at each sample | **Not shown** | Looser, and changed after it failed. Up to 11 folders stay, of which three or four are the run's own. If a torn checkpoint counts as one, that exceeds the six of P11a. **This is left open** |
 | The soak | It had 220 faults, and now ends after two hours | A slow host gets fewer faults than before. Its checks are the same |
 | The audit's `Trial`, and the emptied disk of a kept state | Yes | As strict, by reading alone: the machine that is named is really harmed |
