@@ -1394,6 +1394,8 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | The campaign's `copies_are_in_two_racks` | A third copy has no event | It counts from when a witness saw it in another rack |
 | The audit's `_is_fair_answer` | It knew the refusal of more caps by words that are gone, and took it at any time | Only a plain run that has not been seen done may refuse them |
 | The audit's drains | After a fault had damaged every copy of a cancelled run's file, a drain rightly waited for the operator | The operator removes that file, as the guide says, and no other. The 120 s stay |
+| The audit's `Trial` | It gave the history of a plain run that was extended to one of the rungs, which all begin anew now | That history stays its own, under the same checks |
+| The audit's "a kept state loses a disk as it is copied" | It may empty a coordinator's disk, but named only the workers | It names that machine too |
 
 ## Two writers, and members in quarantine
 
@@ -1402,8 +1404,6 @@ The changes since 2092df1c, read by a model that wrote none of them.
 | `test_choosing_members.py`: a quarantined run has no members | [One failure no longer takes them](../saving/two-writers.md) | It waits for the second at that gate, and checks until then that no node is shared |
 | The same file: groups come back after a kill | They now never go | Three deaths by each of two signals, with members throughout |
 | `harness/hardware.py`, `large_losses.py` | Cargoes had no order, and a loaded site went whole to its owner | Both as in the product. A file that is already on the disk crosses no link |
-| The audit's `Trial` | It gave the history of a plain run that was extended to one of the rungs, which all begin anew now | That history stays its own, under the same checks |
-| The audit's "a kept state loses a disk as it is copied" | It may empty a coordinator's disk, but named only the workers | It names that machine too |
 
 ## The second reading of all changes since 3ae8bab2
 

@@ -63,7 +63,7 @@ def test_options_are_set_in_qiskits_three_places():
     with pytest.warns(UserWarning, match="fidelity"):
         assert backend.run(circuit, max_bond=1).result().results[0].metadata["truncation_error"] > 0.1
     assert backend.options.max_bond == 16
-    with pytest.raises(BadInput, match="the method cannot be .stabilizer."):
+    with pytest.raises(BadInput, match="the method cannot be 'stabilizer'"):
         backend.run(circuit, method="stabilizer")
     with pytest.raises(BadInput, match="bond cap"):
         Backend(0)
