@@ -22,7 +22,7 @@ They ran within two hours, on a host of 32 cores that other work kept at a load 
    Under a tolerance above that, the limit never seemed to be in the way, so it went on lowering a threshold that cut nothing. It now ends. Test: `test_a_climb_that_gets_no_bars_at_its_limit_ends_there_under_any_tolerance`.
 3. **A job is failed on a small machine of another arithmetic,** though the others have room (seed 17·10¹⁸ + 68). It keeps the arithmetic of its first node. That stays open, as a known issue.
 
-Nine checks were wrong, and [were replaced](fault-test-changes.md#the-long-checks-of-04).
+Eight checks were wrong, and [were replaced](fault-test-changes.md#the-long-checks-of-04).
 
 ## Who gets the cores
 
@@ -93,6 +93,7 @@ A cluster needs about 20 s for a fault, and its checker 5 to 15 minutes of one c
 | eaaa547c | 650,000 | 4,228 | 1 |
 
 One failure was the hang above. For the other three, and for seeds 17·10¹⁸ + 17 and + 68, the checks were changed.
+The change for + 68 was wrong, and [was undone](fault-test-changes.md#the-second-reading-of-all-changes-since-3ae8bab2): it hid the third fault above. All seeds but the first row's ran with it.
 The 22 seeds that are named as failing in [the last checks of 0.3](last-checks-of-0.3.md) all pass at 3ae8bab2. But a seed's story changes with the code, so that proves no fix.
 
 ## The scripts of earlier bugs

@@ -27,7 +27,7 @@ class Nemesis:
         self._stubborn_share = stubborn_share
         self.cluster, self.load, self.rng, self.record = cluster, load, Random(seed), cluster.record
         self.taken: set[str] = set()  # The victims of faults that are under way.
-        self.destroyed: set[str] = set()  # The runs of whose files a fault has spoilt every copy.
+        self.destroyed: set[str] = set()  # The files of which a fault has spoilt every copy.
         self._own, self._lock, self._is_whole = threading.local(), threading.Lock(), True
         self._own.line = {"victims": []}
         self.visitor = load.researcher("vic")
@@ -120,7 +120,7 @@ class Nemesis:
         if found := re.match(r"it cannot read (\S+),", machine.get("why_not_drained", "")):
             file, run = found[1], found[1].partition("/")[0].partition("_")[0]
             status = self.load.operator().ask("status", run)
-            if run in self.destroyed and status["code"] == 200 and status["body"]["state"] == "cancelled":
+            if file in self.destroyed and status["code"] == 200 and status["body"]["state"] == "cancelled":
                 (self.cluster.files(machine["name"]) / f"{file}.damaged").unlink(missing_ok=True)
 
     def ask_by_short_id(self, caller: Caller, run: str) -> None:
