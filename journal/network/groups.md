@@ -66,6 +66,17 @@ After the changes of [replayed-layers.md](../gate/replayed-layers.md), at 601046
 
 U's quickest run had its cuts at 58 and 60, and the slowest at 57, 59 and 61. One traced gate on seven nodes took 0.7 s until its rows had crossed, 0.6 s to be reduced, and 0.45 s to be written.
 
+Three more jobs were timed at 7f45886e. The host was robbed of 617 core-seconds in the first round with groups, and of 148 in the second of 0.3. A run with > was stopped there.
+
+| Seconds | Release 0.3 | Now | |
+|---|---|---|---|
+| [Z2](../gate/spread-gates.md#what-each-step-gains) | 87.0 (85.4 to 87.2), in an earlier benchmark | >76, 59.8, 61.9 | 1.4 times as fast, but not timed alternately |
+| `BONDCHAIN_LINK=6,0.2 python -m benchmarks.large_bonds strong --qubits 24 --bond 1024 --layers 4 -- --nodes 16 --threads 2` | >42, 40.9, >42 | 34.3, 31.0, 33.2 | At least 1.2 times as fast |
+| `shapes/hotspot` on 32 nodes, which forms no groups | 17.2, 21.4, 15.5 | 22.4, 13.6, 14.7 | No slower, but too scattered to show 3% |
+
+The dense job's gates took 324 to 360 s of CPU time, where 0.3's took 133, since each slice repeats the reduction and threads share their cores. Its chain of gates was 22 to 24 s, against 33.
+At bond 2,048 a gate has up to eight times the work, so we expect about four minutes, and over five for 0.3. That is why neither ended in 150 s.
+
 ## What stands in the way
 
 **H is bound by the host's cores.** Its nodes compute for two thirds of the time, and spend another sixth on TLS, copies and Python. They wait for blocks for 5%.
@@ -94,7 +105,7 @@ Twice the speed of 0.3 needs 1.25 s. That is less than the last two rows, so no 
 
 ## What is not known
 
-- **Whether groups gain with no symmetry.** At e323e4e1 we ran `BONDCHAIN_LINK=3,0.2 python -m benchmarks.large_bonds strong --qubits 26 --bond 2048 --layers 4 -- --nodes 16 --threads 2` once, and stopped it after 150 s, which include writing the circuit.
+- **What groups gain with no symmetry at bond 2,048.** At e323e4e1 we ran `BONDCHAIN_LINK=3,0.2 python -m benchmarks.large_bonds strong --qubits 26 --bond 2048 --layers 4 -- --nodes 16 --threads 2` once, and stopped it after 150 s, which include writing the circuit.
   It had used 2,546 s of CPU time, or 17 of the 32 cores. Release 0.3 was not run beside it, and is known only to take over 150 s too. The aim is a gain of 1.5.
 - **Shards of blocks** would spare a checkpoint its gather, which is a third of its bytes and of its time.
 - **A part that is late is waited for.** Only the next gate's dealing knows that its node is slow.
