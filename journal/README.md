@@ -243,6 +243,7 @@ Release 0.3 added these:
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 | [the-targets-size.md](testing/the-targets-size.md) | Hubbard at bond 32,768 on 48 machines: what it found, and where the time went |
 | [where-the-time-goes.md](testing/where-the-time-goes.md) | The same job on 96 machines, against its limit: tails, and what machines waited for |
+| [one-charge-on-96-machines.md](testing/one-charge-on-96-machines.md) | The U(1) job at 16,384, against the model and its limit |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 | [local-readings-and-thresholds.md](testing/local-readings-and-thresholds.md) | Generated cases and kills against both features, and what they found |
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |

@@ -1424,3 +1424,4 @@ Read by a model that wrote none of them. What it tried on real processes is in [
 | The leftovers in `fifty_hours.py`: bytes at the end, for folders at each sample | **Not shown** | Looser, and changed after it failed. Up to 11 folders stay, of which three or four are the run's own. If a torn checkpoint counts as one, that exceeds the six of P11a. **This is left open** |
 | The soak | It had 220 faults, and now ends after two hours | A slow host gets fewer faults than before. Its checks are the same |
 | The audit's `Trial`, and the emptied disk of a kept state | Yes | As strict, by reading alone: the machine that is named is really harmed |
+| `ending.py`: a done job that lacks its kept state | Yes: `giving_up.py` keeps such shards on purpose, so that they can be taken back | It allows only the files that the ledger names as given up. By reading alone |
