@@ -145,3 +145,14 @@ After those changes, 504 traps made 759 claims and 450 other circuits 636, a thi
 On a busy core, from the file to the answer, `xxz` took 8.3 CPU seconds against 60, `hot_spot` 22 against over 333, and 300 small steps on 60 qubits 6.3 against 7.0.
 
 [The manual](../../docs/performance.md#one-core-at-equal-error) has the times of other simulators. A third seed ran out of time, and 15 s was too low a limit for two of the circuits.
+
+## After the mends for drift and distant pairs
+
+These are two new seeds of `benchmarks.threshold` at 6a46dc81, against release 0.3 on a quiet host. Each cell has the geometric mean of the eight quenches, and the worst.
+
+| Seed | Gain of one run | Climb over the capped run | Estimate over error | ... of sums |
+|---|---|---|---|---|
+| 40311 | 4.45, 3.2 | 1.26, 2.9 | 36, 125 | 30, 277 |
+| 40312 | 5.07, 3.6 | 1.24, 2.6 | 36, 92 | 43, 874 |
+
+So the 0.88 of one seed at 4bde080c did not come again. We do not know whether that was the seed's luck or the two mends' cost. `square` and `grid` are the worst, and their climbs end 10 to 25 times below the tolerance.
