@@ -1,6 +1,6 @@
 """The modelled time of the target's five jobs on 96 machines of 8 cores and on 24 of 32.
 
-    .venv/bin/python -m benchmarks.target_model [--pace 1]      the table of docs/operating.md
+    .venv/bin/python -m benchmarks.target_model [--pace 1]      the table of docs/performance.md
     .venv/bin/python -m benchmarks.target_model --check         beside measured runs
 
 The model is that of `bondchain plan` (planning/hardware.py), which forms groups as the balancer does.

@@ -20,7 +20,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from multiprocessing import get_context
 from pathlib import Path
 from threading import Semaphore
@@ -137,7 +137,7 @@ def compare(name: str, seed: int, options: argparse.Namespace, cores: Semaphore)
 
         def timed_climb(python: str, most_s: float | None = None) -> tuple[str, float]:
             """What it printed, if it ended in time, and the seconds from the file to that."""
-            with cores:
+            with nullcontext() if most_s else cores:  # One that queued would hold up the whole table.
                 began_s, found = time.monotonic(), ""
                 with suppress(subprocess.TimeoutExpired):
                     found = subprocess.check_output(
@@ -188,8 +188,10 @@ def main() -> None:
     parser.add_argument("--race", type=float, metavar="SECONDS")
     parser.add_argument("--quick", action="store_true", help="at small bonds, only to see that it works")
     options = parser.parse_args()
-    cores, gains = Semaphore(len(os.sched_getaffinity(0))), []
     cases = [(name, seed) for seed in options.seeds for name in options.only]
+    if (core_count := len(os.sched_getaffinity(0)) - bool(options.race) * len(cases)) < 1:
+        parser.error("--race needs a core for each quench and seed, and at least one more.")
+    cores, gains = Semaphore(core_count), []
     print(f"Seeds {options.seeds}. Each pair of figures is the cap's, and then the threshold's.\n")
     print(
         "| Quench | Error | Threshold | Largest bond | CPU s | Gain | ... in the longest chain "

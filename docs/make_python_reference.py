@@ -24,7 +24,7 @@ OPENING = """\
 
 <!-- Do not edit this page. Change the docstrings, and run docs/make_python_reference.py. -->
 
-This page is made from the docstrings. [The tutorial](tutorial.md) has examples.
+[The tutorial](tutorial.md) has examples.
 """
 FIRST = [
     "run",
@@ -45,11 +45,12 @@ FIRST = [
     "Sampler",
     "Backend",
 ]
-# These have no underscore only because other modules of ours use them.
+# These have no underscore only because other modules of ours, or Qiskit, use them.
 INTERNAL = {
     "Result": {"held_count", "with_origin", "with_state"},
     "Series": {"request"},
     "State": {"__init__", "as_folder", "check_suits", "start_sites", "survey"},
+    "Backend": {"get_scheduling_stage_plugin", "get_translation_stage_plugin", "max_circuits", "simulator"},
     "Client": {"as_operator", "check_is_not_extended", "is_same_as", "run_of_command", "state", "survey"},
 }
 WITH_KEYS_OF_JSON = (bondchain.Result, bondchain.Series)  # formats.md describes their fields.
@@ -72,6 +73,11 @@ def page() -> str:
     return "\n\n".join(block.rstrip() for block in [OPENING, ", ".join(links), *blocks] if block) + "\n"
 
 
+def method_item(name: str, method: Any) -> str:
+    text = " ".join(markdown(described(name, method.__doc__)).split())
+    return f"- `{' '.join(call(name, method).split())}`: {text}"
+
+
 def function_blocks(name: str, function: Any) -> Iterator[str]:
     text, *sections = re.split(r"^\s*(?:Args|Options):$", described(name, function.__doc__), flags=re.M)
     yield call(name, function)
@@ -82,11 +88,11 @@ def function_blocks(name: str, function: Any) -> Iterator[str]:
 
 
 def class_blocks(name: str, kind: type) -> Iterator[str]:
-    attributes, keys, methods = {}, [], []
+    attributes, methods = {}, []
     for member, (node, comment) in members_of(kind).items():
         if isinstance(node, ast.AnnAssign) and kind in WITH_KEYS_OF_JSON:
-            keys.append(f"`{member}`")
-        elif not isinstance(node, ast.FunctionDef):
+            continue
+        if not isinstance(node, ast.FunctionDef):
             attributes[member] = described(f"{name}.{member}", comment)
         elif callable(getattr(kind, member)):
             methods.append(member)
@@ -98,12 +104,14 @@ def class_blocks(name: str, kind: type) -> Iterator[str]:
         yield f"`{name}` is a subclass of `{kind.__mro__[1].__name__}`."
     elif "__init__" in vars(kind) and "__init__" not in INTERNAL.get(kind.__name__, ()):
         yield from function_blocks(name, vars(kind)["__init__"])
+    if kind is bondchain.Series:
+        shared = [each for each in attributes if hasattr(bondchain.Result, each) and each != "spectra"]
+        attributes = {each: text for each, text in attributes.items() if each not in shared}
+        yield f"These are as in `Result`, with one entry for each point: `{'`, `'.join(shared)}`."
     yield table("Attribute", attributes)
-    if keys:
-        yield f"[formats.md](formats.md#results) describes its plain fields: {', '.join(keys)}."
-    for method in methods:
-        yield f"### `{kind.__name__}.{method}`"
-        yield from function_blocks(f"{kind.__name__}.{method}", getattr(kind, method))
+    if kind in WITH_KEYS_OF_JSON:
+        yield "Each key of [its JSON](formats.md#results) is an attribute too."
+    yield "\n".join(method_item(f"{kind.__name__}.{each}", getattr(kind, each)) for each in methods)
 
 
 def members_of(kind: type) -> dict[str, tuple[ast.stmt, str]]:

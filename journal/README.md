@@ -55,6 +55,7 @@ Release 0.3 added these:
 | [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
 | [spread-gates.md](gate/spread-gates.md) | A gate on blocks that stay where they were written: slices, waves and dealing |
 | [replayed-layers.md](gate/replayed-layers.md) | Slices and streams, judged by replaying layers at full size |
+| [fetching-ahead.md](gate/fetching-ahead.md) | A gate's blocks cross while the gates before it still write: built, and taken out |
 | [no-whole-sites.md](gate/no-whole-sites.md) | The residual, compensation and the reweighting as sums of what components report |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 
@@ -235,11 +236,14 @@ Release 0.3 added these:
 | [release-campaign.md](testing/release-campaign.md) | The fault campaign and the old reproductions before release 0.3, and what was not run |
 | [last-checks-of-0.3.md](testing/last-checks-of-0.3.md) | The long checks after the fixes to 7a6028b3, with every failure and what was not run |
 | [long-checks-of-0.4.md](testing/long-checks-of-0.4.md) | The same for release 0.4, with the cause of each failure |
+| [checks-of-the-release-0.4.md](testing/checks-of-the-release-0.4.md) | What 0.3 stored and documented, on 0.4; the wheel; the strictness of open bugs |
 | [release-audit.md](testing/release-audit.md) | The audit of release 0.3, with every kind of fault |
 | [against-release-0.1.md](testing/against-release-0.1.md) | The timed runs on the way to 0.2, beside those of older commits |
 | [against-release-0.2.md](testing/against-release-0.2.md), [against release 0.3](testing/against-release-0.3.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
 | [figures-before-0.3.md](testing/figures-before-0.3.md) | Measurements of speed from before release 0.3, also those that were not repeated |
-| [figures-of-0.3.md](testing/figures-of-0.3.md) | The runs behind today's figures, and why short jobs are slower than with 0.2 |
+| [figures-of-0.3.md](testing/figures-of-0.3.md) | The runs behind the figures of release 0.3, and why its short jobs are slower than with 0.2 |
+| [figures-before-0.4.md](testing/figures-before-0.4.md) | Measurements of speed from before release 0.4, also those that were not repeated |
+| [figures-of-0.4.md](testing/figures-of-0.4.md) | The runs behind today's figures, and what had become slower than in 0.3 |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 | [the-targets-size.md](testing/the-targets-size.md) | Hubbard at bond 32,768 on 48 machines: what it found, and where the time went |
 | [where-the-time-goes.md](testing/where-the-time-goes.md) | The same job on 96 machines, against its limit: tails, and what machines waited for |
@@ -249,9 +253,11 @@ Release 0.3 added these:
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |
 | [spread-sites-under-faults.md](testing/spread-sites-under-faults.md) | Two writers and readings by blocks, tried on real processes through the commands |
 | [record-of-groups.md](testing/record-of-groups.md) | The same with groups, climbs and unsteady machines, and a node that stood still |
+| [last-record-of-0.4.md](testing/last-record-of-0.4.md) | The same after the last fix, with Hamiltonians, and the promises that the list lacked |
 | [defaults-for-clients.md](testing/defaults-for-clients.md) | `accept`, added shots, readout errors and the other short cuts, against exact answers and 0.3 |
 | [hubbard-quench.md](testing/hubbard-quench.md) | A published quench on 120 qubits: what is the paper's, how it is checked, and how far a limit gets |
 | [fooling-the-climb.md](testing/fooling-the-climb.md) | New circuits against tolerances and weighted sums, and the false claims that they found |
+| [crossings-of-0.4.md](testing/crossings-of-0.4.md) | Drawn combinations of features against exact answers, before release 0.4 |
 
 | Sharing a cluster: `sharing/` | |
 |---|---|
@@ -282,6 +288,7 @@ Release 0.3 added these:
 |---|---|
 | [folders-and-words.md](code/folders-and-words.md) | A folder for each actor, and the field's words for ours; what that did to the size, and how a newcomer fared |
 | [splits.md](code/splits.md) | Files split by job in place of a limit on lines, and a quick test |
+| [size-of-0.4.md](code/size-of-0.4.md) | Why `src/` is not 98,000 lines: a search for needless code, the guards that stay, and what the aim would cost |
 
 ## Bugs
 

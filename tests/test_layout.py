@@ -40,6 +40,11 @@ def test_the_promises_name_only_checks_of_the_campaign_that_exist():
     assert [name for name in named if f"def {name}(" not in source] == []
 
 
+def test_no_name_of_a_test_goes_on_from_another():
+    source = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
+    assert re.findall(r"def (test_(?:so|nor|but|and)_\w*)", source) == []
+
+
 def known_issues():
     return (ROOT / "docs" / "known-issues.md").read_text().partition("\n## Lesser limits\n")[0]
 

@@ -48,6 +48,22 @@ Its bonds grow by only 4 to 10% a layer, and jitter by 15%, which is half of a g
 `mps/spread_cost.py` is now fitted to [96 replayed cases](../gate/replayed-layers.md), with a scatter of about 8%. It had been up to 38% too quick for large groups on slow links, since it counted half of the blocks that a component of U(1) reads.
 With 1 to 1.5 Gbit/s, such a gate gains nothing from more than six machines.
 
+### The Hubbard climb: machines that their hosts rob
+
+In its last rung, at bond 32,768 on 96 machines, a layer took 35 to 45 s and the median large gate 22 s. Hosts took 20 to 60% from about a quarter of the machines, for minutes at a time.
+Most gates of over 37 s had such a machine, or one that served two gates at once. The layout changed 16 times in 790 s, apart from restarts, and all but one of those moves changed most groups, since members were dealt anew by their speeds.
+A member that moves must finish its old group's gate beside the new one's.
+
+| Change | What it gains by itself, in the planner's model. Neither was timed on machines |
+|---|---|
+| The slowest group swaps its slowest member, for as long as that gains 3%. Nobody else moves | We fed the planner that run's stolen time, in 66 steps of 20 s. With two charges 41 nodes changed their owner in place of 222, and with U(1) 43 in place of 137. The slowest group took 25.6 s for 25.7, and 22.5 for 22.3 |
+| Idle nodes that do not lag join the slowest groups after three layers, with no other change | After four losses and some absences, the U(1) job uses 90 of 92 machines, and not 87. A replayed layer takes 27.5 s if every fourth group has four machines, and 25.5 s if all have five |
+
+Machines that came back were never taken, because the plan goes by the slowest group. Where six groups lack a machine and three come back, that one stays as slow. But gates vary, so each small group costs time.
+
+**Our wrong guess** was the horizon of large sites, at which most gates waited 10 to 45 s. Replayed with each gate's measured time, a lead of two layers gives 37.7 s a layer, three 36.3, and any more 35.3. Over the last ten layers it makes no difference.
+They wait for one slow chain of gates, which would hold up the end just as much. So the lead stays.
+
 ## Lost machines
 
 `python -m tests.simulation.large_losses --groups --layers 50 --seeds 2` has 24 machines in groups of two, with sites of 2 GiB. These are simulated seconds of gates.
@@ -86,3 +102,21 @@ The two rows of groups differ by the fit, and not by any change of speed. The ai
 
 **What stands in the way.** A layer cannot end before its largest component has fetched its blocks and been computed. At 2 Gbit/s, slicing that component moves nearly as many seconds of bytes as it saves.
 With two charges, 45 groups of two need 90 machines. With fewer, four sites go to three machines, which is a third slower, since no owner of 32 GiB has room for six.
+
+## The five jobs on six clusters
+
+These are **modelled** minutes on 768 cores for the five jobs of `python -m benchmarks.target_model`: quenches of 56 to 120 qubits, in double precision.
+Each grows to its bond, and then takes 60, 50, 50, 30 or 10 layers. Brackets have the time with `--no-lend`, where that differs.
+
+| Symmetry, bond | Core-hours | 96 × 8, 1 Gbit/s | 96 × 8, 2 Gbit/s | 96 × 8, 10 Gbit/s | 24 × 32, 1 Gbit/s | 24 × 32, 2 Gbit/s | 24 × 32, 10 Gbit/s |
+|---|---|---|---|---|---|---|---|
+| none, 4,096 | 42 | 31 | 28 | 16 (27) | 11 | 9 | 8 |
+| Z2, 8,192 | 123 | 39 (54) | 31 (50) | 25 (47) | 21 | 17 | 15 |
+| U(1), 16,384 | 90 | 42 (78) | 30 (71) | 20 (66) | 29 | 22 (24) | 15 (18) |
+| U(1)xU(1), 32,768 | 100 | 18 (31) | 15 (27) | 14 (25) | 13 | 12 | 10 |
+| U(1)xU(1), 65,536 | 255 | 42 (75) | 39 (69) | 37 (64) | 32 | 28 | 25 |
+
+The aim is 30 minutes, and an hour in the last row. On 96 × 8 the model **misses** it for Z2 below 10 Gbit/s, and for the first three jobs at 1 Gbit/s.
+The figures are for cores with AVX-512. Those with only AVX2 took 1.2 to 2.1 times as long. The model leaves out failures, checkpoints and [memory](../../docs/operating/resources.md#memory), and the last job is meant for machines of 128 GiB.
+
+Only the third and fourth jobs [have been run](../../docs/performance.md). Without its lost machines, the third took 1.3 times what the model says. [Other measured gates](#the-model-of-whole-jobs) took from a third less to a tenth more.

@@ -15,3 +15,11 @@ Of the 1.5 s on one core, 0.27 s are binding and compiling, 0.9 s gates and 0.45
 - **Patience goes by the lesser of wall time and CPU time.** The caller's own CPU time stands still while it waits for the others, and wall time would send jobs to a cluster on a busy host.
 - **A start state or a bra keeps the plain loop,** which asks for memory before each large gate. From a product state, the limit on time also limits the bonds.
 - `bondchain reference` keeps the plain loop too, so that the two can still be held against each other.
+
+## Bonds that jump
+
+`hot/jump` took 2 to 4.5 s beside its gates, [where release 0.3 took 1.5](../testing/figures-of-0.4.md#before-the-release-against-03). Its first layers are cheap enough for eight threads, so it stays, where one thread had left at once.
+Then its bonds double in each layer. Only the caller's thread looked at the pace, between its own gates, and leaving takes two slow looks. By then the helpers were in gates at bond 512 or 1,024, which must be waited for.
+
+Now every thread looks, and the one that objects calls the sites back. On one core, with the clock divided by eight to stand for eight, the attempt took 0.17 s in place of 1.15.
+A limit on a gate's cost would have done too, but would send a short job with a few large gates to a cluster. It was not built.

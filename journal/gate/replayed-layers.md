@@ -68,5 +68,5 @@ None of these mends was timed by itself.
 | A reduction that slices share | None (argued) | It moves 4 u too, to save 2 or 3 s |
 | Dealing a late part again | Not measured | The same step took 17% more or less from one machine to the next, and in the first run that did not repeat from gate to gate. In the second, hosts robbed six machines throughout, and there were three spares. A part is known to be late only once another would need longer to fetch it |
 | Sites held in single precision, between gates in double | Half of all bytes, also of checkpoints | P29d promises such a run the bits of `--precision double` |
-| Headers that go on at the choice, with bundles written and sent in pieces | Up to 4 s of 27, and 4.5 of 19 with two charges (argued) | **It is the next step.** The kernel must write in pieces, and a failed check must then end the attempt |
+| Headers that go on at the choice, with bundles written and sent in pieces | Up to 4 s of 27, and 4.5 of 19 with two charges (argued) | [Half of it was built, and taken out](fetching-ahead.md). For the rest, the kernel must write in pieces |
 | Owners that need no room for their whole range | A tenth, on 80 to 89 machines with two charges (argued) | An owner still gathers its range when its members go |

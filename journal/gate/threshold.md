@@ -50,6 +50,28 @@ It is tried where the bond's last state must weigh 3e-10. The prototype then dro
 **The drift is real.** A state that stood still for 4,000 layers, of which the threshold cut next to nothing, was off by 1.4e-5, and by 5e-7 in double precision. Bars and estimates count up to 2e-4 for it.
 Stages share the limit, so a run in stages differs from an unbroken one by such rounding. A limit for each stage would let the drift grow without bound.
 
+### The chain shares the drift
+
+The limit of 1e-4 was first for each bond, and a cat state of 4,000 qubits was off by 6e-4. From that one circuit we took 0.012 of the summed drift for the worst, and let climbs share it from 256 qubits on. That was a wrong guess.
+We drew about 50 cats: five to seven layers dress one, it waits for 160 layers under turns that cancel, and all is undone. Its phase should be 0, and is within 2e-8 in double precision.
+Most were off by 0.001 to 0.03 of the blurs' sum. The worst, with turns of 1e-6, which each gate rounds alike, was off by 0.13 of it.
+
+| Qubits of that cat | 24 | 48 | 64 |
+|---|---|---|---|
+| Error, with 1e-4 for each bond | 6.6e-5 | 2.0e-4 | 2.9e-4 |
+
+That is 0.045 of each bond's limit, and would be 1.15 tolerances on 256 qubits. So a chain of more than 20 sites now shares the drift of 20, with a tolerance or without (`Truncation.on_chain`).
+This is a measured limit and no bound. A bound would allow all bonds together 5e-5, which is less than one gate for each of 40 bonds of 1,000.
+
+A growing run loses little, since its last few gates take most of its time. These are CPU seconds of single runs on a busy host.
+
+| The chain shares the drift of | All its bonds | 32 | 16 | 8 | None |
+|---|---|---|---|---|---|
+| `hot_spot`, 120 qubits | 5.6 | 5.4 | 6.1 | 6.3 | 10.7 |
+| `grid`, 36 | 6.6 | 6.4 | 7.2 | 8.1 | 10.3 |
+| `ising`, 40 | 7.5 | 6.9 | 7.2 | 7.5 | 14.0 |
+| `square`, 24 | 5.1 | 5.3 | 5.3 | 6.6 | 9.4 |
+
 ### The profile
 
 Of a dense gate at bond 900 in single precision, 56% was in the products' tiles, 11% in packing for them, and 15% in the reduction and its way back. With small sectors those were 30 to 40%, 10% and 32%.

@@ -62,5 +62,5 @@ H² as Pauli strings has 11,000 terms at 50 spins, and passes the limit of a req
 
 ## Against DMRG
 
-[The manual](../../docs/performance.md#hamiltonians) has the medians. The three runs of 50 Heisenberg spins took 1.51, 1.99 and 1.93 s. DMRG took 9.2, 7.9 and 8.0 s with the four sweeps
+[The figures of that time](../testing/figures-before-0.4.md#hamiltonians) have the medians. The three runs of 50 Heisenberg spins took 1.51, 1.99 and 1.93 s. DMRG took 9.2, 7.9 and 8.0 s with the four sweeps
 that reach the same error, and 11.0 s by its own rule for stopping. The long chain grows about as the square of its length, and DMRG's time in proportion, so DMRG should win beyond some 300 spins. That was not measured.

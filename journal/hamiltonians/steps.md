@@ -54,10 +54,23 @@ A short Gaussian pulse falls into steps of many lengths, whose errors in its are
 | Its true mean and centre | 1 of 1,000, by 1.2 times | 0 |
 
 A π pulse of 0.02 in a time of 100 fell between all the nodes, and a tolerance was met with the wrong sign. Now 16,384 even samples are also held against each step's polynomial.
+No number of samples finds every pulse of a function that can only be called, and tracing it with intervals would fail at `math.exp` or a table. So the limit is stated at `evolve`'s argument, and a test holds that a time inside a pulse finds it.
+
+The default step first went by the drives' sizes alone, and its polynomials let a step span over half a period. That was far too long for a Floquet drive.
+Four Heisenberg spins in a staggered field a ω sin(ωt) / 2 had these errors at the time 5, with no warning.
+
+| a | 0.03 | 0.1 | 0.3 | 1 | 2.4 |
+|---|---|---|---|---|---|
+| ω = 10 | 4e-6 | 3e-5 | 1e-4 | 1e-4 | 1e-5 |
+| ω = 100 | 1e-6 | 1e-5 | 1e-3 | 4e-4 | 2e-5 |
+| ω = 100, now | 3e-6 | 3e-6 | 6e-6 | 1e-5 | 4e-6 |
+
+The error goes about as the square of a drive's slope times the step squared. So the root of twice the slope now counts as an energy scale. That takes up to 4.4 times the steps in those cases, and as many as before in the benchmark's driven quench.
+We did not tighten the polynomials instead: that would shorten the steps of weak drives too, whose errors were small.
 
 Qiskit's operators can be called, so a list of two passed for a pair of an operator and its drive. The test of refusals found that.
 
 ## Against TeNPy
 
-[The manual](../../docs/performance.md#hamiltonians) has the medians. With the cap 128 that the aim was set at, the driven quench took 1.8, 3.8 and 4.5 s, for an error of 3e-7.
+[The figures of that time](../testing/figures-before-0.4.md#hamiltonians) have the medians. With the cap 128 that the aim was set at, the driven quench took 1.8, 3.8 and 4.5 s, for an error of 3e-7.
 So short a job may leave for a cluster, which gains nothing on one core. That was left as it is, since a quench's pace is not steady.

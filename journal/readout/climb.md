@@ -144,7 +144,7 @@ After those changes, 504 traps made 759 claims and 450 other circuits 636, a thi
 **Against release 0.3's `--trust estimate` there is no quiet figure.** A call with `--race 420` printed no row in 700 s. Aer held the interpreter's lock while it solved, and so stalled the benchmark's threads. That probably explains the earlier call with three seeds too. It now has its own process.
 On a busy core, from the file to the answer, `xxz` took 8.3 CPU seconds against 60, `hot_spot` 22 against over 333, and 300 small steps on 60 qubits 6.3 against 7.0.
 
-[The manual](../../docs/performance.md#one-core-at-equal-error) has the times of other simulators. A third seed ran out of time, and 15 s was too low a limit for two of the circuits.
+[The figures of that time](../testing/figures-before-0.4.md#one-core-at-equal-error) have the times of other simulators. A third seed ran out of time, and 15 s was too low a limit for two of the circuits.
 
 ## After the mends for drift and distant pairs
 
@@ -156,3 +156,62 @@ These are two new seeds of `benchmarks.threshold` at 6a46dc81, against release 0
 | 40312 | 5.07, 3.6 | 1.24, 2.6 | 36, 92 | 43, 874 |
 
 So the 0.88 of one seed at 4bde080c did not come again. We do not know whether that was the seed's luck or the two mends' cost. `square` and `grid` are the worst, and their climbs end 10 to 25 times below the tolerance.
+
+## Distant strings at middling steps
+
+We looked whether distant strings could do without their low power where steps are not small, as that is what `square` pays for. They cannot: in 94 Ising quenches on 16 qubits with angles of 0.26 to 0.45, five then had a pair outside its estimate, by up to 1.3.
+
+The same scan found that **the rule was already wrong there.** We drew 289 quenches (hopping, Ising, tilted Ising and XXZ, on 14 to 36 qubits, with angles of 0.07 to 0.6), each with 50 near strings and 190 distant ones, and judged every triple of rungs.
+A distant pair's error can stand still over 8 steps, at up to 3.4 times the heaviest dropped state. That counted 8 times only if some angle was below 1/8, so the worst circuits lay just above that.
+Each cell has the worst error in estimates, and in brackets the circuits with one above 1. Circuits with an angle below 1/8 count 8 times in every column.
+
+| Last leap | Near strings | Distant, with the heaviest state once | Twice | 4 times | 8 times |
+|---|---|---|---|---|---|
+| 4 | 0.45 | 1.05 (1) | 0.76 | 0.63 | 0.31 |
+| 8 | 0.58 | 3.39 (11) | 1.69 (4) | 0.85 | 0.57 |
+| 10 | 0.72 | 2.78 (21) | 1.49 (7) | 0.89 | 0.48 |
+
+The excess falls about as the angle grows: in 78 more circuits with larger angles it went from 1.8 to 0.9. So the state now counts 1.5 times over the least angle, by octaves, and at most 8 times.
+Eight for all would be simpler, but where that state decides, as in `tilted`, it would take about 9 more steps.
+
+## Where the worst climbs lose their time
+
+We recorded every step of 16 quenches, of which 7 are the benchmark's at seed 40311, and replayed climbs to 12 tolerances on each. Seconds are of single runs on a busy host.
+
+| Quench | Its steps to 1e-3 | Seconds of the last three | Why |
+|---|---|---|---|
+| `grid` | 0, 5, 9, 17, 22, 24, 26 | 56, 92, 174 | It missed narrowly twice |
+| `ising` | 0, 4, 8, 14, 22, 24, 26 | 55, 76, 119 | The same |
+| `tilted` | 0, 4, 8, 16, 18 | 8, 72, 106 | It missed by under a tenth. The heaviest state is 10 times the error |
+| `square` | 0, 5, 9, 17, 22 | 2, 19, 70 | No miss. Its pairs are distant in the chain's order, and their estimates are 11 times the worst error |
+
+The second miss had one cause. A leap below 4 keeps the old partner, and with it the low exponent that was fitted, but was forecast with half the estimate. A long leap had the opposite fault: half an estimate that stalled cuts made was far too much.
+So a leap now goes by the usual exponent alone, unless that needs fewer than 4 steps: then it goes by the whole estimate. The time is over that of the one run whose true error meets the tolerance, as the geometric mean and as the mean of each quench's worst.
+
+| Forecast | Mean | Worst | Kept |
+|---|---|---|---|
+| As it was | 5.71 | 8.2 | |
+| That change, with last leaps of 8: the mean of 40 settings | 5.35 | 7.7 | yes |
+| ... of 9 | 5.13 | 7.3 | yes |
+| ... of 10 | 5.03 | 7.0 | no: near strings came to 0.72 estimates |
+| A model of the next rung's whole estimate, the best of 1,500 settings, on 15 of them | 4.9 | 6.3 | no: as good as the best simple one |
+| Only no leap below 4, on 12 of them | 6% more | 8% more | no |
+| Only an aim of 0.6 for 0.8, on those | the same | 3% less | no |
+
+The product's own search, with the power 0.47 and the mend for distant strings, took 4.88 for 5.50 on every second of those tolerances, and 6.4 for 7.1 at worst. The settings were chosen on these same recordings.
+
+**No forecast can bring `square` to 1.7 capped runs.** Its estimates first meet 1e-3 at step 21, with the best partner. That rung and the cheapest partners cost 6.7 times the run at step 15, whose true error meets it, and a cap costs 3.4 times that run. So 2.0 is the least.
+**Nor can a forecast tighten the median.** The median value's error is far below that of the worst Pauli around it, which the first condition counts.
+
+## Checks of those changes
+
+| Check, on new seeds | Circuits (out of time) | Claims | False outside the tuned families | Worst error |
+|---|---|---|---|---|
+| `calibration.climbs --dear`, from 7000 | 630 (41) | 892 | 0 | 0.41 tolerances |
+| `calibration.climbs`, from 8000 | 315 (26) | 326 | 0 | 0.78 tolerances |
+| The scan of distant strings, with leaps of 4, 9 and 10 | 228 | | 0 | 0.77 estimates |
+
+With `--dear`, three tuned families made 13 false claims, as many and as large as at 37afcbba.
+
+**The new forecast has no quiet figure, and nor has the race.** `benchmarks.threshold --race 660` with two seeds printed no row within the 760 s that we allowed it.
+Release 0.3's climbs queued for cores with all other runs, so the first row probably waited for one that began late. They now have cores of their own from the start.

@@ -6,7 +6,7 @@ One mean of 60 kicked qubits under 1% depolarising noise took about 1,000 s of t
 in a NumPy module of their own, over a doubled chain on our kernel (ten times slower under two-qubit noise), a kernel for any dimension (210 lines in 48 files assume 2),
 and cheaper trajectories (perhaps 100 s in all). Its design ran a weighted density matrix forwards and each observable backwards, and took their overlap where the discarded weights were least.
 
-All times here are single runs on one core of a busy host. [The page](../../docs/density.md) has the quiet ones.
+All times here are single runs on one core of a busy host. [The last section](#on-a-quiet-host) has the quiet ones.
 
 ## No meeting point
 
@@ -62,3 +62,18 @@ Each now counts by its own time. The seven families were scored again, and held 
 
 We had expected only the last bits to depend on the processor. But the random columns meet each bond in whatever signs LAPACK gave it, so two machines make slightly different cuts.
 At cap 16, the kicks were within 0.002 on one and not on the other.
+
+## On a quiet host
+
+Seconds on one core for three means, with estimates, at the least cap that is within the error. They are medians of three, from `python -m benchmarks.density` at 07df8ae9.
+
+| Circuit, qubits | Error | Cap | Seconds |
+|---|---|---|---|
+| Kicks, 60 | 0.002 | 16 | 1.2 (0.9–1.2) |
+| Damped XXZ, 40 | 0.001 | 64 | 4.5 (3.7–4.7) |
+| Grid, 40 | 0.001 | 16 | 1.0 (0.9–1.1) |
+| Free fermions, 40 | 0.0001 | 8 | 0.9 (0.7–0.9) |
+| Cat state, 80 | 0.0001 | 8 | 0.25 (0.23–0.45) |
+
+Another processor needed cap 32 for the kicks and the grid.
+For one mean of the kicks, trajectories need 4,000 s (scaled from 800 shots). After 30 s, pauli-prop 0.2.1 was off by 0.035.

@@ -5,7 +5,7 @@
 Shifts take two runs for each parameter: 52 s for one gradient of 735. A prototype kept the state after each layer, carried the target back, and contracted
 the whole chain in NumPy for each layer. It took 0.21 s there, 3.7 s at twice the depth, and 1.7 s for an energy.
 
-All times here are single runs on one core of a busy host. [The page](../../docs/gradients.md) has the quiet ones.
+All times here are single runs on one core of a busy host. [The last section](#on-a-quiet-host) has the quiet ones.
 
 ## What was built
 
@@ -29,3 +29,22 @@ in dense double precision: 3.2 s of 4.4 s at cap 128, near NumPy's peak.
 
 Only the part of the bra in the state's tangent space matters. To differentiate the update itself would carry just that, with no eigenproblem, at the state's own bonds.
 It was not built. Where a slope raises a bond, as at angles of 0, that part is not enough, and the slope would be silently wrong. It would need a test for such points, and today's method beside it.
+
+## On a quiet host
+
+On 50 qubits and one core. These are medians of three, from `python -m benchmarks.gradients` at 07df8ae9.
+
+| Circuit, cap | Value | Parameters | Seconds | In runs |
+|---|---|---|---|---|
+| 3 Trotter steps, 64 | Fidelity | 735 | 0.14 | 2.7 (2.2–3.3) |
+| 6 steps, 128 | Fidelity | 1,470 | 1.0 | 3.8 (3.5–3.9) |
+| 3 steps, 64 | Energy | 735 | 0.55 | 18 (16–20) |
+| 6 steps, 128 | Energy | 1,470 | 5.1 | 23 (21–26) |
+| `efficient_su2`, 3 repeats, 32 | Energy | 400 | 0.12 | 5.1 (4.4–5.3) |
+| 6 repeats, 64 | Energy | 700 | 1.2 | 16 (16–18) |
+| 40 repeats, 32 | Energy | 4,100 | 1.4 | 4.4 (3.8–4.5) |
+
+An energy costs most where a run reaches the cap only in its last layers, as the second state is there in all of them.
+
+Compressing into 3 steps took 9.0 s (8.7–10.3), and with qiskit-addon-aqc-tensor 0.3.1 on JAX 56 s (51–87), to the same fidelity.
+Into 6 steps it took 73 s (64–74). That package had not given the first of 64 gradients when it was stopped, after 215 s.

@@ -95,7 +95,7 @@ Large environments with a charge have since come to go [sector by sector](spread
 
 ## On a quiet host
 
-Seconds on 32 cores, three runs in turn with 1ff255f4. [The manual](../../docs/performance.md#a-series) has the series at caps 16 and 64.
+Seconds on 32 cores, three runs in turn with 1ff255f4. [The figures of that time](../testing/figures-before-0.4.md#a-series) have the series at caps 16 and 64.
 
 | Job | 1ff255f4 | Now |
 |---|---|---|

@@ -5,7 +5,7 @@
 The only bra was a bit string. A structure factor of 50 spins needed a run, a saved folder and an export for each time: 266 s, where TeNPy alone took 43 s.
 A second state raises four questions: how to contract it, where its sites live on a cluster, whose order of qubits counts, and where the phase is.
 
-Times below are local ones, from two cores of a shared host. [The docs](../../docs/readings.md#speed) have those of a quiet one.
+Times below are local ones, from two cores of a shared host. [The last section](#on-a-quiet-host) has those of a quiet one.
 
 ## The contraction
 
@@ -55,3 +55,29 @@ The compiler has multiplied the phase into a gate since the first release, for t
 
 Nine faults under a load of echoes gave 34 results, all with the reference's bits, and two breaches. A submission that was repeated after its bra's run had been deleted was refused, because the client asked for the bra's order.
 And the small note that goes with a state had two copies, where circuits have three. Both were mended in the system.
+
+## On a quiet host
+
+Medians of three runs on an AMD EPYC with AVX2. The correlator of the structure factor, on 50 spins with 40 steps at cap 256, on four cores (`python -m benchmarks.structure_factor`):
+
+| | Seconds (range) | Largest error |
+|---|---|---|
+| bondchain, with the import of the state | 5.4 (5.0 to 5.4) | 4.85e-7 |
+| TeNPy, with one BLAS thread | 42.9 (42.0 to 43.4) | 4.85e-7 |
+| TeNPy, with four | 55.5 (50.7 to 58.5) | 4.85e-7 |
+
+Reading a saved state of 50 qubits with U(1) at bond 512, on eight cores, in seconds (`python -m benchmarks.readings`). The last three columns include loading or sending the state.
+
+| Reading | Its CPU time | Python | Command line | Shared cluster |
+|---|---|---|---|---|
+| Z on every qubit | 0.23 | 0.8 | 1.3 | 2.1, as its first job |
+| The same with a bra | 0.85 | 1.5 | 2.6 | 2.6 |
+| A row of c†c | 0.36 | 0.7 | 1.7 | 1.3 |
+| Each Z, and a row of ZZ | 0.63 | 1.0 | 1.7 | 1.4 |
+| Each Z, and the density matrix of 2 far qubits | 0.83 | 1.2 | 2.0 | 1.6 |
+| Each Z, and that of 6 neighbours | 0.56 | 0.9 | 1.6 | 1.6 |
+| Each Z, and a charge | 0.54 | 0.9 | 1.6 | 1.3 |
+| Each Z, and 10,000 shots | 15 | 5.2 | 5.7 | 4.1 |
+| `bondchain.overlap` of two folders | | 0.5 | | |
+
+On 16 qubits at bond 16, each takes at most 0.2 s from Python, 0.8 s from the command line and 0.5 s on a cluster, after the first.

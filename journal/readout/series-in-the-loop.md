@@ -97,6 +97,33 @@ These are the seconds of `python -m benchmarks.series --seed 12` at 49904dd2, on
 `disordered` was tried in the caller's process too, which cost it some 3 s, as its first layers are cheap. The sites' cost now counts for 2 s at most, so it is not tried. That was not timed again.
 The plain runs would be quicker in the caller's process too, so the ratios below 1 flatter the series. Ladders do not read in passing, since a rung may be ended between two points.
 
+## On two nodes
+
+At cap 16 a shared cluster had given 1.61 times the plain run, and later 1.89. **That was no regression.** Six runs of each commit in turn, on 32 cores, gave 1.74 to 2.84 at 3ae8bab2 and 1.46 to 2.32 at 37afcbba, with medians of 1.78 and 1.87.
+With error bars they gave 1.89 to 2.44, and 1.95 to 2.30.
+
+The gates' phase takes 2.2 s or more for the plain run's 1.2, and the result 0.4 s. We tried four guesses at 52b93e56. These are the gates' seconds, as the median and range of nine runs, on a host that was robbed of up to 116 core-seconds in a round:
+
+| Variant | Gates |
+|---|---|
+| None | 3.01 (1.97–3.35) |
+| No payload waits for room at the peer | 3.05 (1.91–3.90) |
+| A switch interval of 0.5 ms | 4.13 (2.40–6.73) |
+| Sites are called back once in 8 ticks, and findings taken once in 3 | 3.01 (2.29–4.56) |
+| All of them | 2.75 (1.70–4.34) |
+
+None shows above the noise, so none was kept. A trace then showed the critical path: the cut swings 13 times, and each swing waits for the last. Sites mostly took under 20 ms from the first node to the second, but up to 120 ms the other way.
+They queued behind 1,600 messages of findings, 50 MB in all, each of which waited for the first node's interpreter and its lock.
+
+| Change | What it gained by itself |
+|---|---|
+| The pieces of a local series that leave together share messages of 1 MiB, and go after the sites | In one trace each, on four busy cores: about 200 messages for 1,600, and a median of 22 ms for a site's way to the first node, for 62 |
+| The result's rows are encoded many at a time, empty fields are not compacted, and `spread` does without `np.pad` | CPU seconds to write the same bytes: 0.23 for 0.30 to 0.35 at 1,500 × 200, 0.26 for 0.37 to 0.42 with error bars, and 0.12 for 0.18 with 2,000 points |
+
+Neither change has been timed as a whole job on a quiet host, so no gain in the ratios is shown.
+
+**What is in the way** is the first node's interpreter. It makes every point, 0.45 s in all, and takes in the other's findings, beside all that it does in a plain run. Making points on all nodes in turn would share that out.
+
 ## The plain run
 
 Its gates had seemed 3 to 7% slower than those of 1ff255f4. With one checkpoint each they were not: 19.7 and 20.6 s against 20.3 and 20.5. With two they took 24.6 against 23.9, and with none 18.5, 20.3 and 20.1.

@@ -28,3 +28,5 @@ A state with long-range order never fades, and pays one subtraction for each 16 
 
 A chance moves by about 1e-7. An outcome that cannot occur has the product of two such errors, 1e-14, and an error that later draws would magnify is drawn that much more seldom.
 Shots of a dynamic circuit stay in double, as each must be the same whichever others share its trajectory.
+
+Timed again at cap 64, three times on each of 37afcbba and 52b93e56, samples took 1.34, 1.04 and 1.13 times the bare products, and 1.39, 1.15 and 1.13. Nothing had changed for them. So the aim of 1.3 lies within the host's noise.

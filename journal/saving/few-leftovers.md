@@ -24,10 +24,22 @@ Three more conditions cost nothing. The latest three leftovers always stay. The 
 At first it had to be whole at each sweep. In [fifty hours](../testing/fifty-hours.md) it lost a shard, and from then on nothing went: 48 folders that returning machines had brought back stayed, and were even copied.
 They had all been due while it was whole, so erasing them later risks nothing more. With that, the same story keeps six.
 
+## Torn checkpoints beyond the inherited one
+No inherited checkpoint is later than those, so they all stayed, and fifty hours ended with 7 or 8 folders. They had two sources.
+
+| Source | Change | What it gives by itself |
+|---|---|---|
+| The erasure of a checkpoint was not synced, so a power cut brought back shards of dropped ones. The simulated disk does so however late, and a real one only for some seconds | One `fsync` after the erasure | On 24 machines, sampled every 10 s: over six folders in 59 of 109 samples, and up to 59. Then never over five in 175 |
+| Each leader that loses its attempt before it saves anything leaves one or two. Eight such leaders left eight | If over six lie at or beyond the inherited checkpoint, the leader keeps one of its own that is later than all, as a leftover | At most three of those eight stay. No sample of the fifty hours came near that limit |
+
+That *stand-in* is the only checkpoint of its own that a leader does not erase, and P11 now says so. It takes the inherited one's place on the disks, so the room is the same.
+We first thought of erasing whatever the previous term had dropped, which the ledger can tell. But another copy of the store may have adopted such a checkpoint, and those that were pending would still pile up.
+
 ## How it is checked
 The simulator's observer lets a shelved store's file go only if a later, inherited checkpoint is whole on the disks, and from then on holds that one to the old rule in its place.
 Scripted stories change the leader eight times and count the folders, and put a shelved store back after the copy has cancelled the run.
 
 ## What it does not do
 - The jobs that a `store restore` has brought back keep all their leftovers, as before.
-- Torn checkpoints beyond the newest manifest are not touched, nor are the small checkpoints of a list's batches.
+- Torn checkpoints stay until the run has got beyond them. The small checkpoints of a list's batches are not touched.
+- A machine that comes back brings what it had, for the few seconds until the next sweep.

@@ -91,6 +91,9 @@ So the next gain must come from a cheaper checkpoint, which lowers both large pa
 That is no better than 0.3, whose run was longer and so spread its first death over more. The first death is half of the loss, as a calm run is now saved only about every 19 s.
 Saving it sooner would meet the aim in this benchmark and cost every calm run, so the table of options above still holds. Nothing was changed.
 
+One more option was only worked out: take a run's age for the time between losses, so that a young run is saved often. A checkpoint of this run is priced at 0.05 s, so the first death would discard about 2 s and not 11.
+A calm run of T seconds would pay √(2 × 0.05 × T), or 3% at 100 s, and more at the 0.25 s that were measured above. That is all that checkpoints may cost, and these three runs would still average only about 87%.
+
 ## Eight losses an hour at the target's size
 This is a projection. 96 machines of 8 cores hold 1.2 GB each, and a layer takes 30 s. The load above ran at 115 MB/s a node, and we assume the same of a write, so each takes 10 s. The interval is then 34 s, which we round up to two layers.
 

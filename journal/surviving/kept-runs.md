@@ -108,7 +108,7 @@ Nothing that changed should shorten a failover, so that gain is chance. In one p
 | A point's key among equal contents is spelled as its name, a run's two entries share their id, and the reading is applied in portions (a7ebd2ff). Not measured apart | 3,480 | 3,370 |
 | Memory is given back after each portion (58151226). With 40,000 jobs, not 30,000, which fill the tables better | 3,200 | 2,770 |
 
-The last should bring the peak to about 420 MiB. That was not tried on real processes. The key is now right for working copies too, as it names the folder `points` wherever the file is.
+The last should bring the peak to about 420 MiB. On real processes at 36e6afc7, the three coordinators had peaked at 430, 452 and 473 MiB nine minutes after their cold start. That was once, on a starved host, and was stopped before its failover. The key is now right for working copies too, as it names the folder `points` wherever the file is.
 A digest as the key was rejected on paper: as bytes it costs the dictionaries their compact form, and as text it saves less. The cold start was not shortened.
 
 ## What still grows

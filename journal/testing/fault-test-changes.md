@@ -1421,7 +1421,54 @@ Read by a model that wrote none of them. What it tried on real processes is in [
 | `_is_fair_answer` | Yes | Stricter than before |
 | `census.py`, `test_deaths.py`, `test_large_sites.py`, `random_groups.py`, `groups.py`, `test_dealing.py` | They follow new fields and rules | As strict |
 | `test_cargoes.py` | Equal urgencies now go side by side, on purpose | As strict. `harness/hardware.py` still sends them in turn, so its figures are of the older rule |
-| The leftovers in `fifty_hours.py`: bytes at the end, for folders at each sample | **Not shown** | Looser, and changed after it failed. Up to 11 folders stay, of which three or four are the run's own. If a torn checkpoint counts as one, that exceeds the six of P11a. **This is left open** |
+| The leftovers in `fifty_hours.py`: bytes at the end, for folders at each sample | **Not shown** | Looser, and changed after it failed. Up to 11 folders stay, of which three or four are the run's own. If a torn checkpoint counts as one, that exceeds the six of P11a. [The first check is back](fifty-hours.md#the-check-by-folders-is-back), and the system was mended |
 | The soak | It had 220 faults, and now ends after two hours | A slow host gets fewer faults than before. Its checks are the same |
 | The audit's `Trial`, and the emptied disk of a kept state | Yes | As strict, by reading alone: the machine that is named is really harmed |
 | `ending.py`: a done job that lacks its kept state | Yes: `giving_up.py` keeps such shards on purpose, so that they can be taken back | It allows only the files that the ledger names as given up. By reading alone |
+
+## Leftovers, spare rungs and drains
+
+| Test | Why | Change |
+|---|---|---|
+| `fifty_hours.py` | It had been loosened after it failed | It counts folders at each sample again, torn or whole, and also at the end |
+| `promises/given_up.py`, `ending.py` | [A done job now forgets what its spare members have given up](../bugs/operating/a-spare-rung-held-up-a-drain.md) | Just those may forget given-up readings, and at the end they must have |
+| `promises/other_stores.py` | A leader may keep [a checkpoint of its own](../saving/few-leftovers.md#torn-checkpoints-beyond-the-inherited-one) in place of the inherited one | A scripted story may name it. It is then checked, and owed, as the inherited one is. Seeds name none |
+| `test_no_power_cut_brings_erased_files_back_to_a_disk_that_says_drained` | Its scene needs erasures that are not synced, and now they are | It leaves that sync out. Its assertions are the same |
+| `test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain` | [It had passed by luck](../bugs/operating/a-drain-waited-for-a-deleted-jobs-files.md) | Its two cases stay, and the system was mended. A third has no luck in it |
+
+The sync changed every scene's draws. Two scenes of upgrades then met a late report from a node's earlier life, which the new leader had never known. It displaced the present life for 2.5 s, and an attempt was planned on it.
+No process could take that attempt up, so it cost only time. The leader now ignores such a report, and the scenes are as they were.
+
+## The second reading of all changes since 37afcbba
+
+Read by a model that wrote none of them. A planted fault is named where one was tried, and each was caught. The rest is by reading alone.
+
+| Test | Was the old one wrong or outdated? | Verdict |
+|---|---|---|
+| The audit's `no_process_crashes`, and the campaign's `crashes` | No. The product's log changed under them | **Weaker, and made strict again.** A connection that is dropped for lack of memory is a crash, unless a fault is limiting that leader's memory. Three forged records test it |
+| The audit's states of Hamiltonians | It is new. One side's clocks are 0 | **It left out more than the clocks.** Now the discarded weights and fidelities count too |
+| `given_up.py` | Yes: a drain waited for ever | Looser only for the spare members of a done job, which P84 now says. Planted: all members forget; spare ones forget while the job is active; they forget saved readings too |
+| `other_stores.py`, P11 | Yes, since P11a did not hold | P11 is weaker by one checkpoint, which replaces more than that. Planted: the stand-in is erased |
+| `fifty_hours.py` | The loosened one was wrong | The first check again, and one more at the end. Planted: no sync of erasures, which left 17 folders in the fourth hour on 24 machines |
+| `test_draining.py` | Its scene needs unsynced erasures, and asserts that it has some | As strict. Planted: no sync before `DRAINED` |
+| `test_dealing.py`, for Z2 | Yes: one of its cases passed with a single part | Stricter. Planted: it never shares, and it always does |
+| `test_faint_signals.py` | Yes: the drift is shared elsewhere now | Its limit is 19 times tighter. It no longer sees the gates, but `test_threshold.py` and `test_any_dealing.py` do. Planted: no sharing at all, and none in each of three routes |
+| `test_shared_core.py` | Its class and its lock are gone | As strict. Planted: one lock for all densities. That hung before the watchdog was set, which is now set first |
+| `test_scripts.py`, `test_submitting.py`, `test_members.py`, `ending.py` | | Stricter |
+| `test_algebra.py`, `test_parent.py`, `test_confinement.py` | They follow new names | The same assertions |
+
+The source was read too, and no bug was shown. 162 drawn circuits, half of them dynamic and ten with noise, gave the results of 37afcbba bit for bit.
+Climbs whose spare rungs were forgotten ended with the reference's results when they were extended, asked for less, or lost a needed reading. Samples that are read without a left traversal had no test of their own, and now have one.
+
+## Four tests that failed by chance before release 0.4
+
+A new `fsync` and shared messages gave every seed another story. No failure was the product's.
+
+| Test | Why it failed | Now |
+|---|---|---|
+| The planted bug "a run blamed for its first failure" | None of its 400 seeds had a crash by chance in a lone gate any more. Seed 582 has one | A scripted story has that crash. It must pass without the bug, and the observer must catch it with the bug |
+| `test_members_are_harmed_at_every_stage_and_all_answers_are_right` | The checker had found the groups at rest 97 times, and the test wants over 100 | The limit and the seeds stay. The checker also looks for forgotten bundles while gates are dealt, so it looks more often |
+| `test_it_leaves_a_false_vacuum` | Importing quimb makes a large sparse product of booleans give floats. So the exact answer raised, in a worker that had imported it | The product is compared with 0 |
+| `test_a_warning_points_at_the_callers_line` | Another warning came first, once. Probably the collector had found an earlier test's open file: a planted one fails it alike | All warnings but those must point at the caller |
+
+A model that wrote none of them found the first three as strict as before. None of the members' 32 seeds reaches the freeing in `Bundles.drop`.

@@ -28,8 +28,10 @@ The leader levels off once it forgets the nodes that have been silent for a day.
 - [Leftovers stayed for good](../saving/few-leftovers.md) once the inherited checkpoint had lost a shard.
 - A lost machine's record kept the names of its last 256 files. With 8 machines and 400 losses, the leader ended with 2.0 MiB in place of 3.5.
 
-We first counted leftovers by folders, of which up to 11 stay with the run's own three or four. Some hold only a few shards of checkpoints that were torn beyond the inherited one, so the check goes by bytes.
-The simulated disks also bring back what was erased hours before a power cut, which real ones do not.
+## The check by folders is back
+The check first counted folders at each sample. It failed, with 7 or 8 left over, and was loosened to bytes at the end, as in the table above. That was wrong: P11a counts checkpoints, and the system did not keep it.
+[Two changes](../saving/few-leftovers.md#torn-checkpoints-beyond-the-inherited-one) mend that. With them and the first check, the same seed passed at fb891322, in one run of 400 losses and 388 restarts.
+It had four folders left over at hour 5, and three at each later sample. The leader ended with 7.7 MiB, and all 103 jobs had the reference's bits.
 
 ## What still grows
 A machine's name never leaves the ledger's lists, nor the leader's table until it restarts. That is a few KiB for each machine that is replaced under a new name, and each tick goes through them.

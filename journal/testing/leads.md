@@ -124,7 +124,4 @@ From the trials of groups and of the climb in the threshold. None of these has a
 
 - Losses without a trace count as "in a row" until the slowest site has passed the layer that the fastest had reached. In a narrow chain that is 15 layers or more.
 - A gate whose cost is underestimated shows "100% done" for most of its time.
-- The count of "bundles at rest" in `test_members.py` was once 64, where the test wants over 100.
-- A plain `--threshold` limits single precision's drift to 1e-4 for each bond, and not for the chain. It left a cat state of 4,000 qubits off by 6e-4, within its estimate.
-- The estimate for a distant pair in small steps was fitted to one circuit, and nobody else has tried to fool it.
-- The audit's [17 breaches that are open or not proven](long-checks-of-0.4.md#the-audit), and the leftover folders of [the 50 hours](fifty-hours.md).
+- The audit's [17 breaches that are open or not proven](long-checks-of-0.4.md#the-audit), of which the four of a damaged reading are mended.

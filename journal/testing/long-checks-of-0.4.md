@@ -20,9 +20,17 @@ They ran within two hours, on a host of 32 cores that other work kept at a load 
    The leader now looks for the working copy. Test: `test_a_machine_whose_full_disk_only_keeps_the_program_is_given_no_sites`.
 2. **A climb repeated the same rung up to 16 times** (both seeds of the profile `false-losses`). At its limit it had no bars, and a missing bar counted as the worst that a value can be off.
    Under a tolerance above that, the limit never seemed to be in the way, so it went on lowering a threshold that cut nothing. It now ends. Test: `test_a_climb_that_gets_no_bars_at_its_limit_ends_there_under_any_tolerance`.
-3. **A job is failed on a small machine of another arithmetic,** though the others have room (seed 17·10¹⁸ + 68). It keeps the arithmetic of its first node. That stays open, as a known issue.
+3. **A job is failed on a small machine of another arithmetic,** though the others have room (seed 17·10¹⁸ + 68). It keeps the arithmetic of its first node. That stays open, as a known issue with a strict expected failure.
+   To move it, its saved work would have to go, or its owner be asked for new arithmetic while its own machines still answer. Neither is a small change.
 
 Eight checks were wrong, and [were replaced](fault-test-changes.md#the-long-checks-of-04).
+
+Two more seeds failed later:
+
+- **Seed 7023 with swinging cuts** met the first fault's sibling. The machine with the full disk had the program, but could not take the checkpoint, and got sites in each attempt although it was put aside for that.
+  It now gets none while it is aside, unless the run has really run out of memory. Test: `test_a_run_that_only_seems_to_need_a_machine_that_cannot_load_goes_on_without_it`.
+- **Seed 17·10¹⁸ + 700,283** at 37afcbba, one of 9,900. Its run fits nowhere, so it was rightly set aside, but as one heavy gate and after 9 of its 16 tries. The check is right to object.
+  The leader took the last node to hold 3 kB when it was killed, where earlier ones had held up to 238 kB. The seed now has another story, so a scripted test is expected to fail. That stays open.
 
 ## Who gets the cores
 
@@ -51,7 +59,7 @@ Each part took 86 minutes, and 8 more for the references. So on three cores the 
 | 1 | `checkpoints_are_on_two_disks` | The fault's. It had emptied that coordinator's disk, and not named it |
 | 2 | Drains over 120 s | Every copy of a cancelled run's file had been damaged, and the drain waited for the operator. The audit now acts as one. One of these drains was also slow: it copied 2,850 of 3,600 files |
 | 1 | The same | Probably only slow. It had 217 files left, and named no obstacle |
-| 4 | The same, `what_is_dead_leaves_the_disks`, `results_get_a_third_copy` | **Open.** A fault damaged every copy of readings of an extended climb, which was then done again. A damaged reading of its first rung stayed and held up a drain, and another kept two copies and an unreadable one. That rung was probably no longer needed, and so not made again |
+| 4 | The same, `what_is_dead_leaves_the_disks`, `results_get_a_third_copy` | **[Mended since](../bugs/operating/a-spare-rung-held-up-a-drain.md).** A fault damaged every copy of readings of an extended climb, which was then done again. A damaged reading of its first rung stayed and held up a drain, and another kept two copies and an unreadable one. That rung was probably no longer needed, and so not made again |
 | 1 | The last look of part 2 was cut short, before `verify` | **Not proven.** Both disks of a kept state had been wiped. Their machines were `gone` for 12 s, in which the leader had not come to that finished run, and `machine serve` took the word back. Status then rightly asked for it again, and `result --wait --save-state` waited |
 | 1 | `followers_do_not_invent_pauses` | The status was true: a machine had just been killed, and the leader said the same 1.6 s later. The history has no pause for that sweep, nor for 13 s in which it waited for the leader's disk. **Not mended** |
 | 12 | `work_resumes_in_time`, `reasons_fit_the_faults`, a revocation that timed out | They fell into the spells above, with starved nodes or a starved leader |
@@ -110,3 +118,15 @@ The 22 seeds that are named as failing in [the last checks of 0.3](last-checks-o
 | A18, the renamed shard | There | [No fix is possible](../bugs/clients/served-shards-passed-for-a-saved-state.md), and P99 leaves it out |
 | H9, full disks stop the store | There | A known issue, with a strict expected failure |
 | R8, an old list's key | There | P71 no longer promises it |
+
+## Again, on the release's code
+
+These got only what was idle on a host that lost most of its cores for long spells. **None was finished.** [The last record](last-record-of-0.4.md) has the audit and the campaign.
+
+| Check | Commit | What ran | Failures |
+|---|---|---|---|
+| New seeds, from 700,000 into 33 families | 37afcbba | 9,919 | One, 17·10¹⁸ + 700,283: a run that fits nowhere is set aside too early. It is a known issue |
+| New seeds, from 800,000 into 35 families | The source of 8829cb53 | 1,565 | None |
+| `make fuzz` | The same | About ten minutes in six starved processes, stopped before its summary | One, the generator's: `--target awkward_texts --seed 1382506167` divides 0 by 0, which is rightly refused |
+| `make accuracy`, `make calibration` | The same | Stopped before any verdict. [The climbs' part](../readout/climb.md#checks-of-those-changes) ran by itself | |
+| The scripts of earlier bugs | | Not run again | |

@@ -1,7 +1,7 @@
 # The U(1) job at 16,384 on 96 machines
 
-**The job took 2,750 s, with four machines lost. That is 1.5 times the model, where the aim is 1.25, and 4.6 times its limit.** It also misses the half hour.
-Its 190 values were within 9.1e-8 of the exact answer, and `verify` passed on its history. It is one run, at 753727b4, with the state digest 0cdf36492c34a794a98e62af9bffc8ef.
+**The job took 2,750 s on one set of hosts and [1,619 s on another](#the-second-run), with four machines lost each time.** So it meets the half hour only on the quicker ones. That is 1.5 and at most 1.2 times the model, where the aim is 1.25, and 4.6 and 5.0 times the limit.
+Both runs have the state digest 0cdf36492c34a794a98e62af9bffc8ef. Their 190 values were within 9.1e-8 of the exact answer, and `verify` passed on both histories. What follows is of the first, at 753727b4.
 
     python -m benchmarks.cluster.target one_charge FOLDER --seed 3003          64 qubits, 118 layers, 2,903 gates
     python -m benchmarks.cluster.where_time_goes FOLDER --layers 68 86 101
@@ -50,6 +50,39 @@ A step of a gate typically took 17 ms, and the slowest 1% over 7 s. A payload of
 
 The first two rows are estimates, from a trial at an earlier commit. The time left was two to eight times too long in the first 450 s, and mostly within a third from 770 s on.
 
+## The second run
+
+**Its gain is the hosts', and not the code's.** The same gates took 0.54 of the CPU time, on processors with newer instructions, and hosts robbed fewer machines.
+It ran 20c70e2a, with [fetching ahead](../gate/fetching-ahead.md) switched off in every second spell of 150 s. That gained nothing, and is not in the release.
+It was begun only for that question, so its losses came late and close together: power at 970, 1,260 and 1,400 s, and a cut at 1,115 s. None came back, and the memory was touched beforehand.
+
+| | Seconds | How it was counted |
+|---|---|---|
+| From the file to the answer | **1,619** | |
+| **The limit** | **324** | As above |
+| The longest chain of gates, as they were run | 643 | |
+| The model, which has no losses | 1,330 to 1,680 | At the first run's pace times 0.54. The first is for that run's 2.0 Gbit/s, and the second for 1.3, the median of the machines' meters after this run |
+
+| Layers | 0 to 67: growth | 68 to 85 | 86 to 100: two losses | 101 to 117: two losses |
+|---|---|---|---|---|
+| Half of the machines had finished at | 277 s | 712 s | 1,148 s | 1,585 s |
+| 90% | 307 s | 735 s | 1,155 s | 1,605 s |
+| The last | 328 s | 757 s | 1,167 s | 1,612 s |
+| **The tail** | 21 s | 22 s | 12 s | 6 s |
+| Cores, up to the 90%: computing | 20% | 26% | 31% | 32% |
+| ... sending, and on disk | 1.1%, 0.5% | 0.9%, 0.8% | 1.0%, 0.9% | 1.0%, 1.1% |
+| ... waiting for blocks; for gathers | 6%; 3% | 7%; 3% | 8%; 4% | 10%; 6% |
+| ... for other parts and slices of the gate | 11% | 12% | 14% | 15% |
+| ... for the next gate | 42% | 37% | 28% | 24% |
+| ... at the horizon, for a checkpoint | 0% | 0% | 2% | 2% |
+| ... beside a task of their own machine | 5% | 5% | 6% | 7% |
+| ... with no part in the run, or no work | 12% | 8% | 6% | 2% |
+| Machines: seconds of sending; mean Gbit/s | 47%; 0.28 | 48%; 0.38 | 54%; 0.47 | 60%; 0.53 |
+| **Why the last were last** | Waiting for others: 0.9 to 1.4 times the median's work, in a gate a third of the time | The same | The same | The same. A host took 23% from one |
+
+A calm layer at the cap took 24 s, with 6 s of work for each core. So quicker cores leave the shares as they were, and **the same things stand in the way.**
+The count of gates was back 77, 50, 67 and 52 s after the losses, to within 13. Groups had 93 machines until the fourth loss, and then all 92 that were left.
+
 ## The two trials
 
 Both had seed 3001, and were stopped a few layers after the cap began to bind, so neither has an answer. Each change between them was [replayed](../gate/replayed-layers.md), and none was timed by itself on these machines.
@@ -80,3 +113,6 @@ A smaller question came from the first run's traces, in which one stream got 1.0
 
 Before the whole job, the first run again: do the new dealing, the streams side by side and the two writers gain on real links what their replays say, and what does a `kill -9` cost now?
 A narrower chain on fewer machines is no cheaper, since 42 qubits need 102 layers to grow, where 64 need 68.
+
+Does fetching a gate's blocks ahead shorten a layer on real links? One host shows no gain beyond its noise, a replay shows 6%, and replays have been wrong twice.
+Two runs would get different hosts, so one run switches it on and off every 150 s. It was to stop after six spells at the cap, but was so far on after four that we let it end.

@@ -56,3 +56,51 @@ The same seed was begun twice more, only for figures. Both were stopped by hand 
 In the last, all 13 jobs over 12 s met one flapping link or one machine that lost power. A job on a silent node waits 12.5 s, as P39 forbids a rollback within the grace period.
 Six of the 13 were submitted 4 or 5 s after the power failed, and ended with the others. What they waited for was not traced.
 To meet the aim, a run that has cost less than the wait would have to restart at once, which weakens that promise. That was not built.
+
+## The second try failed too
+The same seed at 37afcbba, on four cores that were set apart for it. **It gave up after 61 minutes and 96 faults,** in the same wait for copies. Three of 2,725 small jobs found no leader that answered within their 300 s.
+The other 2,722 had the reference's bits. The checker found no loss and no wrong bit in 667 results and 1,135 checkpoints. Of its 21 breaches, four are those time-outs, four are of two runs that the abort cut off, and 13 are standstills of 30 to 186 s in the last minutes.
+
+Two failures at 61 minutes suggest a timer of an hour, so we looked for one. This time the host was a virtual machine that lost its cores to others, as `/proc/stat` shows.
+
+| Minutes | Cores stolen, of four | Small jobs, median | A status, median |
+|---|---|---|---|
+| 18 to 50 | 0.1 or less | 3.8 to 6.2 s | 0.2 to 0.4 s |
+| 51.5 to 52.5 | 1.6 to 2.3 | 19 to 35 s | 0.9 to 2.8 s |
+| 52.5 to 55.5 | 0.2 or less | 5 to 7 s | 0.1 to 0.5 s |
+| 56 to 64 | 2.3 to 3.6 | 60 to 380 s | Hardly any was answered |
+| 65 to 66 | 0 | A backlog went, at 1.7 jobs a second | 0.3 s |
+
+So the trouble began before the hour, came and went with the theft twice, and was gone after the hour under the same leader. The first try had met 78 faults by then. **It is no timer, but the margin is thin.**
+That wait asks for the status of up to 1,000 runs, and hashes their files. From minute 35 on, the pause between two faults took up to 74 s with no theft, where the wait may take 120. Any loss of half the CPU then ends the soak.
+The product's part is [the starved leader](../bugs/clients/a-starved-leader-answers-too-late.md), which stays open. A third try at fac6ac8a was stopped after 13 minutes, as the theft went on. It has no verdict.
+
+| The most, by minutes | 0 to 11 | 11 to 22 | 22 to 33 | 33 to 44 | 44 to 55 | Why |
+|---|---|---|---|---|---|---|
+| A coordinator, MiB | 144 | 157 | 153 | 150 | 158 | Level once its caches are full. A kept job adds 3 kB |
+| An etcd member, MiB | 75 | 96 | 100 | 112 | 119 | 3,300 kept jobs with their histories. It still grew, as in the first try, and was not taken apart |
+| A node, MiB | 131 | 129 | 118 | 120 | 148 | No trend. The last is one peak, which we did not trace |
+| A coordinator's threads; open files | 70; 94 | 83; 118 | 61; 110 | 72; 98 | 78; 119 | Level. Callers who waited during the theft took them to 164 and 414 |
+| Folders of one run's checkpoints, with its own | 6 | 6 | 6 | 7 | 5 | Level |
+
+In the end a worker's disk had 230 MB: 119 of kept circuits and results, 96 of deleted jobs in the trash, and 14 of checkpoints. Copies of the store's folders had 123 to 132 MiB at minute 18, and 134 to 154 at minute 48.
+
+## Where the slowest small jobs wait
+In the 50 minutes before the theft, 1,740 small jobs met a fault. Their median was 4.1 s, the slowest 1% took **13.4 s, where the aim is 12,** and the worst 38 s. Of the 26 over 12 s:
+
+| Jobs | What they waited for | What was done |
+|---|---|---|
+| 11 | Two spells in the first five minutes, in which commits were 2 to 4 s apart. Later faults of the same kinds had none | Not traced. The host was not yet being watched |
+| 10 | A silent node that had their sites. Some had been placed there in the 2.5 s before a silence counts, or in one second's return. The worst waited through four outages, probably still loading. One waited for its turn, as below | P39 forbids a restart within the grace period |
+| 5 | A change of leader, which took them to 12 or 13 s | Nothing |
+
+The logs also explain the jobs that were submitted after a power failure and ended with the others. **Jobs that waited for a silent node held their owner's share of the threads,** so that owner's next jobs queued behind them, here for 9 s.
+A short run that waits so no longer counts against that share. In the simulator, with four workers that flap in turn, three long runs and 410 small jobs of one owner:
+
+| | Median | 90% | 99% | Over 10 s |
+|---|---|---|---|---|
+| Before | 2.8 s | 10.3 s | 22 s | 54 |
+| After | 1.7 s | 4.7 s | 9.3 s | 2 |
+
+With jobs four times as long, which overload that cluster, 99% went from 48 s to 28. No soak has timed the change, and by the table above it would not meet the aim alone.
+Not beginning on a node that has been quiet for a second would spare some more jobs. But a node behind a slow link is always that late, so it was not built.

@@ -140,7 +140,8 @@ def add_references(
                 "reference",
                 job=job.name,
                 result=result,
-                state=job.keeps_state and witness.digest_of_folder(state),
+                state=job.keeps_state and job.digest_of_state(state),
+                exact=job.exact,
             )
 
     def of_checkpoint(name: str, member: int | None, gate_index: int) -> None:
@@ -152,6 +153,7 @@ def add_references(
         log.add("reference", job=f"{name} {count}", result=result, state=False)
 
     loaded = [each for each in trial.checkpoints if each.sites and each.event["gate_index"] < 50_000]
+    loaded = [each for each in loaded if not used[each.job].verb]  # `--until` is only for circuits.
     rng.shuffle(loaded)
     loaded.sort(key=lambda each: not each.was_restarted_from)
     states = list(

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from tests.audit.promises import (  # noqa: F401  They register.
     CHECKS,
+    accuracy,
     answers,
     custody,
     groups,

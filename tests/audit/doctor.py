@@ -535,6 +535,30 @@ def a_point_is_of_no_step(lines: Lines) -> None:
     add(lines, "exact curve", run=run, observable="Z3", values=[*values[:-1], values[-1] + 1e-7])
 
 
+def evolved(lines: Lines, has: Callable[[Line], object]) -> Line:
+    return answer(lines, "result", lambda each: each["step"] and each["energy"] is None and has(each))[
+        "series"
+    ]
+
+
+@lie("evolutions_are_as_accurate_as_they_say")
+def a_value_is_beyond_its_bar(lines: Lines) -> None:
+    series = evolved(lines, lambda each: each["ladder"] and not each["tolerance"])
+    series["observables"]["Z3"][1] += 2.1 * series["error_bars"]["Z3"][1]
+
+
+@lie("evolutions_are_as_accurate_as_they_say")
+def a_tolerance_is_met_falsely(lines: Lines) -> None:
+    series = evolved(lines, lambda each: each["tolerance_met"])
+    series["observables"]["Z3"][-1] += 0.0021
+    series["error_bars"]["Z3"][-1] = None
+
+
+@lie("local_values_add_up_to_the_charge")
+def a_local_value_has_lost_some_charge(lines: Lines) -> None:
+    evolved(lines, lambda each: each["reading"] == "local")["observables"]["Z3"][-1] += 1e-7
+
+
 @lie("the_leader_stays_without_a_fault")
 def the_leader_changes_for_no_reason(lines: Lines) -> None:
     add_fault(lines, "no fault", "gentle")

@@ -13,6 +13,8 @@ from random import Random
 import msgspec
 import numpy as np
 
+from tests.audit import fermions, witness
+
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 QASM2, QASM3 = 'OPENQASM 2.0;\ninclude "qelib1.inc";', 'OPENQASM 3.0;\ninclude "stdgates.inc";'
 FLAGS = {"observables": "observe", "spectra": "spectrum", "amplitudes": "amplitude"}
@@ -42,6 +44,10 @@ class Job:
     after: Path | None = None  # Of an heir that is given more steps: that run's result.
     is_echo: bool = False  # Its start state is also its bra.
     extensions: tuple["Job", ...] = ()  # They may be submitted under this job's key.
+    verb: str = (
+        ""  # "evolve" or "ground-state": the file then has a Hamiltonian, and only that command takes it.
+    )
+    exact: dict[str, list[float]] | None = None  # Its curves, from no code of bondchain.
 
     def options(self, is_for_cluster: bool = False) -> list[str]:
         """For `reference` and `submit`."""
@@ -54,6 +60,8 @@ class Job:
             "trust": self.trust,
             "precision": self.precision,
         }
+        if self.verb == "ground-state":
+            del others["truncation"]
         if is_for_cluster and self.kept_by:
             others["start_state"] = f"run:{self.kept_by}"
         others["bra"] = others["start_state"] if self.is_echo else None
@@ -62,6 +70,18 @@ class Job:
             for each in value if isinstance(value, list) else [] if value is None else [value]:
                 words.append(flag if each is True else f"{flag}={each}")
         return words
+
+    def digest_of_state(self, folder: Path) -> str:
+        """`evolve --save-state` sets the sites' clocks to 0, and `result --save-state` keeps them."""
+        return witness.digest_of_folder(folder, with_clocks=not self.verb)
+
+    def words_to_submit(self, name: str) -> list[str]:
+        if not self.verb:
+            return ["submit", *self.options(True), f"--name={name}"]
+        (path := self.circuits[0].with_name(name)).write_bytes(
+            self.circuits[0].read_bytes()
+        )  # It names the run.
+        return [self.verb, "--submit", *replace(self, circuits=(path,)).options(True)]
 
     def form(self, key: str, name: str, tuning: dict) -> list[tuple[str, bytes]]:
         """The parts of `POST /runs`, as docs/api.md tells of them."""
@@ -113,9 +133,11 @@ def settings_of_rung(number: int) -> tuple[int, float, float]:
 
 
 def reference(job: Job, *options: str, program: list[str] = BONDCHAIN) -> dict:
+    """The command `reference` takes no Hamiltonian, so one node runs that."""
     with tempfile.TemporaryDirectory() as scratch:
         out = Path(scratch, "result.json")
-        command = [*program, "reference", *job.options(), *options, f"--out={out}"]
+        verb = [job.verb, "--nodes=1"] if job.verb else ["reference"]
+        command = [*program, *verb, *job.options(), *options, f"--out={out}"]
         done = subprocess.run(command, capture_output=True, text=True, timeout=900)
         if done.returncode:
             raise RuntimeError(f"the reference of {job.name} {options} failed: {done.stderr}")
@@ -397,4 +419,16 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     add("threshold, traversed", [kicked(rng, 40, 40)], 64, request=few | curve | traversed, threshold=1e-6)
     add("local series", [kicked(rng, 48, 300)], 24, request=curve)
     add("traversed series", [kicked(rng, 32, 80)], 32, request=few | curve | traversed)
+
+    def evolution(kind: str, end: float, *caps: int, **fields: object) -> None:
+        chain = fermions.Chain.drawn(rng, 32)
+        request, exact = chain.request(end), chain.curves(end)
+        add(kind, [chain.terms()], *caps, request=request, exact=exact, verb="evolve", **fields)
+
+    evolution("evolution", 8, 64, threshold=1e-8, keeps_state=True)
+    evolution("evolution with bars", 5, 32, 64)
+    evolution("evolution to a tolerance", 3, 256, tolerance=0.001, trust="estimate")
+    spins = (f"0.25 {letter}{at} {letter}{at + 1}" for at in range(19) for letter in "XYZ")
+    cooling = {"start_bits": "01" * 10, "cooling_time": 20}
+    add("ground state", [spins], 24, request=cooling, verb="ground-state", keeps_state=True)
     return jobs

@@ -16,7 +16,6 @@ from tests.audit.caller import Caller, GaveUp
 from tests.audit.cluster import COORDINATORS, Cluster
 from tests.audit.jobs import Job
 from tests.audit.quorum import QuorumWatch
-from tests.audit.witness import digest_of_folder
 
 ENDED = "done", "failed", "cancelled"
 POLL_S, LONGEST_RUN_S = 0.3, 400
@@ -31,6 +30,7 @@ SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "lon
 SET_APART += "bequest", "bra", "kept bra", "spread gates", "dense spread gates", "contested"
 NEVER_YIELD = "fay", "hal", "vic"  # Their runs go on in a lull.
 READINGS = ["threshold", "threshold by blocks", "threshold, traversed", "local series", "traversed series"]
+HAMILTONIANS = ["evolution", "evolution with bars", "evolution to a tolerance", "ground state"]
 IN_BATCHES = [
     "list",
     "list with large",
@@ -70,7 +70,8 @@ class Load:
         return replace(job, name=f"{kind} {number}", circuits=(path,), extensions=())
 
     def start(self) -> None:
-        chains = [kind for kind in self.catalogue if kind not in (*IN_BATCHES, *SET_APART, *READINGS)]
+        others = *IN_BATCHES, *SET_APART, *READINGS, *HAMILTONIANS
+        chains = [kind for kind in self.catalogue if kind not in others]
         for name, kinds in {
             "ada": chains,
             "bo": chains,
@@ -78,6 +79,7 @@ class Load:
             "di": IN_BATCHES,
             "ed": IN_BATCHES,
             "jo": READINGS,
+            "kit": HAMILTONIANS,
         }.items():
             self._keep_doing(self.researcher(name).works_through(kinds))
         self._keep_doing(self.researcher("hal").works_through(["bequest"]))
@@ -170,7 +172,7 @@ class Load:
             != 200
         ):
             return None
-        self.cluster.record.add("state", run=run, job=job, digest=digest_of_folder(folder))
+        self.cluster.record.add("state", run=run, job=job, digest=self.jobs[job].digest_of_state(folder))
         return folder
 
     def try_every_door(self, revoked: Caller) -> None:
@@ -191,7 +193,7 @@ class Researcher:
         """One submission, which may be sent again and again, as it is or with another job."""
         name, rng = f"{self.caller.who}-{next(self._load.numbers)}", self._rng
         key = self._free_keys.pop() if self._free_keys and rng.random() < 0.5 else name
-        by_command = tuning is None and rng.random() < 0.2
+        by_command = bool(job.verb) or (tuning is None and rng.random() < 0.2)
         tuning = rng.choice(TUNINGS) if tuning is None else tuning
 
         def submit(job: Job = job, intent: str = "same") -> str | None:
@@ -200,13 +202,8 @@ class Researcher:
             about["tuning"] = {"checkpoint_every_s": 0.5} if by_command else tuning
             self._load.jobs[job.name] = job
             if by_command:
-                words = [
-                    f"--key={key}",
-                    f"--name={name}",
-                    "--checkpoint-every=0.5",
-                    *["--keep-state"] * job.keeps_state,
-                ]
-                call = self.caller.command("submit", "submit", *job.options(True), *words, **about)
+                words = [f"--key={key}", "--checkpoint-every=0.5", *["--keep-state"] * job.keeps_state]
+                call = self.caller.command("submit", *job.words_to_submit(name), *words, **about)
             else:
                 call = self.caller.insist("submit", "POST", "/runs", job.form(key, name, tuning), **about)
             if call["code"] == 200 and intent != "other":

@@ -72,6 +72,16 @@ def record(events=(), value=0.25, more=(), lent_tasks=0):
 
 
 GARBLED_LOG = {"kind": "log", "machine": "c0", "lines": ['MemoryError: {"message": "Traceback"}']}
+DROPPED_LOG = GARBLED_LOG | {
+    "lines": ['{"time": 3, "message": "a connection was dropped for lack of memory"}']
+}
+SQUEEZE = {
+    "kind": "fault",
+    "fault": "the leader runs short of memory",
+    "began": 2,
+    "time": 6,
+    "victims": ["c0"],
+}
 RETIRED = {"event": "retired", "gate_index": 10, "reason": "every copy of sites 0-3 is gone"}
 NEWER, THINNED = {"event": "checkpoint", "gate_index": 20}, {"event": "thinned", "gate_index": 10}
 REMOVAL = {
@@ -101,6 +111,10 @@ REMOVAL = {
         ),
         ("restarts_use_the_newest_checkpoint", record([NEWER, THINNED]), record([THINNED])),
         ("no_process_crashes", record(), record(more=[GARBLED_LOG])),
+        *(
+            ("no_process_crashes", record(more=[SQUEEZE, DROPPED_LOG]), record(more=[other, DROPPED_LOG]))
+            for other in (SQUEEZE | {"victims": ["c1"]}, SQUEEZE | {"began": 4}, SQUEEZE | {"fault": "other"})
+        ),
         ("nothing_saved_is_lost", record([RETIRED], more=[REMOVAL]), record([RETIRED])),
         (
             "no_restart_falls_back",

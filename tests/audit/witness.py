@@ -21,7 +21,7 @@ from tests.audit.record import Record
 NO_COPY = ".part", ".damaged", ".unreadable"  # The ends of the names of files that do not claim to be whole.
 
 
-def sites_in(path: Path | BytesIO) -> dict[int, list]:
+def sites_in(path: Path | BytesIO, with_clocks: bool = True) -> dict[int, list]:
     """For each site: its digest, its clock, its layer, and its two bonds."""
     found = {}
     with np.load(path) as shard:
@@ -33,9 +33,8 @@ def sites_in(path: Path | BytesIO) -> dict[int, list]:
             if f"table_{index}" in shard.files:
                 left, right, _, *sizes = arrays[0].tolist()
                 shape = sum(sizes[:left]), 2, sum(sizes[left : left + right])
-            counts = np.array(
-                [*(site[name] for name in ("index", "clock", "layer", "history")), *shape], "<u8"
-            )
+            fields = ("index", "clock", "layer", "history") if with_clocks else ("index",)
+            counts = np.array([*(site[name] for name in fields), *shape], "<u8")
             errors = np.array([site["discarded"], site["log_fidelity"]], "<f8")
             digest = xxh3_128(b"".join(array.tobytes() for array in (counts, errors, *arrays))).hexdigest()
             found[index] = [digest, int(site["clock"]), int(site["layer"]), shape[0], shape[2]]
@@ -46,8 +45,9 @@ def state_digest(site_digests: list[str]) -> str:
     return xxh3_128(bytes.fromhex("".join(site_digests))).hexdigest()
 
 
-def digest_of_folder(folder: Path) -> str:
-    sites = {index: site for path in folder.glob("*.npz") for index, site in sites_in(path).items()}
+def digest_of_folder(folder: Path, with_clocks: bool = True) -> str:
+    shards = (sites_in(path, with_clocks) for path in folder.glob("*.npz"))
+    sites = {index: site for shard in shards for index, site in shard.items()}
     return state_digest([sites[index][0] for index in sorted(sites)])
 
 

@@ -245,7 +245,7 @@ class Cluster:
         found = [f"{name} has ended" for name, child in self._running.items() if child.poll() is not None]
         for log in self.folder.glob("*.log"):
             for text in log.read_text(errors="replace").splitlines():
-                if "Traceback" in text:
+                if "Traceback" in text or "dropped for lack of memory" in text:  # No fault limits a leader's.
                     message = json.loads(text)["message"] if text.endswith("}") else text
                     if message.endswith("ArithmeticError: inflicted by a trap") and " failed: " in text:
                         continue  # The node logged a task's exception, and lives.

@@ -53,4 +53,5 @@ def test_a_warning_points_at_the_callers_line():
     circuit.h(0), circuit.reset(0), circuit.h(0)
     with pytest.warns(UserWarning, match="one trajectory") as caught:
         bondchain.run(circuit, 2, progress=False)
-    assert caught[0].filename == __file__
+    # The collector may find an earlier test's open file just now.
+    assert {each.filename for each in caught if each.category is not ResourceWarning} == {__file__}

@@ -114,3 +114,25 @@ def test_cancelling_ends_every_thread(helpers, monkeypatch):
     with pytest.raises(RunFailed, match="cancelled"):
         execution.Execution(job, Display(quiet=True)).on_this_host(HostOptions(threads=3))
     assert [each for each in helpers if each.is_alive()] == [threading.current_thread()]
+
+
+def test_a_helper_stops_the_job_while_the_callers_thread_is_in_a_gate(helpers, monkeypatch):
+    caller, advance, has_objected = threading.current_thread(), TileLoop.advance, threading.Event()
+
+    def slow_for_the_caller(loop, *arguments, **options):
+        if threading.current_thread() is caller and len(helpers) > 1:
+            assert has_objected.wait(60), "no helper has told of its gates"
+        return advance(loop, *arguments, **options)
+
+    def check(*_):
+        assert not has_objected.is_set(), "the job went on"
+        if threading.current_thread() is not caller:
+            has_objected.set()
+            raise RunFailed("too slow")
+
+    monkeypatch.setattr(TileLoop, "advance", slow_for_the_caller)
+    monkeypatch.setattr(execution._Patience, "check", check)
+    job = describe_job(circuit_of("plain"), 64, None, None)
+    with pytest.raises(RunFailed, match="too slow"):
+        execution.Execution(job, Display(quiet=True)).on_this_host(HostOptions(threads=3))
+    assert [each for each in helpers if each.is_alive()] == [caller]

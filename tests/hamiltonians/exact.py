@@ -110,7 +110,7 @@ def lowest_in_sector(hamiltonian, bits):
     """The lowest energy and its vector, among the bit strings to which the Hamiltonian leads from these."""
     matrix = hamiltonian.to_matrix(sparse=True)
     links, reached = abs(matrix) > 1e-12, vector_of_bits(bits) != 0
-    while (more := reached | (links @ reached)).sum() > reached.sum():
+    while (more := reached | (links @ reached != 0)).sum() > reached.sum():  # quimb makes it float.
         reached = more
     block, vector = matrix[reached][:, reached], np.zeros(len(reached), complex)
     is_small = block.shape[0] < 600

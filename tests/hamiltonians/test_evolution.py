@@ -57,6 +57,15 @@ def test_the_error_is_of_fourth_order_and_the_estimate_is_tight(drive, breaks):
     assert 9 < long / short < 28 and short < results[1].series.estimated_errors.max() < 30 * short
 
 
+@pytest.mark.parametrize(("frequency", "size"), [(30, 5), (30, 15), (100, 15)])
+def test_the_default_step_follows_a_fast_drive(frequency, size):
+    def drive(t):
+        return size * math.sin(frequency * t)
+
+    result = evolve([exact.text(XXZ), (exact.text(FIELD), drive)], times=[0.5, 1])
+    assert abs(result.series.values - true_values([0.5, 1], drive)).max() < 2e-5
+
+
 def test_a_short_pulse_has_its_area_wherever_it_falls():
     for at in np.linspace(0.5, 1.5, 12):
         pulse = "X0", lambda t, at=at: 4 * math.exp(-((15 * (t - at)) ** 2))
@@ -73,6 +82,14 @@ def test_a_short_pulse_has_its_area_wherever_it_falls():
 )
 def test_a_pulse_far_shorter_than_a_step_is_found(pulse, end):
     result = bondchain.evolve(["0.001 Z0 Z1", ("X0", pulse)], end, 4, "Z0", step=5, progress=False)
+    assert result.values[0] == pytest.approx(-1, abs=1e-6)
+
+
+@pytest.mark.parametrize("share", [0.01, 0.5, 0.99])
+def test_a_pulse_between_all_samples_is_found_from_a_time_inside_it(share):
+    pulse = "X0", lambda t: math.pi / 2e-4 * (3.3 < t < 3.3001)
+    times = [3.3 + share * 1e-4, 100]
+    result = bondchain.evolve(["0.001 Z0 Z1", pulse], times, 4, "Z0", step=5, progress=False)
     assert result.values[0] == pytest.approx(-1, abs=1e-6)
 
 

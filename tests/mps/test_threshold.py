@@ -5,9 +5,10 @@ import pytest
 from msgspec import json
 from msgspec.structs import replace
 from scipy.linalg import expm
+from scipy.stats import unitary_group
 
 from bondchain.mps.expected_bonds import expected_bond, saturated_bond
-from bondchain.mps.gate import MOST_DRIFT, RULES, Truncation, advance, apply_gate
+from bondchain.mps.gate import MOST_DRIFT, RULES, SHARING_SITES, Truncation, advance, apply_gate
 from bondchain.mps.precision import may_drift
 from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
@@ -183,6 +184,33 @@ def test_the_native_loop_knows_which_gates_are_last_across_pages_and_pauses(stil
     for layer in 300, 333, 410:
         sites = run_to_end(still_state, sites, under(1e-7), TilePace(1, 1, 1, 1, 0), layer)
     assert bits(sites) == bits(run_reference(still_state, under(1e-7))[1])
+
+
+def waiting_cat(n, seed):
+    """Six layers dress a cat state. It waits under tiny turns that cancel, and then all is undone."""
+    rng, cnot, first = np.random.default_rng(seed), np.eye(4)[[0, 1, 3, 2]], np.array([[1, 1], [1, -1]])
+    cat = [(0, cnot @ np.kron(first / 2**0.5, np.eye(2))), *((bond, cnot) for bond in range(1, n - 1))]
+    layers = [[gate] for gate in cat]
+    matrices = [unitary_group.rvs(4, random_state=rng) for _ in range(6)]
+    matrices += [np.diag(np.exp(-1e-6j * sign * np.array([1, -1, -1, 1]))) for sign in [1] * 80 + [-1] * 80]
+    layers += [[(bond, each) for bond in range(at % 2, n - 1, 2)] for at, each in enumerate(matrices)]
+    layers += [[(bond, each.conj().T) for bond, each in layer] for layer in reversed(layers[: n + 5])]
+    return program_of(n, [(at, bond, each + 0j) for at, layer in enumerate(layers) for bond, each in layer])
+
+
+@pytest.mark.parametrize("n", [20, 64, 200])
+def test_a_chain_shares_its_drift_so_that_a_cat_state_keeps_its_phase(n):
+    """With the whole limit for each bond, this one was off by 4.5e-6 for each qubit."""
+    program = waiting_cat(n, 1)
+    result, sites = run_reference(program, under(1e-7), Request(("Y0",)))
+    assert result.counts.single_precision_gates and abs(result.values[0]) < MOST_DRIFT
+    assert sum(site.blurred for site in sites) <= SHARING_SITES * MOST_DRIFT
+
+    start = list(map(zero_site, range(n)))
+    by_tiles = run_to_end(program, start, under(1e-7), TilePace(1, 1, 1, 1, 0), program.depth)
+    for _, bond, _ in program.stored_gates():
+        start[bond : bond + 2] = advance(program, *start[bond : bond + 2], under(1e-7))
+    assert bits(sites) == bits(by_tiles) == bits(start)
 
 
 def test_a_bond_at_the_cap_still_earns_single_precision_by_what_it_discards():

@@ -5,8 +5,8 @@
 A script prints `BUG: ...` and exits with 1 while its bug is there, and prints `ok: ...` once it is gone, or
 with `--control`, which leaves the trigger out. Anything else means that it could not set its scene.
 
-Only a script that has the line `STRICT` can fail the suite, by passing or by setting no scene. The others
-run clusters, or depend on timing or on this processor's rounding.
+A script that passes fails the suite, unless it has the line `RACE`. One that sets no scene is skipped, as its
+cluster may have been starved, unless it has the line `DETERMINISTIC`.
 """
 
 import os
@@ -22,7 +22,8 @@ import pytest
 
 HERE = Path(__file__).parent
 SCRIPTS = sorted(HERE.glob("*/*.py"))
-STRICT = "# The outcome is deterministic, so the expected failure is strict."
+DETERMINISTIC = "# It runs no cluster, so it must always set its scene."
+RACE = "# The bug needs a race to be won, so the expected failure is not strict."
 LIMIT_S, CLEAN_UP_S = 110, 8  # So none takes over two minutes, however crowded the host is.
 
 
@@ -71,18 +72,18 @@ def play(script):
 
 
 def case_of(script):
-    is_strict = STRICT in script.read_text()
-    mark = pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=is_strict)
-    return pytest.param(script, is_strict, marks=mark, id=f"{script.parent.name}/{script.stem}")
+    text = script.read_text()
+    mark = pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=RACE not in text)
+    return pytest.param(script, DETERMINISTIC in text, marks=mark, id=f"{script.parent.name}/{script.stem}")
 
 
-@pytest.mark.parametrize(("script", "is_strict"), [case_of(each) for each in SCRIPTS])
-def test_the_bug_is_gone(script, is_strict):
+@pytest.mark.parametrize(("script", "is_deterministic"), [case_of(each) for each in SCRIPTS])
+def test_the_bug_is_gone(script, is_deterministic):
     code, output = play(script)
     start = {0: "ok: ", 1: "BUG: "}.get(code)
     verdicts = [line for line in output.splitlines() if start and line.startswith(start)]
     if not verdicts:
-        if is_strict and code is not None and code >= 0:
+        if is_deterministic and code is not None and code >= 0:
             pytest.fail(output)
         pytest.skip("its time ran out" if code is None else output.strip().rpartition("\n")[2])
     assert code == 0, verdicts[-1]

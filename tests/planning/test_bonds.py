@@ -54,7 +54,7 @@ def test_work_and_size_are_foreseen_from_far_smaller_caps(name, qubits, layers, 
     ("name", "qubits", "layers", "threshold"),
     [("lab", 30, 16, 1e-4), ("hopping", 40, 24, 1e-7), ("hubbard", 24, 5, 1e-6), ("parity", 30, 30, 1e-6)],
 )
-def test_so_are_they_under_a_threshold_with_a_cap_that_is_a_mere_limit(
+def test_work_and_size_are_foreseen_under_a_threshold_whose_cap_is_a_mere_limit(
     name, qubits, layers, threshold, tmp_path
 ):
     bench = Bench(tmp_path, name, qubits, layers, threshold=threshold)

@@ -11,8 +11,9 @@ from bondchain.mps.site import zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import memory, traversal
 from bondchain.readout.reading import Reader, WalkRoom
+from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
-from bondchain.readout.steps import Sectors
+from bondchain.readout.steps import LEFT, Purpose, Sectors
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import program_of, untimed
 from tests.mps.spread.test_any_dealing import ALL_KINDS, circuit
@@ -71,3 +72,17 @@ def test_sectors_to_which_no_block_leads_hold_nothing_up(emptied, monkeypatch):
 
     whole = untimed(read(reader, program.depth, sites))
     assert read_in_any_order(reader, program.depth, sites, 0, watch) == whole and any(absent)
+
+
+@pytest.mark.parametrize(("large_from", "shots"), [(0, 5), (0, 700), (200, 700), (2**20, 700)])
+@pytest.mark.parametrize("kind", ALL_KINDS)
+def test_samples_alone_need_no_left_traversal_and_are_the_same(kind, large_from, shots, monkeypatch):
+    (program, sites), request = state_of(kind, 40), Request(("I0",), shots=shots, seed=1)
+    monkeypatch.setattr(traversal, "LEAST_UNSCALED_BOND", 8)
+    monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", large_from)
+    reader = Reader(program, request, WalkRoom(2**16, 40))
+    assert not reader.reading(Purpose.FINAL, program.depth).traversals[LEFT].sites
+    whole = untimed(read(reader, program.depth, sites))
+    assert read_in_any_order(reader, program.depth, sites, 0) == whole
+    with_values = read(Reader(program, replace(request, observables=("Z0",))), program.depth, sites)
+    assert whole.samples == with_values.samples

@@ -6,10 +6,11 @@ from qiskit import QuantumCircuit
 
 import bondchain
 from benchmarks.calibration.climbs import climb
-from benchmarks.calibration.exact import add_gates, by_state_vector
+from benchmarks.calibration.exact import add_gates, by_free_fermions, by_state_vector
 from benchmarks.calibration.families import bricks, hop, on_each, turn
 from benchmarks.calibration.hard_families import filled
 from benchmarks.calibration.traps import HADAMARD
+from bondchain.mps.gate import Truncation
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -42,11 +43,12 @@ def test_a_weak_bond_that_the_first_three_rungs_lose_makes_no_false_claim(monkey
 
 @pytest.mark.parametrize("n", [200, 1000])
 def test_a_long_chain_may_drift_no_more_in_all_than_a_short_one(n, monkeypatch):
-    """A cat state, which takes minutes, has been off by 0.012 of the drift summed over its bonds."""
+    """A cat state, which takes minutes, has been off by 0.045 of the limits summed over its bonds."""
     monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
     gates, tolerance = [(edge, turn(XX=0.02, ZI=0.3)) for edge in bricks(n)] * 3, 4.5e-4
     result = climb(built(n, gates), 64, ["Z9"], np.inf, tolerance=tolerance, trust="estimate")
-    assert 0 < 0.012 * n * result.settings.drift < tolerance / 2
+    of_gates = Truncation(64, threshold=result.settings.threshold, drift=result.settings.drift).on_chain(n)
+    assert 0 < 0.045 * n * of_gates.most_drift < tolerance / 10
 
 
 def test_no_bar_vouches_for_a_difference_whose_steps_cancel_better_than_its_errors():
@@ -74,3 +76,18 @@ def test_a_distant_pair_that_has_only_begun_to_grow_meets_its_tolerance(toleranc
     result = climb(built(13, gates), 64, ["X3 Y8"], np.inf, **options)
     assert result.tolerance_met
     assert abs(result.values[0] - oracle(((3, "X"), (8, "Y")))) < result.estimated_errors[0] < tolerance
+
+
+@pytest.mark.parametrize("seed", [15, 19, 28, 47])
+def test_distant_pairs_under_middling_steps_are_within_their_estimates(seed, monkeypatch):
+    """One of them stands still between two rungs, at over twice the heaviest state that was dropped."""
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)
+    rng, n = np.random.default_rng(seed), 22
+    step = [((qubit,), turn(Z=rng.uniform(0.5, 1.2))) for qubit in range(n)]
+    gates = filled(range(1, n, 2)) + (step + [(edge, hop(0.095)) for edge in bricks(n)]) * 21
+    (oracle,) = by_free_fermions(n, [gates])
+    pairs = [((a, "X"), (b, other)) for a in range(n) for b in range(a + 6, n) for other in "XY"]
+    names = [" ".join(f"{letter}{qubit}" for qubit, letter in pair) for pair in pairs]
+    result = climb(built(n, gates), 1024, names, np.inf, tolerance=1e-4, trust="estimate", keep_order=True)
+    assert result.tolerance_met
+    assert np.all(abs(result.values - list(map(oracle, pairs))) < result.estimated_errors)

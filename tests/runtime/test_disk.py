@@ -274,6 +274,17 @@ def test_a_run_leaves_no_empty_folder(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+def test_the_deletion_of_a_checkpoint_is_synced_even_if_its_runs_folder_goes_too(tmp_path, monkeypatch):
+    disk, synced = Disk(FileSystem(tmp_path)), []
+    folders = [f"r1/checkpoint-{serial}-kqxwbd-44b558029836-layer-5" for serial in (1, 2)]
+    for folder in folders:
+        write(disk, folder, b"sites")
+    monkeypatch.setattr("bondchain.runtime.disk.sync", synced.append)
+    for folder in folders:
+        disk.delete(folder)
+    assert synced == [tmp_path / "r1", tmp_path]
+
+
 def test_a_write_outlasts_the_removal_of_its_empty_folder(tmp_path, monkeypatch):
     system, removals = FileSystem(tmp_path), ["r1/points"]
 

@@ -386,9 +386,8 @@ Disk.scan = scan
 """
 
 
-@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=False)
-def test_nor_does_it_while_the_machines_are_still_listing_their_files(tmp_path, monkeypatch):
-    """On a crowded host they may start so late that they count as off, and then this passes."""
+@pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=True)
+def test_a_later_leader_does_not_compile_a_repeat_while_machines_list_their_files(tmp_path, monkeypatch):
     files = {"submission": msgspec.json.encode(submission()), "circuit": BELL}
     with one_host(tmp_path / "cluster") as first:
         receipt = first.user("ada").http.post("/runs", files=files).json()
@@ -397,6 +396,7 @@ def test_nor_does_it_while_the_machines_are_still_listing_their_files(tmp_path, 
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     with one_host(tmp_path / "cluster", compile_s=1e-9) as second:
         ada = second.user("ada")
+        eventually(lambda: local.has_all_nodes(second.config, second.operator.machines()))  # None is off.
         (release := threading.Timer(20, hold.unlink)).start()  # It may answer at once, or wait for the lists.
         answer = ada.http.post("/runs", files=files).json()
         release.cancel(), hold.unlink(missing_ok=True)

@@ -18,7 +18,7 @@ from random import Random
 from types import FunctionType, ModuleType
 from unittest.mock import patch
 
-from bondchain.protocol.files import CheckpointName, folder_of, is_sound, run_of, size_of
+from bondchain.protocol.files import CheckpointName, folder_of, run_of
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.upkeep import OLD_AFTER_S
 from bondchain.protocol.ledger import files_of, history_key
@@ -41,7 +41,7 @@ LEADERS_CHANGE_FOR_HOURS = 12
 GATE_S, CHECKPOINT_EVERY_S = 0.7, 2.0
 LAYER_S, LAYER_S_PER_PACE = 0.9, 0.06  # At least. The second stands for the losses.
 ROWS = 10
-MOST_LEFTOVERS = 6  # In whole checkpoints. A machine that was off brings back single shards of many.
+MOST_LEFTOVERS = 6  # Checkpoints of earlier leaders that the run does not need, whole or torn.
 
 
 class Story:
@@ -108,16 +108,14 @@ def held_kib(root):
 def sizes(cluster):
     core, run = cluster.until(cluster.leader).core, cluster.run
     files = (name for each in cluster.machines.values() if not each.outages for name in each.volume.entries)
-    shards = {name for name in files if run_of(name) == run.id and CheckpointName.parse(folder_of(name))}
-    manifests, keys = cluster.saved.manifests, cluster.store.keys
-    unneeded = filter(is_sound, shards.difference(files_of(manifests)))
-    left_over = (name for name in unneeded if CheckpointName.parse(folder_of(name)).tag != core.roster.tag)
-    checkpoint_bytes = sum(map(size_of, files_of(manifests[:1])))
+    folders = {folder_of(name) for name in files if run_of(name) == run.id}
+    checkpoints, keys = {each for each in folders if "checkpoint" in each}, cluster.store.keys
+    unneeded = checkpoints - set(map(folder_of, files_of(cluster.saved.manifests)))
     return {
         "restarts": run.restart_count,
         "layer": cluster.saved.newest_layer,
-        "folders of checkpoints": len(set(map(folder_of, shards))),
-        "left over": round(sum(map(size_of, left_over)) / checkpoint_bytes, 1) if manifests else 0,
+        "checkpoints on disks": len(checkpoints),
+        "left over": sum(CheckpointName.parse(each).tag != core.roster.tag for each in unneeded),
         "known nodes": len(core.roster.nodes),
         "known machines": len(core.roster.machines),
         "leader, KiB": held_kib(core),
@@ -158,9 +156,10 @@ def play(hours, machine_count, pace, seed):
             if number == 1:
                 print("", *row, "\n", sep="|", end="|---" * len(row) + "|\n")
             print("", *(f"{each:g}" for each in row.values()), "", sep="|", flush=True)
+            require(row["left over"] <= MOST_LEFTOVERS, "nothing grows", "leftovers pile up")
         require(cluster.run.phase == "active", "the run lasts", cluster.run.phase)
         story.is_over = True
-        world.run_for(hour_s / 2 + 15)  # Machines come back, and with them what they had only just erased.
+        world.run_for(hour_s / 2 + 15)  # Machines come back, and with them their old files.
         check_what_time_does(cluster, story, hours)
         cluster.shape.gate_s = 0.05
         cluster.until(lambda: all(each.is_content for each in story.researchers), 600)

@@ -26,11 +26,11 @@ AGES_S = 20_000.0
 
 
 @contextmanager
-def long_run(gate_s=GATE_S, depth=5, tuning=None, machine_count=3):
+def long_run(gate_s=GATE_S, depth=5, tuning=None, machine_count=3, every_layers=None):
     shape = {"machine_count": machine_count, "memory_bytes": 2**37, "grace_s": 10.0, "tick_s": 0.3}
     with scene(beside=large_bonds(gate_s), **shape) as cluster:
         cluster.world.run_for(3)
-        request = Request(exact_readout=True)  # A local reading has no long steps.
+        request = Request(exact_readout=True, every_layers=every_layers)  # A local reading has no long steps.
         workload = Workload(8, brickwork(8, depth), request, 4)
         cluster.submit_workload(workload, tuning or Tuning(balance=False))
         cluster.until(lambda: cluster.run and cluster.run.plan)
@@ -80,6 +80,18 @@ def test_status_shows_progress_inside_long_work_and_calls_none_of_it_a_stall():
         for before, after in zip(seen, seen[4:], strict=False):
             if any(task.work == "gate" and task.elapsed_s > 6 for task in after.long_tasks):
                 assert after.phase_done > before.phase_done
+        cluster.finish()
+
+
+def test_status_shows_the_progress_of_a_series_whose_readings_hold_up_its_gates():
+    with long_run(40.0, 3, every_layers=1) as cluster:
+        seen, controller = [], cluster.leader().core.term.controllers[cluster.run.id]
+        wait_for(cluster, lambda: seen.append(cluster.status()) or cluster.run.phase == "done")
+        assert any(each.phase == "reading" and each.gates_done < each.gate_count for each in seen)
+        assert controller.progress.reading_done == pytest.approx(4, abs=0.2)
+        for before, after in pairwise(seen):
+            if before.phase == after.phase == "reading" and before.gates_done == after.gates_done:
+                assert 0 <= before.phase_done <= after.phase_done <= 1
         cluster.finish()
 
 

@@ -10,7 +10,7 @@ from bondchain.protocol.leader.commands import Declare
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_notice import give_notice
-from tests.simulation.harm.members import OWNERS, STAGES, members_at
+from tests.simulation.harm.members import ALL_STAGES, OWNERS, STAGES, members_at
 from tests.simulation.harness import simulation
 from tests.simulation.harness.groups import small_groups
 from tests.simulation.harness.people import insist
@@ -21,7 +21,7 @@ from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import World
 
 GATE_S = 0.5
-SLICING, LEAVING = "waiting for other slices", "being emptied"
+SLICING, LEAVING = ("waiting for other slices", "pausing a gather for rows"), "being emptied"
 
 
 def test_members_are_harmed_at_every_stage_and_all_answers_are_right():
@@ -59,7 +59,7 @@ def member_at(stage):
     with scene(beside=substitutes(), machine_count=5, grace_s=10.0, tick_s=0.1) as cluster:
         cluster.world.run_for(3)
         tuning = Tuning(balance=False, checkpoint_every_s=1.0, run_ahead_layers=2)
-        cluster.submit_workload(workload_for(stage == SLICING), tuning)
+        cluster.submit_workload(workload_for(stage in SLICING), tuning)
         if stage == LEAVING:
             drain(cluster, cluster.until(lambda: members_at(cluster, "weighed"))[0])
         yield cluster, cluster.until(lambda: members_at(cluster, stage))[0]
@@ -88,7 +88,7 @@ HARMS = {
     "paused": lambda cluster, node: pause(cluster, node, 5.0),
     "cut off": lambda cluster, node: cut_off(cluster, node, 5.0),
 }
-CASES = [(stage, harm) for stage in STAGES for harm in HARMS]
+CASES = [(stage, harm) for stage in ALL_STAGES for harm in HARMS]
 
 
 @pytest.mark.parametrize(("stage", "harm"), CASES)
@@ -101,7 +101,7 @@ def test_a_lost_member_costs_one_restart_and_one_that_returns_in_time_costs_none
 
 
 @pytest.mark.parametrize("how", ["drained", "given notice"])
-@pytest.mark.parametrize("stage", [stage for stage in STAGES if stage != LEAVING])
+@pytest.mark.parametrize("stage", [stage for stage in ALL_STAGES if stage != LEAVING])
 def test_a_member_whose_machine_is_to_go_is_free_within_seconds_with_no_restart(stage, how):
     with member_at(stage) as (cluster, member):
         cluster.observer.allows_rollback = False

@@ -338,7 +338,27 @@ def test_a_retirement_that_comes_too_soon_is_caught_in_a_scripted_story(monkeypa
         lose_both_copies_for_a_while()
 
 
-@pytest.mark.parametrize("bug", BUGS)
+HASTY_BLAME = "a run blamed for its first failure"
+
+
+def crash_once_in_a_lone_gate():
+    """Only about one seed in some hundreds has a crash by chance whose place is one gate, and not a batch."""
+    with scene(machine_count=1, gate_s=30.0, grace_s=60.0) as cluster:
+        cluster.submit(qubit_count=2, depth=2)
+        cluster.world.run_for(8)
+        cluster.crash(cluster.processes["n0"], cause="SIGSEGV")
+        cluster.finish()
+
+
+def test_a_blame_that_comes_too_soon_is_caught_in_a_scripted_story(monkeypatch):
+    crash_once_in_a_lone_gate()
+    promise, *change = BUGS[HASTY_BLAME]
+    plant(monkeypatch, *change)
+    with pytest.raises(Breach, match=promise):
+        crash_once_in_a_lone_gate()
+
+
+@pytest.mark.parametrize("bug", [bug for bug in BUGS if bug != HASTY_BLAME])
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     promise, *change = BUGS[bug]
     plant(monkeypatch, *change)

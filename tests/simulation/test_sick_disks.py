@@ -261,6 +261,15 @@ def test_a_needed_machine_with_a_sick_disk_loads_a_checkpoint():
         cluster.until(lambda: cluster.run.phase == "done")
 
 
+def test_a_run_that_only_seems_to_need_a_machine_that_cannot_load_goes_on_without_it():
+    with run_that_needs_m1(small_states=2.5) as cluster:
+        cluster.machines["m1"].volume.refused_calls = ("create",)
+        cluster.until(lambda: cluster.saved.manifests)
+        assert "n1" in cluster.run.plan.participants
+        cluster.crash(cluster.processes["n0"])
+        cluster.until(lambda: cluster.run.phase == "done", within_s=400)
+
+
 def test_a_machine_whose_full_disk_only_keeps_the_program_is_given_no_sites():
     with small_nodes(2.5, machine_count=3, grace_s=10.0, gate_s=0.25) as cluster:
         cluster.machines["m1"].memory_bytes = 40 * STATE_BYTES

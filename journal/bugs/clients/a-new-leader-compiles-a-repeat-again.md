@@ -11,4 +11,4 @@ That call came with 46889898, after 7a6028b3. Without it, the test below passes.
 
 **A fix to try.** Let the repeat wait while a holder has yet to say what it has, as `out_of_reach` does. That wait needs a limit, as a scan may hang.
 
-**Test.** `test_nor_does_it_while_the_machines_are_still_listing_their_files` in `tests/service/test_submitting.py`, an expected failure. It holds the scans back, and passes if they end first.
+**Test.** `test_a_later_leader_does_not_compile_a_repeat_while_machines_list_their_files` in `tests/service/test_submitting.py`, a strict expected failure. It holds the scans back, and waits until the leader has heard all machines.

@@ -1,5 +1,6 @@
 """Looking at a run: `status`, `history`, `verify` and `trace`. Given a folder, none needs a live cluster."""
 
+import os
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -59,8 +60,8 @@ def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
             raise BadInput(f"{folder} has no store, so there is nothing to check against.")
         checks, is_alone = verify_cluster(config, read), is_one_machine(config, read)
         why_unasked = check_reach(config, checks) if one_host.is_running(folder) else ""
-    elif config_file and not folder:
-        config = Config.load(config_file)
+    elif not folder and (named := config_file or os.environ.get("BONDCHAIN_CONFIG")):
+        config = Config.load(Path(named))
         with reading_from_outside(config) as read:
             checks, is_alone = verify_cluster(config, read, is_spread=True), is_one_machine(config, read)
         why_unasked = check_reach(config, checks)

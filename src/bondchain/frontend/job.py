@@ -15,7 +15,7 @@ from msgspec import UNSET, UnsetType, msgpack, structs
 
 from bondchain.circuit.models.model import SpinModel, check_suits_settings
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written
-from bondchain.circuit.sandbox.parent import compile_list, read_parameter_names, write_compiled_file
+from bondchain.circuit.sandbox.parent import compile_file, compile_list, read_parameter_names
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.operators import other_width
@@ -358,7 +358,7 @@ def _options_for(job: JobDescription) -> CompileOptions:
 
 def _compile_file(job: JobDescription, source: Path, path: Path) -> Written:
     """An operator may be wider than a file, as one that names a device's qubits ends at the last in use."""
-    written = write_compiled_file(source, path, _options_for(job), CompileLimits(), None, job.values)
+    written = compile_file(source, path, _options_for(job), CompileLimits(), None, job.values)
     if job.operator_width is not None and job.operator_width < written.header.qubit_count:
         raise other_width(job.operator_width, written.header.qubit_count)
     return written

@@ -80,7 +80,7 @@ ACCURACY = [
         "truncation", str, "plain", "compensated: states get back the weight that a cut takes from them."
     ),
     # This gains an estimate of each value's error, which the fidelity cannot give. It is off because it takes
-    # a second run: whole jobs took 20% and 33% longer in two measurements (docs/accuracy.md).
+    # a second run: whole jobs took 20% and 33% longer in two measurements.
     # Turn it on for values that you will rely on, if you know a good cap. Journal:
     # journal/readout/error-bars.md.
     JobOption("error_bars", bool, False, "Also run half the cap, for each value's error bar and estimate."),

@@ -34,7 +34,8 @@ class OwnThreads:
     """`run_layers` and `read` take the place of the reference's own, and give its bits."""
 
     def __init__(self, count: int, on_gates: Callable[[int], None], is_one_run: bool = False) -> None:
-        """`on_gates` gets the number that the program has had so far. It may raise.
+        """`on_gates` gets the number that the program has had so far, on one thread at a time.
+        If it raises, no thread begins another gate.
 
         If it `is_one_run` to the end, a local series is read in passing, and its points are given afterwards.
         """
@@ -43,8 +44,8 @@ class OwnThreads:
         self._points: dict[int, Point] = {}
         self._all_count, self._count, self._on_gates = count, min(count, MOST_THREADS), on_gates
         self._helpers = ThreadPoolExecutor(count, "bondchain")  # It starts none until one is needed.
-        self._helped_s: dict[int, float] = {}  # The CPU time of each helper.
         self._began_s = time.monotonic(), time.thread_time()
+        self._cpu_s = {threading.get_ident(): self._began_s[1]}  # Of each thread, as it last told.
 
     def __enter__(self) -> Self:
         return self
@@ -55,7 +56,8 @@ class OwnThreads:
     def clock_s(self) -> float:
         """The time so far. On a busy host it is the CPU time, since a cluster would be no faster there."""
         wall_s, cpu_s = self._began_s
-        return min(time.monotonic() - wall_s, time.thread_time() - cpu_s + sum([*self._helped_s.values()]))
+        self._cpu_s[threading.get_ident()] = time.thread_time()
+        return min(time.monotonic() - wall_s, sum([*self._cpu_s.values()]) - cpu_s)
 
     def run_layers(
         self, program: Program, sites: Sequence[Site], truncation: Truncation, layer: int
@@ -68,19 +70,33 @@ class OwnThreads:
 
         count, pace = (self._all_count, SERIES_PACE) if series else (self._count, PACE)
 
+        telling, objections = threading.Lock(), list[Exception]()
+
+        def tell_of_gates() -> None:
+            """Helpers tell too, since bonds may grow manyfold while the caller's thread is in one gate."""
+            with telling:
+                try:
+                    if not objections and (gates_done := sum(each.gate_count for each in tallies)):
+                        self._on_gates(gates_done)
+                except Exception as objection:
+                    objections.append(objection)
+                    loop.call_back(range(program.site_count))
+
         def nap_if_idle() -> None:
             if loop.counts.tiles and not loop.counts.ready:
                 time.sleep(NAP_S)
 
         def help_out(spent: Spent) -> None:
-            while loop.counts.ready or loop.counts.tiles:
+            while (loop.counts.ready or loop.counts.tiles) and not objections:
                 spent.modelled_s = 0
                 self._timed(partial(loop.advance, pace, spent, most_sites=0))
+                tell_of_gates()
                 nap_if_idle()
 
         def should_pause() -> bool:
-            if gates_done := sum(each.gate_count for each in tallies):
-                self._on_gates(gates_done)
+            tell_of_gates()
+            if objections:
+                raise objections[0]
             for task in [each for each in tasks if each.done()]:
                 tasks.remove(task)
                 task.result()
@@ -132,5 +148,5 @@ class OwnThreads:
 
     def _timed(self, work: Callable[[], Returned]) -> Returned:
         returned = work()
-        self._helped_s[threading.get_ident()] = time.thread_time()
+        self._cpu_s[threading.get_ident()] = time.thread_time()
         return returned

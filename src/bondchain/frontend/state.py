@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import astuple, replace
 
 from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.client import Client
@@ -53,6 +54,11 @@ class State:
         spare = [zero_site(1)] if len(sites) == 1 else []
         self.sites = tuple(map(saved.with_fresh_clocks, [*sites, *spare]))
         self.label = label._replace(is_one_qubit=True) if spare else label
+
+    def __setstate__(self, fields: dict[str, Any]) -> None:
+        vars(self).update(fields)
+        if "sites" in fields:
+            self.sites = tuple(map(_unpickled, fields["sites"]))
 
     def _without_token(self) -> "State":
         """For the pickle of a result, which people pass on."""
@@ -380,6 +386,13 @@ def renumbered(state: State, numbers: Sequence[int]) -> State:
     """Its qubit i is now called numbers[i]. No site moves."""
     order = [numbers[qubit] for qubit in state.order or range(state.qubit_count)]
     return _in_memory(state._own_sites(), order, state.label)
+
+
+def _unpickled(site: Site) -> Site:
+    """A pickle has a site's fields by position. Up to release 0.3, the last two came two places earlier."""
+    if not isinstance(astuple(site)[-4], tuple):
+        return site
+    return replace(site, bond_gates=0.0, cuts=b"", bits=site.bond_gates, counts=site.cuts)
 
 
 def _in_memory(sites: Sequence[Site], order: Sequence[int], label: saved.StateLabel) -> State:

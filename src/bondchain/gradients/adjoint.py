@@ -43,7 +43,7 @@ def size_of(chain: Chain) -> int:
 
 
 def with_gates(chain: Chain, gates: Sequence[SlopedGate], truncation: Truncation) -> Chain:
-    sites = list(chain)
+    sites, truncation = list(chain), truncation.on_chain(len(chain))
     for bond, matrix, _, _ in gates:
         sites[bond : bond + 2] = apply_gate(sites[bond], sites[bond + 1], matrix, 0, truncation)
     return sites

@@ -22,6 +22,8 @@ from bondchain.hamiltonians.jobs import (
     with_model,
 )
 from bondchain.hamiltonians.steps import MOST_STEPS, Stepper
+from bondchain.hamiltonians.terms import Hamiltonian
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import MAX_POINTS, parse_observables
 from bondchain.results.cooling import energy_scale
 from bondchain.results.result import Result
@@ -52,7 +54,8 @@ def evolve(
 
     Args:
         hamiltonian: One operator, as `observables` takes it; or a list of them, and of pairs
-            (operator, function of time).
+            (operator, function of time). A function is only sampled. So for each pulse that is shorter than
+            a thousandth of the whole time, put one of the `times` inside it, or it may be missed.
         times: They must rise, from 0 or later.
         max_bond: As in `run`.
         observables: As in `run`.
@@ -67,8 +70,9 @@ def evolution_jobs(call: Call, times: Any, step: Any = None) -> Jobs:
     times, step = _checked_times(times), checked_time("step", step)
     hamiltonian, job = described(call, NOT_SUPPORTED)
     stepper = Stepper(hamiltonian, times, bool(job.ladder))
-    driven = zip(stepper.typical_drives.tolist(), hamiltonian.parts, strict=True)
-    scale = energy_scale((drive * weight, string) for drive, part in driven for weight, string in part)
+    # A step errs with the angle by which the terms turn, and with how much the drives change that within it.
+    size, slope = (_scale_of(hamiltonian, each) for each in (stepper.typical_drives, stepper.typical_slopes))
+    scale = max(size, math.sqrt(2 * slope))
     if (ladder := job.ladder) and ladder.tolerance:
         angle = _angle_for(job, hamiltonian.qubit_count, scale * times[-1])
         step = min(step or math.inf, angle / scale if scale else math.inf)
@@ -89,6 +93,11 @@ def evolution_jobs(call: Call, times: Any, step: Any = None) -> Jobs:
         division = 2 * math.ceil(division / 2 * min(max(excess**0.25, 1.1), MOST_SHORTENING))
         if division * sum(map(len, ends)) > 2 * MOST_STEPS:
             return
+
+
+def _scale_of(hamiltonian: Hamiltonian, factors: Array) -> float:
+    driven = zip(factors.tolist(), hamiltonian.parts, strict=True)
+    return energy_scale((factor * weight, string) for factor, part in driven for weight, string in part)
 
 
 def _checked_times(given: Any) -> list[float]:

@@ -67,6 +67,12 @@ class Stepper:
         """Errors go as a high power of a drive, but a brief peak should not shorten every step."""
         return np.asarray(self._sizes * np.mean((self._samples / self._sizes) ** 4, axis=0) ** 0.25)
 
+    @property
+    def typical_slopes(self) -> Array:
+        """How fast each drive changes for a tenth of the time or more. So its jumps do not count."""
+        slopes = abs(np.diff(self._samples, axis=0)) / np.diff(self._sampled)[:, None]
+        return np.asarray(np.quantile(slopes, 0.9, axis=0)) if len(slopes) else 0 * self._sizes
+
     def ends(self, step: float) -> list[Array]:
         """For each time: the ends of the steps that lead to it, with the time before as the first."""
         if not self._times[-1] <= MOST_STEPS * step:

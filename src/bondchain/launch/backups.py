@@ -76,7 +76,7 @@ def back_up(config: Config, path: Path, names: Sequence[str] = ()) -> Backup:
             raise BadInput("the store is empty, so there is nothing to back up.", "is its disk mounted?")
         if not last_job_in(backup.ledger_keys):
             _check_cluster_is_new(config)
-        _check_may_replace(config, path, backup)
+        _check_may_replace(path, backup)
         return backup
 
 
@@ -93,7 +93,7 @@ def _check_cluster_is_new(config: Config) -> None:
             raise
 
 
-def _check_may_replace(config: Config, path: Path, backup: Backup) -> None:
+def _check_may_replace(path: Path, backup: Backup) -> None:
     """If the coordinator's disk is lost and another store serves, the earlier backup is all that is left."""
     try:
         with open_backup(path) as earlier:

@@ -4,7 +4,6 @@ The arithmetic is in kernel/, starting at gate.c. Its bits depend on nothing but
 arithmetic fingerprint: not on threads, on where arrays lie in memory, or on how gates are grouped into calls.
 """
 
-import math
 import struct
 from collections.abc import Sequence
 from typing import Any
@@ -15,8 +14,7 @@ from msgspec.structs import astuple, force_setattr, replace
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, T
 from bondchain.mps.cuts import CUTS
-from bondchain.mps.dynamic import drawing
-from bondchain.mps.dynamic.table import as_array
+from bondchain.mps.dynamic.following import Follower
 from bondchain.mps.fans import apply_fan
 from bondchain.mps.native import for_kernel, kernel, raise_if_refused, single_threaded, tensor_for_kernel
 from bondchain.mps.pages import Page, history_after
@@ -34,6 +32,9 @@ PRECISIONS = ("auto", "double", "mixed")
 RULES = ("plain", "compensated")
 THRESHOLD_BOND = 256  # A threshold is the least weight of this state of a bond. kernel/gate.c has it too.
 MOST_DRIFT = 1e-4  # The amplitude that single precision may blur on a bond, for the sake of a threshold.
+# In a cat state the drifts of all bonds add up: each has moved a value by up to 1/22 of its limit. So a
+# longer chain than this shares the drift of so many bonds. Journal: journal/gate/threshold.md.
+SHARING_SITES = 20
 
 _SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
@@ -78,6 +79,12 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     def most_drift(self) -> float:
         return MOST_DRIFT if self.drift is UNSET else self.drift
 
+    def on_chain(self, site_count: int) -> "Truncation":
+        """From a run's settings, those of its gates: the drift is then each bond's share."""
+        if not self.threshold or site_count <= SHARING_SITES:
+            return self
+        return replace(self, drift=self.most_drift * SHARING_SITES / site_count)
+
     def least_weight(self, place: T) -> T:
         """The least share of the weight with which a bond keeps the state at this place, counted from 1."""
         weight: T = (self.threshold or 0.0) * (place / THRESHOLD_BOND) ** 2
@@ -113,10 +120,10 @@ def swapped(left: Site, right: Site, truncation: Truncation) -> SitePair:
 
 
 def _pages_of_one_step(
-    left: Site, right: Site, matrix: Array, layer: int, bond_gate_count: int, slot: int = 0
+    left: Site, right: Site, matrix: Array, layer: int, bond_gate_count: int
 ) -> Sequence[Page]:
     """The kernel takes gates only from pages."""
-    numbers = np.array((layer, left.index, slot), np.uint32)
+    numbers = np.array((layer, left.index, 0), np.uint32)
     step = numbers[:1], numbers[1:2], numbers[2:], for_kernel(matrix, complex)[None]
     return Page(left.clock, left.history, *step, bond_gate_count=bond_gate_count), Page(
         right.clock, right.history, *step
@@ -129,10 +136,16 @@ def advance(program: Program, left: Site, right: Site, truncation: Truncation, t
     `threads` is the size of the process's pool of cores (kernel/pool.c). Those that are idle help.
     """
     pages = program.page(left.index, left.clock), program.page(right.index, right.clock)
+    truncation = truncation.on_chain(program.site_count)
     if program.is_at_recipe(left) and program.next_step(left) == program.next_step(right):
         if program.header.has_fans:
             return _follow_fan(program, left, right)
-        return _follow_recipe(program, left, right, truncation, threads)
+        follower = Follower(program.trajectory)
+        follower.add(left, pages[0])
+        follower.add(right, pages[1])
+        pair = _run(left, right, pages, truncation, threads, follower)
+        left, right = (replace(site, bits=follower.take_bits(site.index)) for site in pair)
+        return left, right
     return _run(left, right, pages, truncation, threads)
 
 
@@ -148,29 +161,6 @@ def _follow_fan(program: Program, left: Site, right: Site) -> SitePair:
     return left, replace(right, cpu_s=right.cpu_s + cpu_s, block_gates=right.block_gates + 1)
 
 
-def _follow_recipe(
-    program: Program, left: Site, right: Site, truncation: Truncation, threads: int
-) -> SitePair:
-    page = program.page(left.index, left.clock)
-    step = left.clock - page.first_clock
-    assert page.recipes
-    recipe = page.recipes.recipe(step)
-    ones = {*left.bits, *right.bits}
-    followed = drawing.follow(page, step, program.trajectory, ones, drawing.Densities(left, right, threads))
-    assert followed
-    matrix, slot, chance = followed
-    left, right = drawing.hand_out(recipe, ones, left, right)
-    right = replace(right, surprise=right.surprise - math.log(chance))
-    needs_true_schmidt_values = recipe.staircase or any(action.draws_from_state for action in recipe.actions)
-    if matrix == drawing.IDENTITY and not needs_true_schmidt_values:
-        return _passed(left, page, step), _passed(right, page, step)
-    slot += drawing.one_site_mark(recipe.staircase, matrix)
-    pages = _pages_of_one_step(
-        left, right, as_array(matrix)[0], page.layers.item(step), page.bond_gate_count, slot
-    )
-    return _run(left, right, pages, truncation, threads)
-
-
 def _passed(site: Site, page: Page, step: int) -> Site:
     """The site after a gate that needs no arithmetic."""
     history = history_after(site.history, page.layers[step : step + 1], page.bonds[step : step + 1])
@@ -180,20 +170,29 @@ def _passed(site: Site, page: Page, step: int) -> Site:
     )
 
 
-def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation, threads: int) -> SitePair:
+def _run(
+    left: Site,
+    right: Site,
+    pages: Sequence[Page],
+    truncation: Truncation,
+    threads: int,
+    follower: Follower | None = None,
+) -> SitePair:
     pair, settings = map(site_for_kernel, (left, right), pages), settings_for_kernel(truncation, threads)
     with single_threaded():
         new_left, new_right, failure = kernel.on_a_core(
-            threads, kernel.advance, *pair, settings, granted_bytes()
+            threads, kernel.advance, *pair, settings, granted_bytes(), follower
         )
-    raise_if_failed(failure, left.index)
+    raise_if_failed(failure, left.index, follower)
     if new_left is None:
         raise ValueError(f"sites {left.index} and {right.index} have no gate in common next")
     return site_from_kernel(left, *new_left), site_from_kernel(right, *new_right)
 
 
-def raise_if_failed(failure: int, bond: int) -> None:
+def raise_if_failed(failure: int, bond: int, follower: Follower | None = None) -> None:
     if failure:
+        if follower:
+            follower.raise_if_failed()
         raise_if_refused()
         error, message = _FAILURES[failure]
         raise error(message.format(bond))
@@ -237,7 +236,9 @@ def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     )  # fmt: skip
 
 
-def site_from_kernel(old: Site, tensor: tuple[Any, ...], schmidt: bytes, record: bytes) -> Site:
+def site_from_kernel(old: Site, tensor: tuple[Any, ...] | None, schmidt: bytes, record: bytes) -> Site:
     """From what `write_site` in kernel/module.c makes."""
     rest: tuple[Any, ...] = *_fields_of(record), old.bits
+    if tensor is None:  # Its gates have needed no arithmetic.
+        return Site(old.index, old.tensor, old.schmidt, *rest)
     return Site(old.index, BlockTensor(*tensor), np.frombuffer(schmidt), *rest)

@@ -27,6 +27,7 @@ PAGE_MATRICES, SHORT_PAGE_STEPS, LONG_PAGE_STEPS = 80, 128, 1024
 # such a slot: see dynamic/drawing.py.
 SLOT_LIMIT = 2**16
 DRAWN_SLOT = 2**18  # Likewise, if the weight that its matrix leaves is the chance of the outcomes in it.
+ASKED_SLOT = 2**19  # Likewise, if its recipe needs its sites: see dynamic/following.py.
 FAN_SLOT = 2**24  # In a file, the slot of a fan has its side times this added: see fans.py.
 CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 HISTORY_FACTOR = 0x9E3779B97F4A7C15

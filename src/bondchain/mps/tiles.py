@@ -17,8 +17,10 @@ from bisect import bisect_left
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.mps import gate
+from bondchain.mps.dynamic.following import Follower
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Program
@@ -69,16 +71,20 @@ class TileLoop:
         truncation: Truncation,
         threads: int,
         readings: Sequence[tuple[int, Array]] = (),
+        follower: Follower | None = None,
     ) -> None:
         """`threads` is the size of the process's pool of cores.
 
         The readings ascend. Each is its layer, and a byte for each site with what is `Wanted` of it.
+        With a `follower` no recipe stops a site, but the loop is for one thread, and has no readings.
         """
-        self._program, self._threads = program, threads
+        assert not (follower and readings)
+        self._program, self._threads, self._follower = program, threads, follower
         row_length = program.site_count + 2  # There is an absent site beyond each end.
         self._memory = np.zeros(kernel.loop_bytes(row_length), np.uint8)
         self._address = self._memory.ctypes.data
-        kernel.start_loop(self._address, gate.settings_for_kernel(truncation, threads), row_length)
+        settings = gate.settings_for_kernel(truncation.on_chain(program.site_count), threads)
+        kernel.start_loop(self._address, settings, row_length)
         assert all(wanted.nbytes == program.site_count for _, wanted in readings)
         addresses = [(layer, wanted.ctypes.data) for layer, wanted in readings]
         self._readings = np.array([*addresses, (sys.maxsize, 0)], np.intp)
@@ -108,7 +114,9 @@ class TileLoop:
         index = site.index
         assert index not in self._borrowed, f"site {index} is in the loop twice"
         page = self._program.page(index, site.clock)
-        if page.stops and site.layer <= page.stops[-1]:
+        if follower := self._follower:
+            follower.add(site, page)
+        elif page.stops and site.layer <= page.stops[-1]:
             if self._program.is_at_recipe(site):
                 widest = 0
             else:
@@ -120,9 +128,8 @@ class TileLoop:
             reading_address = self._readings_address + self._readings.strides[0] * next_reading
         fields = gate.site_for_kernel(site, page)
         self._borrowed[index] = site, (fields, page.axes)
-        kernel.put_site(
-            self._address, fields, left_stop, right_stop, widest, rank, reading_address, page.axes
-        )
+        limits = left_stop, right_stop, widest, rank
+        kernel.put_site(self._address, fields, *limits, reading_address, page.axes, follower)
 
     def take_found(self) -> dict[int, Found]:
         """By the layer of the reading. Nothing stays behind for the sake of a site that has been taken."""
@@ -135,7 +142,7 @@ class TileLoop:
         arguments = self._address, ctypes.byref(pace), ctypes.byref(spent)
         with single_threaded():
             kernel.on_a_core(self._threads, kernel.run_tiles, *arguments)
-        gate.raise_if_failed(spent.failure, spent.failed_bond)
+        gate.raise_if_failed(spent.failure, spent.failed_bond, self._follower)
         return self.take(most_sites)
 
     def take(self, most_sites: int) -> list[Site]:
@@ -144,7 +151,10 @@ class TileLoop:
         while len(sites) < most_sites and (taken := kernel.take_site(self._address)):
             index, new = taken
             old, _ = self._borrowed.pop(index)
-            sites.append(gate.site_from_kernel(old, *new) if new else old)
+            site = gate.site_from_kernel(old, *new) if new else old
+            if self._follower and (bits := self._follower.take_bits(index)) != site.bits:
+                site = replace(site, bits=bits)
+            sites.append(site)
         return sites
 
     def call_back(self, sites: range = range(0), thread_count: int = 0) -> None:
@@ -173,14 +183,15 @@ def run_to_end(
     This thread's gates are counted in `spent`. `next_reading` is for `put`, and gets each site that is
     outside the loop, with the layer of its next gate.
     """
-    loop, finished, never = loop or TileLoop(program, truncation, 1), list[Site](), sys.maxsize
+    follower = Follower(program.trajectory) if program.is_dynamic and not loop else None
+    loop, finished, never = loop or TileLoop(program, truncation, 1, (), follower), list[Site](), sys.maxsize
     is_pausing, spent = False, spent or Spent()
     while len(finished) < program.site_count:
         out, end = {site.index: site for site in sites}, min(layer, program.depth)
         for index in sorted(out):
             site, partner = out[index], out.get(index + 1)
             step = program.next_step(site)
-            may_go_on = step[1] == index and step[0] < end and not is_pausing
+            may_go_on = step[1] == index and step[0] < end and not (is_pausing or follower)
             if may_go_on and partner and program.is_at_recipe(site) and program.next_step(partner) == step:
                 site, out[index + 1] = gate.advance(program, site, partner, truncation)
                 spent.gate_count += 1

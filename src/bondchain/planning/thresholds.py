@@ -62,7 +62,8 @@ class ByThresholds(Extrapolation):
 
     def _are_single(self, truncation: Truncation, bonds: Array, fills: Array) -> Array:
         later_gates = self._gates[::-1].cumsum(axis=0)[::-1] - self._gates / 2
-        is_affordable = SINGLE_BLUR * bonds**0.25 * LATER_BLUR * later_gates <= truncation.most_drift
+        most_drift = truncation.on_chain(self._gates.shape[1] + 1).most_drift
+        is_affordable = SINGLE_BLUR * bonds**0.25 * LATER_BLUR * later_gates <= most_drift
         is_hidden = truncation.least_weight(bonds) >= HIDING_WEIGHT
         return np.asarray(is_hidden & is_affordable & (fills * bonds >= HIDDEN_SINGLE_FROM))
 

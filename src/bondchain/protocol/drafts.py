@@ -161,6 +161,11 @@ class Draft(_EntryDraft[Run]):
         forks = tuple(replace(each, manifests=(), needs_state=False) for each in self.saved.given_up.forks)
         self.save(manifests=(), given_up=replace(self.saved.given_up, manifests=(), forks=forks))
 
+    def forget_given_up_work(self) -> None:
+        """Of a member that its job's result does not need. Nothing would ever replace the damaged files."""
+        if self.saved.given_up.has_work:
+            self.save(given_up=replace(self.saved.given_up, manifests=(), points=(), forks=()))
+
     def has_inputs(self, names: Iterable[str]) -> bool:
         """A job's first run keeps the inputs for all."""
         return self.saved.copies.keys() >= set(names)

@@ -24,7 +24,7 @@ from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, re
 from bondchain.readout.pauli_strings import PauliMeans
 from bondchain.readout.point import SITE_TOTALS, Point, pack
 from bondchain.readout.request import Quantities, Request, check_gap
-from bondchain.readout.samples import sample_walks
+from bondchain.readout.samples import SampleWalk, sample_walks
 from bondchain.readout.short_strings import ShortStrings
 from bondchain.readout.steps import PartialResult, Topic
 from bondchain.readout.walks import RecordingWalk, Walk, amplitude_walks
@@ -89,6 +89,10 @@ class ReadoutPlan:
             )
         self.draws_samples = request.shots > 0
         self.read_sites = set(self.short.qubits).union(*(walk.sites for walk in self.walks))
+        # Samples need only the right environments.
+        is_more_read = self.short.qubits or self.short.schmidt_bonds
+        self.reads_only_samples = self.draws_samples and not is_more_read
+        self.reads_only_samples &= all(isinstance(walk, SampleWalk) for walk in self.walks)
 
     def reads_cuts_at(self, layer: int) -> bool:
         return bool(self._probed_totals) and (self._is_final or layer % self._check_gap == 0)

@@ -398,7 +398,8 @@ class Reading:
     def _cross(self, moving: Pass, step: Step, threads: int) -> StepDone:
         traversal = self.traversals[moving.side]
         done, moving = traversal.cross(moving, step, threads)
-        if moving.side == LEFT and not done.onward:  # Only now is the widest bond known.
+        leads_walks = moving.side == LEFT or self.plan.reads_only_samples
+        if leads_walks and not done.onward:  # Only now is the widest bond known.
             done.onward += self._start_long_walks(moving.widest)
         return done
 

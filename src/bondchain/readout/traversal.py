@@ -33,7 +33,7 @@ class Traversal:
         self._side, self._plan, self._keeping = side, plan, Keeping(plan.draws_samples)
         needed = set[int]() if plan.is_local else plan.read_sites | plan.short.schmidt_bonds
         if side == LEFT:
-            self.sites = range(max(needed, default=-1) + 1)
+            self.sites = range(0 if plan.reads_only_samples else max(needed, default=-1) + 1)
         else:
             self.sites = range(plan.site_count - 1, min(needed, default=plan.site_count) - 1, -1)
 

@@ -184,8 +184,8 @@ def colour_bar(axes: Axes, mesh: Any, **style: Any) -> Any:
     return bar
 
 
-def legend_above(axes: Axes, columns: int = 3) -> None:
-    axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=columns)
+def legend_above(axes: Axes) -> None:
+    axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3)
 
 
 def hide_rounding(axes: Axes) -> None:

@@ -10,8 +10,8 @@ estimate has four parts. A cut's *amplitude* is the root of the share of the wei
     stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
               threshold, each held against the same gate's (mps/cuts.py)
     weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it
-    heaviest  the amplitude of the heaviest state that was dropped, and eight times that for a distant
-              string in small steps
+    heaviest  the amplitude of the heaviest state that was dropped, and up to eight times that for a distant
+              string, by how small the steps are
 
 The last three count within the value's light cone. The estimate is the larger of the last and the sum of the
 others, and then gets what no rung can lower: the floor, and the worst that a saved start state's losses can
@@ -43,8 +43,9 @@ EXPONENTS = np.linspace(0.1, 0.5, 41)  # Those that q may take.
 USUAL_EXPONENT = 0.45
 # The error of a string whose ends are further apart falls more slowly than the probes', in small steps.
 SEEN_SPAN, FAR_EXPONENT = 2, 0.3
-# Gates with angles below 1/8 lose the same faint part of such a string again and again, in all rungs.
-SMALL_OCTAVE, FAR_REPEATS = 4, 8
+FAR_EXCESS = 2.6  # That power makes an estimate so many times the usual one, after a last leap of 8 steps.
+# All rungs lose the same faint part of such a string again and again, for about so long a turn of the gates.
+REPEATING_ANGLE, MOST_REPEATS = 1.5, 8
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
@@ -133,7 +134,7 @@ class EstimateParts(NamedTuple):
 
     own: Array  # What a lower threshold or a larger cap makes smaller.
     cautious: Array  # The same, with the worst case of any chain of gates for what the rungs share.
-    likely: Array  # The same, at the usual q. That says better how far there is to go.
+    likely: Array  # The same at the usual q, with nothing shared. That says better how far there is to go.
     floor: Array  # All the rest,
     likely_floor: Array  # and the same with only the probable effect of a start state's losses.
     lasting: Array  # The part of the floor which no rung can lower.
@@ -203,14 +204,11 @@ def _lower_by_rule(
             by_term = 2 * (stalled + far_weight) + _weak_turns(seen.turns, cones.largest(seen.largest))
             shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
             is_far = terms.largest(terms.last - terms.first > SEEN_SPAN) > 0
-            has_small_steps = seen.turns is None or any(seen.turns[SMALL_OCTAVE:])
             heaviest = terms.largest(cones.largest(seen.heaviest))
-            heaviest *= np.where(is_far & has_small_steps, FAR_REPEATS, 1)
+            heaviest *= np.where(is_far, _repeats(seen.turns), 1)
 
-            factor, usual_factor = (
-                SAFETY / (ratio ** np.where(is_far, min(each, FAR_EXPONENT), each) - 1)
-                for each in (exponents[at], USUAL_EXPONENT)
-            )
+            factor = SAFETY / (ratio ** np.where(is_far, min(exponents[at], FAR_EXPONENT), exponents[at]) - 1)
+            usual_factor = SAFETY * np.where(is_far, FAR_EXCESS, 1) / (ratio**USUAL_EXPONENT - 1)
             room = COHERENT_SHARE * worst * max(middle_path / (path or 1) - 1, 1)
             rest = np.maximum(factor * change, worst * (step / np.maximum(room, step + 1e-300)) ** 3)
             parts.likely[at, own] = np.maximum(usual_factor * change, heaviest)
@@ -256,6 +254,13 @@ def _shared_losses(middle: Result, fine: Result, points: Sequence[int]) -> Itera
         while waiting and waiting[0] <= stop:
             waiting.popleft()
             yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns)
+
+
+def _repeats(by_octave: Sequence[float] | None) -> float:
+    """How many of the weakest gates make that turn."""
+    if by_octave is None:
+        return MOST_REPEATS
+    return min(REPEATING_ANGLE * 2.0 ** int(np.flatnonzero(by_octave).max(initial=0)), MOST_REPEATS)
 
 
 def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:

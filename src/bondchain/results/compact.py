@@ -20,6 +20,7 @@ from bondchain.results.tables import SERIES_COLUMNS
 
 SHORTEST_ROW = 16  # A shorter list is hardly larger than an array.
 MOST_WALKED = 1024  # Of more items than this, each is so small on average that it is encoded whole.
+PIECE_NUMBERS = 2**14  # The short rows of a series are encoded together, up to about so many numbers.
 
 T = TypeVar("T")
 
@@ -130,9 +131,9 @@ def compacted(value: T) -> T:
     """A point or a result, with an array in place of each long list of floats."""
     found: Any = value
     if isinstance(value, Struct):
-        fields = {name: getattr(value, name) for name in value.__struct_fields__}
-        own = {name: compacted(each) for name, each in fields.items() if isinstance(each, _CONTAINERS)}
-        changed = {name: each for name, each in own.items() if each is not fields[name]}
+        fields = zip(value.__struct_fields__, msgspec.structs.astuple(value), strict=True)
+        filled = ((name, each) for name, each in fields if isinstance(each, _CONTAINERS) and each)
+        changed = {name: own for name, each in filled if (own := compacted(each)) is not each}
         found = replace(value, **changed) if changed else value
     elif isinstance(value, dict) and _holds_containers(value.values()):
         found = {key: compacted(each) for key, each in value.items()}
@@ -152,7 +153,11 @@ def json_pieces(value: Any) -> Iterator[bytes]:
         fields = zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True)
         yield from _object_pieces({key: each for key, each in fields if each is not msgspec.UNSET})
     elif isinstance(value, dict) and _holds_containers(value.values()):
-        yield from _object_pieces(value)
+        first = next(iter(value.values()))
+        is_of_rows = isinstance(first, list | array) and first and not _holds_containers(first)
+        yield from (
+            _pieces_of_rows(value, 1 + PIECE_NUMBERS // len(first)) if is_of_rows else _object_pieces(value)
+        )
     elif isinstance(value, list | tuple) and _holds_containers(value):
         for at, each in enumerate(value):
             yield b"," if at else b"["
@@ -168,6 +173,14 @@ def _object_pieces(items: dict[Any, Any]) -> Iterator[bytes]:
     for at, (key, each) in enumerate(items.items()):
         yield b"," * bool(at) + _encode(str(key)) + b":"
         yield from json_pieces(each)
+    yield b"}"
+
+
+def _pieces_of_rows(rows: dict[Any, Any], count: int) -> Iterator[bytes]:
+    """So many rows go into each."""
+    items = iter(rows.items())
+    for start in range(0, len(rows), count):
+        yield (b"," if start else b"{") + _encode(dict(islice(items, count)))[1:-1]
     yield b"}"
 
 

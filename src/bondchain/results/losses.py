@@ -125,7 +125,7 @@ def spread(by_qubit: Array, distance: int) -> Array:
     widest, reached, distance = by_qubit, 0, min(distance, len(by_qubit) - 1)
     while reached < distance:
         shift = min(reached + 1, distance - reached)  # Each round doubles the distance that is covered.
-        padded = np.pad(widest, shift)
+        padded = np.concatenate([edge := np.zeros(shift, widest.dtype), widest, edge])  # `pad` is far slower.
         widest = np.maximum(widest, np.maximum(padded[: -2 * shift], padded[2 * shift :]))
         reached += shift
     return widest

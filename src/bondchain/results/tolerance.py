@@ -55,11 +55,10 @@ from bondchain.results.result import Bar, Result, Rung
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
 AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to an estimate.
-DRIFTING_SITES = 256  # A longer chain shares the drift of so many: in a cat state, all bonds' add up.
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
-SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 8, 12
-ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.5, "bars": 0.45}  # Of the threshold.
+SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 9, 12
+ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.47, "bars": 0.45}  # Of the threshold.
 MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
@@ -274,8 +273,10 @@ class RungSearch:
             return LONG_LEAP, True
         if stage == "bars":
             return (min(LONG_LEAP, needed - LEAP), False) if needed > LONG_LEAP else (max(needed, GAP), True)
-        miss = last.misses[stage]  # While errors are large, the fitted exponent is low and overrates them.
-        needed = self._steps_left(miss._replace(own=max(last.likely.own, miss.own / 2)), stage)
+        # While errors are large, the fitted exponent is low and overrates them. But a short leap keeps this
+        # rung's partner, and with it that exponent.
+        if (likely := self._steps_left(last.likely, stage)) >= GAP:
+            needed = likely
         leap = max(needed, SHORTEST_LEAP)
         if needed > LAST_LEAP:
             leap = min(LAST_LEAP, max(GAP, needed - LAST_LEAP + 1))
@@ -298,7 +299,6 @@ class RungSearch:
     def _drift_halvings(self) -> int:
         """A drift moves a value by up to twice itself, for each unit of its coefficients."""
         excess = 2 * MOST_DRIFT * self._scale / DRIFT_SHARE / self._tolerance
-        excess *= max(1, self._header.site_count / DRIFTING_SITES)
         return math.ceil(min(math.log2(max(excess, 1)) - 1e-9, NO_DRIFT))
 
     def _with_outlook(self, climb: Climb, ended: Sequence[_EndedRung]) -> Climb:

@@ -28,6 +28,7 @@ from bondchain.protocol.files import (
     TRASH,
     UNREADABLE,
     WHOLE_NAME,
+    CheckpointName,
     FetchError,
     Transfer,
     folder_of,
@@ -233,6 +234,12 @@ class FileSystem:
             if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):  # A late write: a later deletion gets it.
                 raise
         self._remove_empty_parents(folder)
+
+    def sync_removal(self, folder: str) -> None:
+        """Make it durable that the folder is gone. Its parent may have gone with it."""
+        with suppress(FileNotFoundError), self.changes.timing():
+            parent = (self.root / folder).parent
+            sync(parent if parent.exists() else self.root)
 
     def _remove_empty_parents(self, name: str) -> None:
         """No list shows a run's folder once it has no files, so nobody would ever order it deleted."""
@@ -518,6 +525,8 @@ class Disk:
         else:
             assert re.fullmatch(r"\w[\w-]*(/[\w-]+)?", path, re.ASCII), f"not a folder of ours: {path!r}"
             self._system.remove_folder(path)
+            if CheckpointName.parse(path):  # If a power cut brought it back, a later leader might keep it.
+                self._system.sync_removal(path)
 
     def read(self, transfer: Transfer) -> Iterator[bytes]:
         """The bytes of the transfer's origin, from this disk or another machine's. Raises FetchError."""

@@ -7,6 +7,7 @@ ends when it has long been idle, and dies with us. See journal/sharing/sweeps.md
 """
 
 import atexit
+import copyreg
 import ctypes
 import os
 import pickle
@@ -18,10 +19,11 @@ from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection, wait
+from pkgutil import resolve_name
 from typing import IO
 
 import psutil
-from msgspec import msgpack
+from msgspec import UnsetType, msgpack
 
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
@@ -38,6 +40,9 @@ CHUNK_S = 0.03  # So much work is sent at once, by the clock, which makes the wa
 MOST_TRIES = 3  # Of members whose worker dies.
 POLL_S = 0.2
 LOOK_EVERY_S, LOOKS_UNTIL_HUNG = 1.0, 5  # At a worker that has members, and uses no CPU time at all.
+
+# UNSET names no module, so pickle would search all modules for it, a millisecond for each message.
+copyreg.pickle(UnsetType, lambda _: (resolve_name, ("msgspec:UNSET",)))
 
 
 class TurnOverran(MemoryError):

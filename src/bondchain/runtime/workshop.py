@@ -8,6 +8,7 @@ Children take turns, so that a coordinator needs memory for one of the largest o
 have a queue of their own. A child takes half a second to import, so one may be started before it is needed.
 """
 
+import gc
 import pickle
 import resource
 import socket
@@ -82,6 +83,7 @@ def in_child(function: Callable[..., T], *arguments: object) -> T:
 def _serve(caller: socket.socket) -> None:
     stream = caller.makefile("rb")
     pickle.load(stream)  # It imports what will probably be called.
+    gc.freeze()  # Or each full collection would go through all that.
     function, arguments = pickle.load(stream)
     _limit_memory()
     outcome: Any

@@ -2,6 +2,7 @@
 
 saving.py     checkpoints, restarts, layouts, batches and histories
 answers.py    results, whole and partial, against the reference
+accuracy.py   results against what physics says of them
 queue.py      submissions, cancellations, deletions, refusals and tokens
 status.py     pauses, what status says, and how soon work resumes
 groups.py     gates that are spread, and members that come to harm

@@ -49,7 +49,7 @@ def differences(got: object, right: object, path: str = "") -> list[str]:
     return [] if json.dumps(got) == json.dumps(right) else [path]
 
 
-def _distinct_answers(trial: Trial, op: str) -> Iterator[tuple[Line, Line]]:
+def distinct_answers(trial: Trial, op: str) -> Iterator[tuple[Line, Line]]:
     """With the reference's result. Those of another arithmetic are left to the check for that."""
     for call in {(call["run"], id(call["body"])): call for call in trial.answers(op)}.values():
         if call.get("job") in trial.references:
@@ -58,13 +58,26 @@ def _distinct_answers(trial: Trial, op: str) -> Iterator[tuple[Line, Line]]:
                 yield call, right
 
 
+def _traits(result: Line) -> list[str]:
+    """For the counts that show what the load had."""
+    traits = {
+        "with a threshold": result.get("settings", {}).get("threshold"),
+        "of a climb": result.get("tolerance"),
+        "with a local series": result.get("reading") == "local" and result["series"],
+        "of a group": result["counts"].get("lent_tasks"),
+        "of a Hamiltonian": result.get("step"),
+    }
+    return [name for name, has_it in traits.items() if has_it]
+
+
 @promise
 def results_are_the_references(trial: Trial) -> Breaches:
     compared = set()
-    for call, right in _distinct_answers(trial, "result"):
+    for call, right in distinct_answers(trial, "result"):
         if (call["run"], call["job"]) not in compared:
             compared.add((call["run"], call["job"]))
             trial.counts.update(["results compared", f"results compared: {call['job']}"])
+            trial.counts.update(f"results compared, {trait}" for trait in _traits(call["body"]))
             trial.counts["results compared, of jobs that had restarted"] += (
                 call["body"]["counts"]["restarts"] > 0
             )
@@ -158,7 +171,7 @@ def partial_results_are_beginnings(trial: Trial) -> Breaches:
                 ]
         return wrong
 
-    for call, right in _distinct_answers(trial, "partial"):
+    for call, right in distinct_answers(trial, "partial"):
         trial.counts["partial results compared"] += 1
         if wrong := wrong_in(call["body"], right, call["job"]):
             yield f"{call['run']} ({call['job']}): a partial result is wrong in {', '.join(wrong[:8])}"

@@ -13,6 +13,8 @@ from tests.audit.witness import NO_COPY, holders, job_of
 
 OF_NO_RUN = "lock", "revocations", "identity/*/*.mark"
 IN_THE_TRASH = re.compile(r"trash/\d+-\d+-\d+-(r.+)")
+DROPPED, SQUEEZE = "a connection was dropped for lack of memory", "the leader runs short of memory"
+LOGGED_WITHIN_S = 1.0
 
 
 def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
@@ -158,10 +160,16 @@ def _entry_of(text: str) -> Line:
 
 @promise
 def no_process_crashes(trial: Trial) -> Breaches:
-    """The audit kills with SIGKILL alone."""
+    """The audit kills with SIGKILL alone. A connection may lack memory only while a fault withholds it."""
+
+    def is_squeezed(machine: str, time: float) -> bool:
+        faults = trial.faults_between(time - LOGGED_WITHIN_S, time)
+        return any(each["fault"] == SQUEEZE and machine in each["victims"] for each in faults)
+
     for line in trial.lines["log"]:
         for text in line["lines"]:
-            if "Traceback" in text or re.search(r"ended with code (?!-9)", text):
+            is_dropped = DROPPED in text and not is_squeezed(line["machine"], _entry_of(text)["time"])
+            if is_dropped or "Traceback" in text or re.search(r"ended with code (?!-9)", text):
                 entry = _entry_of(text)
                 yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
 

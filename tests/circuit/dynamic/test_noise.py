@@ -248,7 +248,7 @@ def test_a_gate_with_an_open_control_has_the_noise_of_its_parts_as_in_aer(gate, 
     assert_noise_is_aers(gate, name, [as_qpy, qasm2.dumps, qasm3.dumps])
 
 
-def test_so_has_negctrl():
+def test_negctrl_has_the_noise_of_its_parts():
     noise = as_json(model_with(ERRORS["coherent"], "cx"))
     texts = "negctrl @ x q[0], q[1];", "x q[0]; cx q[0], q[1]; x q[0];"
     short, long = (sum(of_program(compiled(QASM3 + text, noise=noise)).values()) for text in texts)

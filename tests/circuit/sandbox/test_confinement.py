@@ -62,7 +62,8 @@ def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
         QASM3 + "for int i in [0:3] { ctrl @ rx(i) q[0], q[1]; }",
     )
     (upload / "own").write_text(text)
-    assert compile_file(upload / "own", upload / "out", CompileOptions(), limits) == compiled(text).header
+    written = compile_file(upload / "own", upload / "out", CompileOptions(), limits)
+    assert written.header == compiled(text).header
     with pytest.raises(BadInput, match="Permission denied"):
         compile_file(upload.parent / "secret", upload / "out", CompileOptions(), limits)
 

@@ -23,7 +23,8 @@ SLOW = QASM3 + "for int i in [0:90000000] { rx(i*0.1) q[0]; }"
 def compile_text(tmp_path):
     def run(text, name="job", **limits):
         (source := tmp_path / f"{name}.qasm").write_text(text)
-        return compile_file(source, tmp_path / f"{name}.out", CompileOptions(), CompileLimits(**limits))
+        out = tmp_path / f"{name}.out"
+        return compile_file(source, out, CompileOptions(), CompileLimits(**limits)).header
 
     return run
 

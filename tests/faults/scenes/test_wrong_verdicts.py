@@ -1,5 +1,6 @@
 """Files that are judged lost and come back, and files that are sound but out of reach."""
 
+import os
 from pathlib import Path
 
 from tests.command import bondchain
@@ -68,6 +69,7 @@ def test_verify_says_that_a_result_cannot_be_fetched_while_its_sound_copies_are_
         finish_unfetched(s)
         verify = "verify", "--config", s.cluster.folder / "cluster.toml"
         assert bondchain(*verify).returncode == 0
+        assert ": ok" in bondchain("verify", env=os.environ | {"BONDCHAIN_CONFIG": str(verify[2])}).stdout
         with s.damaging("c0"), s.without(*WORKERS):
             for path in s.cluster.files("c0").glob(f"{s.run}/points/*"):
                 path.unlink()

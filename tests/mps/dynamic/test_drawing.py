@@ -1,6 +1,9 @@
 import math
 from collections import defaultdict
 from functools import reduce
+from itertools import cycle
+from operator import attrgetter
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -13,7 +16,7 @@ from bondchain.mps.dynamic.recipes import Recipe
 from bondchain.mps.gate import Truncation
 from bondchain.mps.pages import DRAWN_SLOT, SLOT_LIMIT
 from bondchain.mps.site import zero_site
-from bondchain.mps.tiles import TilePace, run_to_end
+from bondchain.mps.tiles import TileLoop, TilePace, run_to_end
 from bondchain.readout.request import Request
 from bondchain.readout.short_strings import site_digest
 from bondchain.reference.loop import run_reference
@@ -100,6 +103,37 @@ def test_the_native_loop_gives_the_bits_of_the_reference(number):
     assert list(map(site_digest, run(program, number, 6))) == list(map(site_digest, expected))
     assert {bit for bit, value in enumerate(points[-1].bits) if value == "1"} == ones_of(expected) != set()
     assert ones_of(run(program, number + 1, 6)) != ones_of(expected)
+
+
+@pytest.mark.parametrize("symmetry", [None, "U(1)"])
+@pytest.mark.parametrize("number", range(6))
+def test_a_loop_that_follows_recipes_leaves_the_totals_of_one_that_stops_for_them(number, symmetry):
+    program, truncation = (
+        random_chain(number, 9, 20, symmetry).program().for_trajectory(1, number),
+        Truncation(6),
+    )
+    start = [zero_site(index, "101010101") for index in range(9)]
+    sites, is_time_up = start, cycle([False, True]).__next__
+    while sum(site.clock for site in sites) < program.step_counts.sum():
+        sites = run_to_end(
+            program, sites, truncation, TilePace(1e-4, 1e-4, 1e-4, 1, 0), should_pause=is_time_up
+        )
+    expected = run_to_end(program, start, truncation, PACE, loop=TileLoop(program, truncation, 1))
+    totals = attrgetter("bits", "surprise", "bond_gates", "history", "discarded_amplitude", "reweighted")
+    assert [(site_digest(site), totals(site)) for site in sites] == [
+        (site_digest(site), totals(site)) for site in expected
+    ]
+
+
+@pytest.mark.parametrize("error", [KeyboardInterrupt, ZeroDivisionError])
+def test_an_error_in_a_draw_comes_out_of_the_kernel(error, monkeypatch):
+    chain = Chain(2)
+    chain.channels([0])
+    monkeypatch.setattr(drawing.Trajectory, "draw", Mock(side_effect=error))
+    with pytest.raises(error):
+        run(chain.program())
+    with pytest.raises(error):
+        run_reference(chain.program(), Truncation(2), Request(seed=1))
 
 
 def test_outcomes_have_their_probabilities_and_are_independent():

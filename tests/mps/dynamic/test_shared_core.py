@@ -9,22 +9,27 @@ import pytest
 # wants, neither goes on. The threads would be lost to this process, so they run in another.
 TWO_WORKERS = """
 import faulthandler, threading
-from types import SimpleNamespace
 import numpy as np
-from bondchain.mps.dynamic.drawing import Densities
+from bondchain.mps.dynamic.recipes import Recipe
+from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.native import kernel
+from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
+from tests.mps.dynamic.chains import Chain
 
-site = SimpleNamespace(tensor=BlockTensor.from_dense(np.ones((64, 2, 64), complex)), schmidt=np.ones(64))
+chain, of_left, of_pair = Chain(2), ([1, 1, 0, 0], [0, 0, 1, 1]), ([1, 0, 0, 1], [0, 1, 1, 0])
+actions = (chain.action(list(map(np.diag, each)), bits=(chain.new_bit(),)) for each in (of_left, of_pair))
+chain.gate(0, recipe=Recipe(tuple(actions)))
+program, tensor = chain.program(), BlockTensor.from_dense(np.ones((64, 2, 64), complex) / 90)
 
 def work():
     for _ in range(300):
         kernel.hold_core(1)
-        densities = Densities(site, site, 1)
-        densities.of_left, densities.of_pair
+        advance(program, *(Site(index, tensor, np.ones(64) / 8) for index in (0, 1)), Truncation(4))
         faulthandler.dump_traceback_later(10, exit=True)
         kernel.hold_core(0)
 
+faulthandler.dump_traceback_later(10, exit=True)  # They may meet in their first round.
 for _ in range(2):
     threading.Thread(target=work).start()
 """
@@ -46,11 +51,7 @@ from bondchain.system.reservation import Reservation
 
 faulthandler.dump_traceback_later(60, exit=True)
 memory.room_bytes = lambda **_: 1000
-budget, lock, has_it, has_core = memory.Budget(1000), threading.Lock(), threading.Event(), threading.Event()
-
-def with_lock(work):
-    with kernel.holding(lock):
-        work()
+budget, has_it, has_core = memory.Budget(1000), threading.Event(), threading.Event()
 
 def with_memory(work):
     Reservation(budget, 600).run(work, kernel.without_core)
@@ -65,18 +66,16 @@ def second():
     has_it.wait()
     kernel.hold_core(1)
     has_core.set()
-    TAKE(lambda: print("second"))
+    with_memory(lambda: print("second"))
     kernel.hold_core(0)
 
 threading.Thread(target=second).start()
 kernel.hold_core(1)
-TAKE(give_way)
+with_memory(give_way)
 kernel.hold_core(0)
 """
 
 
-@pytest.mark.parametrize("take", ["with_lock", "with_memory"])
-def test_a_worker_that_waits_for_another_leaves_it_the_only_core(take):
-    script = ONE_WAITS.replace("TAKE", take)
-    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+def test_a_worker_that_waits_for_another_leaves_it_the_only_core():
+    done = subprocess.run([sys.executable, "-c", ONE_WAITS], capture_output=True, text=True)
     assert (done.stdout.split(), done.stderr) == (["first", "second"], "")

@@ -131,6 +131,13 @@ def test_a_whole_circuit_runs_on_bundles_with_the_bits_of_whole_gates(kind, limi
     assert sum(site.bond_gates for site in sites) == len(gates)
 
 
+def test_a_spread_gate_has_only_its_share_of_the_chains_drift(group, monkeypatch):
+    (start, gates), truncation = circuit("none", 14, 12), Truncation(2**20, threshold=1e-5)
+    monkeypatch.setattr("bondchain.mps.gate.SHARING_SITES", 0.5)
+    sites = compare_chain(gates, [zero_site(index, start) for index in range(14)], truncation, group)
+    assert 0 < max(site.blurred for site in sites) <= 1e-4 * 0.5 / 14
+
+
 @pytest.mark.parametrize("precision", ["auto", "double"])
 @pytest.mark.parametrize(("kind", "cap"), [("none", 270), ("Z2", 300)])
 def test_slices_read_what_slices_have_written(kind, cap, precision, group):

@@ -83,14 +83,23 @@ def test_a_part_that_must_fetch_much_begins_before_it_has_all(holder, has_waves)
     assert (sum(sizes[: order.batch_sizes[0]]) < sum(sizes) / 2) == has_waves
 
 
-@pytest.mark.parametrize(("holder", "link_bytes_per_s", "are_kin"), [("far", 1e10, True), ("n0", 3e7, False)])
+@pytest.mark.parametrize(
+    ("holder", "speed", "link_bytes_per_s", "audience_counts"),
+    [("far", 1.0, 1e10, [[2], [2]]), ("far", 1.0, 3e7, [[2], [2]]), ("n0", 0.5, 5e7, [[], [1]])],
+)
 def test_the_two_components_of_z2_share_their_merge_unless_its_rows_cost_more(
-    holder, link_bytes_per_s, are_kin
+    holder, speed, link_bytes_per_s, audience_counts
 ):
-    orders = planned(Z2, holder).deal(hands_of(2, link_bytes_per_s), 0).orders
-    assert [any(len(own.audiences) == 2 for own in order.exchanges) for order in orders] == [are_kin] * len(
-        orders
-    )
+    """Rows replace as many bytes of blocks. So they cost more only for a node that has its blocks at hand."""
+    first, second = hands_of(2, link_bytes_per_s)
+    orders = planned(Z2, holder).deal([replace(first, speed=speed), second], 0).orders
+    assert [order.node for order in orders] == ["n0", "n1"]
+    assert [[len(own.audiences) for own in order.exchanges] for order in orders] == audience_counts
+
+
+def test_z2_stays_in_one_part_with_its_blocks_if_the_link_is_slow():
+    (order,) = planned(Z2, "n0").deal(hands_of(2, 3e7), 0).orders
+    assert order.node == "n0" and not order.exchanges
 
 
 def test_two_slices_of_a_swap_fetch_no_block_twice():

@@ -7,7 +7,7 @@ twice alike.
 Found in the project's own records.
 """
 
-# The outcome is deterministic, so the expected failure is strict.
+# It runs no cluster, so it must always set its scene.
 
 from qiskit import QuantumCircuit
 

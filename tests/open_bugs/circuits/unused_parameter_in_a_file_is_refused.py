@@ -8,7 +8,7 @@ The cause: Qiskit writes the same file for a gate whose definition `assign_param
 Found by a model, in an independent test of fixes.
 """
 
-# The outcome is deterministic, so the expected failure is strict.
+# It runs no cluster, so it must always set its scene.
 
 import numpy as np
 from qiskit import QuantumCircuit, qpy

@@ -10,7 +10,7 @@ is the compiler's limit, since PennyLane needs a number.
 Found by a model, in an independent test of the fixes to stages.
 """
 
-# The outcome is deterministic, so the expected failure is strict.
+# It runs no cluster, so it must always set its scene.
 
 from qiskit import QuantumCircuit, transpile
 

@@ -10,7 +10,7 @@ reading them takes hundreds of times as long as reading the whole product.
 Found by a model, in an independent test of the clients.
 """
 
-# The outcome is deterministic, so the expected failure is strict.
+# It runs no cluster, so it must always set its scene.
 
 import numpy as np
 from qiskit import QuantumCircuit

@@ -9,6 +9,8 @@ control, the coordinator head3 is frozen with it.
 Found by an independent test of the store, by a model.
 """
 
+# The bug needs a race to be won, so the expected failure is not strict.
+
 import time
 
 import psutil

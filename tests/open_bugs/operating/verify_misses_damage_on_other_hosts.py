@@ -18,12 +18,15 @@ with Fixed(FOLDER, "ab") as cluster:
     own, elsewhere = cluster.where, FOLDER if CONTROL else FOLDER / "elsewhere"
     if not CONTROL:
         shutil.copytree(FOLDER / "keys", elsewhere / "keys")
+        (elsewhere / "data").mkdir()
+        for name in "ab":
+            shutil.move(cluster.disk(name), elsewhere / "data" / name)
         cluster.where = "--config", shutil.copy(cluster.config, elsewhere)
     cluster.up("a", "b")
     cluster.where = own
     cluster.finish(brick_file(FOLDER / "a.qasm"), "--max-bond", 8, "--keep-state")
     shards = list(elsewhere.glob("data/[ab]/r*/checkpoint-*/*.npz"))
-    assert shards
+    assert shards and (CONTROL or not cluster.disk("a").exists())
     for shard in shards:
         shard.write_bytes(bytes(shard.stat().st_size))
     done = cluster.call("verify")

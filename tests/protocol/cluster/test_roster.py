@@ -16,3 +16,16 @@ def test_a_coordinator_reads_no_saved_file_from_a_guest():
         roster.hear(Report(who, 2, (0, 0), (), inventory, NO_TIMINGS, 0.0, False, 0, ""))
     assert len(roster.machines.places(POINT)) == 2
     assert [each.address for each in roster.sources(POINT, ["m1"])] == [None, "m1"]
+
+
+def test_a_late_report_of_a_life_that_the_leader_never_knew_does_not_displace_the_present_one():
+    def hear(incarnation, echo):
+        who = Identity("n", incarnation, "m", "n", "n", 1, 1, "")
+        roster.hear(Report(who, 1, echo, (), None, NO_TIMINGS, 0.0, False, 0, ""))
+        return roster.nodes["n"].identity.incarnation
+
+    (roster := Roster(Clock(), 10.0, 2)).begin_term(2)
+    assert hear(20, (0, 0)) == hear(10, (1, 61)) == 20
+    assert hear(30, (0, 0)) == 30, "a real restart is seen at once"
+    roster.clock.now_s += 3
+    assert hear(40, (1, 5)) == 40, "so is any life, once the last has fallen silent"

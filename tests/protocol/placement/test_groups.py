@@ -110,6 +110,22 @@ def test_a_node_that_is_slow_only_by_the_clock_gives_its_place_to_a_spare_and_no
     assert len(set(old.ranges) - set(driver.layout.ranges)) == 2
 
 
+def test_a_group_of_slow_nodes_swaps_a_member_and_the_other_groups_stay_as_they_are() -> None:
+    """There are more slow nodes than spares, and the speeds of all scatter."""
+    driver = planned(WIDE_CHAIN, crew(100))
+    old, noise = driver.layout, np.random.default_rng(0).uniform(0.8, 1.25, 100)
+    slow = {name for own in old.ranges[10:14] for name in own.group}
+    driver.workers = [
+        replace(each, speed=1.5 if each.name in slow else 3.0 * own)
+        for each, own in zip(driver.workers, noise, strict=True)
+        if each.name in old.range_of
+    ]
+    driver.run(WIDE_CHAIN, for_s=300)
+    assert not any(slow.issuperset(each.group) for each in driver.layout.ranges)
+    moved = [name for name, own in driver.layout.range_of.items() if own.node != old.range_of[name].node]
+    assert len(moved) <= 2 * len(slow)
+
+
 def test_bonds_that_grow_fast_and_out_of_step_get_their_last_layout_at_once() -> None:
     workers = [replace(each, threads=8) for each in crew(96, LinkSpeed(1e-3, 1.25e8))]
     driver, widest = Driver(brickwork(120, 400), workers, cap=32768), peak(120, 32768, 90, 0.04).bonds
@@ -197,6 +213,22 @@ def test_a_member_that_is_taken_away_is_replaced_and_no_cut_moves() -> None:
     driver.run(WIDE_CHAIN, for_s=0.05)
     assert driver.layout.by_node == old.by_node and set(old.members) - set(driver.layout.members) == {gone}
     assert len(driver.layout.members) == len(old.members)
+
+
+@pytest.mark.parametrize("sites_at_cap", [30, 36])
+def test_members_that_were_away_are_taken_back_and_nobody_else_moves(sites_at_cap: int) -> None:
+    """The slowest of many groups stays as slow, but gates vary, and so each small group costs time."""
+    workers = [replace(each, threads=8) for each in crew(96, LinkSpeed(1e-3, 2.5e8))]
+    driver = planned(state := peak(64, 16384, sites_at_cap, 0.15), workers)
+    gone = driver.layout.members[::8][:9]
+    driver.workers = [each for each in workers if each.name not in gone]
+    driver.run(state, for_s=5)
+    old, move_count = driver.layout, len(driver.reasons)
+    driver.workers = [each for each in workers if each.name not in gone[:4]]
+    driver.run(state, for_s=200)
+    assert len(old.range_of) <= 87 and len(driver.layout.range_of) == 90
+    assert driver.layout.by_node == old.by_node and len(driver.reasons) == move_count + 1
+    assert all(driver.layout.range_of[name].node == own.node for name, own in old.range_of.items())
 
 
 @pytest.mark.parametrize("reason", ["it may not spread", "only its reading is left"])

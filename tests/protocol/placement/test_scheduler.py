@@ -112,6 +112,20 @@ def test_a_short_run_starts_at_once_on_a_full_cluster_and_suspends_nobody(
     assert len(before) == 48 and lab.tick().keys() == lab.tick().keys() == {*before, "short"}
 
 
+@pytest.mark.parametrize("is_short", [False, True])
+def test_short_runs_that_wait_for_a_silent_node_do_not_hold_up_their_owners_next(is_short: bool) -> None:
+    lab = Lab(6)
+    for owner in "ann", "bob", "cy":
+        lab.submit(owner, owner, 500)
+    for k in range(12):
+        lab.submit(f"job {k}", "dee", work_left_s=1.0 if is_short else 100.0)
+    before = lab.settle()
+    for run in before.keys() - {"ann", "bob", "cy"}:
+        lab.claims[run] = replace(lab.claims[run], is_paused=True)
+    after = lab.settle(5)
+    assert before.keys() <= after.keys() and len(after) - len(before) == (3 if is_short else 0)
+
+
 def test_the_room_for_short_runs_is_bounded_and_no_owner_takes_it_all() -> None:
     lab = Lab(12)
     for k in range(48):

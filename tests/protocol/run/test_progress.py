@@ -43,6 +43,23 @@ def paced(bonds_at_second, steps_a_second, seconds):
     return time_left.stage()
 
 
+@pytest.mark.parametrize("steps", [400, 1000])
+def test_a_run_that_waits_for_readings_of_its_series_shows_how_far_they_are(steps):
+    """The gates stand, at the horizon or the end. Two of six readings are done, and each takes 10 s."""
+    progress, shown = Progress(20, 0, (), 0.0), []
+    time_left = TimeLeft(counts := steps_of_brickwork(20), progress, max_bond=16)
+    rows = np.array([[site, counts[site] * steps // 1000, steps, steps, 1] for site in range(20)])
+    for second in range(40):
+        report = RunReport("r1", 1, 1, rows, np.tile([0, 0, 1, 1.0], (20, 1)), reading_done=2 + second / 10)
+        progress.absorb({"n0": report})
+        progress.computed_s = float(second)
+        time_left.observe(due_count=6)
+        shown.append(time_left.stage())
+    assert {stage.phase for stage in shown[3:]} == {"reading"}
+    assert [stage.done for stage in shown[3:]] == pytest.approx(np.arange(3, 40) / 40)
+    assert steps < 1000 or shown[20].left_s == pytest.approx(20)
+
+
 def test_cheap_gates_that_are_behind_it_do_not_flatter_the_time_left():
     stage = paced(lambda second: 2 if second < 5 else 256, lambda second: 100 if second < 5 else 1, 25)
     assert stage.left_s == pytest.approx(480, rel=0.25)  # By the count of gates it would be 27.

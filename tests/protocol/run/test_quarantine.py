@@ -103,6 +103,22 @@ def test_a_run_is_set_aside_in_the_end_though_its_cuts_move_in_every_attempt():
     assert 10 < len(outcomes) < 50 and "failed" not in outcomes
 
 
+ONE_REPORT_COUNTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is taken for one heavy gate"
+)
+
+
+@pytest.mark.parametrize("last_held_bytes", [GIB, pytest.param(1, marks=ONE_REPORT_COUNTS)])
+def test_a_state_that_has_filled_nodes_is_tried_on_other_cuts_though_one_is_killed_early(last_held_bytes):
+    """The leader knows the sizes of a killed node's sites only from its last report."""
+    case, gate = Case(1, 1), (ProgramPlace("r1", "gates", 0, 1, 4, 4),)
+    for _ in range(7):
+        assert case.fail(Failure("oom kill", "", gate, GIB), "n0", "n1", was_even=False) not in VERDICTS
+    assert (
+        case.fail(Failure("oom kill", "", gate, last_held_bytes), "n1", "n0", was_even=False) not in VERDICTS
+    )
+
+
 def test_attempts_on_fewer_nodes_do_not_count_as_the_cuts_chances():
     case = Case(1, 1, 1)
     for _ in range(30):

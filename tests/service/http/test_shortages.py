@@ -1,14 +1,18 @@
 """A coordinator that lacks memory for a moment tells its callers to ask again."""
 
 import asyncio
+import socket
 import subprocess
 import sys
 from unittest.mock import MagicMock, Mock
 
 import httpx
 import pytest
+import uvicorn
+from starlette.responses import Response
 
 from bondchain.service import endpoints
+from bondchain.service.http.connections import Connection, HttpListener
 
 
 def answer_despite(error: Exception, monkeypatch) -> httpx.Response:
@@ -32,6 +36,57 @@ def test_a_lack_of_memory_is_a_reason_to_ask_again(error, monkeypatch):
 
 def test_a_bug_does_not_pass_for_a_lack_of_memory(monkeypatch):
     assert answer_despite(RuntimeError("a bug"), monkeypatch).status_code == 500
+
+
+def answers_of_a_listener(owner: type, method: str, error: Exception, monkeypatch) -> list[bool]:
+    """Whether each of two connections is answered, if this method fails for the first."""
+    settings = uvicorn.Config(Response(), interface="asgi3", lifespan="off", log_config=None)
+
+    async def is_answered(port: int) -> bool:
+        async with httpx.AsyncClient(trust_env=False, timeout=60) as client:
+            try:
+                return (await client.get(f"http://127.0.0.1:{port}")).is_success
+            except (httpx.NetworkError, httpx.RemoteProtocolError):
+                return False
+
+    def fail(*_, **__):
+        monkeypatch.undo()
+        raise type(error)(*error.args) from error.__cause__  # A kept one would keep the socket open.
+
+    async def ask_twice() -> list[bool]:
+        with socket.create_server(("127.0.0.1", 0)) as listening:
+            serving = asyncio.create_task(HttpListener(settings).serve(listening))
+            monkeypatch.setattr(owner, method, fail)
+            first = await is_answered(listening.getsockname()[1])
+            assert not serving.done()
+            return [first, await is_answered(listening.getsockname()[1])]
+
+    return asyncio.run(ask_twice())
+
+
+@pytest.mark.parametrize(
+    ("owner", "method"),
+    [
+        (Connection, "__init__"),
+        (asyncio.BaseEventLoop, "connect_accepted_socket"),
+        (Connection, "data_received"),
+    ],
+)
+def test_a_connection_that_finds_no_memory_costs_only_itself(owner, method, monkeypatch, caplog):
+    assert answers_of_a_listener(owner, method, MemoryError(), monkeypatch) == [False, True]
+    assert "Traceback" not in caplog.text
+
+
+def test_an_answer_that_breaks_off_for_want_of_a_thread_is_not_logged_as_a_bug(monkeypatch, caplog):
+    wrapped = RuntimeError("response already started")
+    wrapped.__cause__ = RuntimeError("can't start new thread")
+    assert answers_of_a_listener(Response, "__call__", wrapped, monkeypatch) == [False, True]
+    assert "lack of memory" in caplog.text and "Traceback" not in caplog.text
+
+
+def test_a_bug_in_a_connection_is_logged_with_its_traceback(monkeypatch, caplog):
+    answers_of_a_listener(Connection, "data_received", KeyError("a bug"), monkeypatch)
+    assert "Traceback" in caplog.text and "a bug" in caplog.text
 
 
 NO_ROOM_TO_ENCODE = """

@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.protocol.cluster.leftovers import lineage_of
-from bondchain.protocol.files import folder_of, is_sound
+from bondchain.protocol.files import CheckpointName, folder_of, is_sound
 from bondchain.protocol.leader import tidying
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.ledger import files_of
@@ -421,6 +421,74 @@ def change_leaders(told, count):
 def test_a_run_has_at_most_six_checkpoints_left_over_however_often_leaders_change(coordinator_count):
     with swaps("a long series", coordinator_count=coordinator_count, grace_s=10.0) as told:
         assert 3 <= change_leaders(told, 8) <= 6
+
+
+def test_a_power_cut_brings_back_no_checkpoint_that_was_erased():
+    with swaps("a long series", grace_s=10.0) as told:
+        cluster = told.cluster
+        told.save_more(12)
+        command(cluster, Retune(told.id, held=True))
+        cluster.world.run_for(10)
+        before = folders(cluster, "/checkpoint-")
+        for machine in cluster.machines.values():
+            cluster.power_off(machine)
+        assert folders(cluster, "/checkpoint-") == before
+
+
+def tear_checkpoints(cluster, count):
+    """Each of so many leaders ends together with the attempt, as soon as it has a shard on a disk."""
+    torn = set()
+    for _ in range(count):
+        known = folders(cluster, "/checkpoint-")
+        torn |= cluster.until(lambda known=known: folders(cluster, "/checkpoint-") - known)
+        cluster.crash(cluster.leader(), 1.0)
+        for name in cluster.run.plan.participants:
+            cluster.crash(cluster.processes[name], 1.0)
+    return torn
+
+
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_torn_checkpoints_of_leaders_that_saved_none_go_for_one_of_the_next_leaders_own(has_saved):
+    with swaps("a long series", grace_s=10.0) as told:
+        cluster = told.cluster
+        told.save_more(int(has_saved))
+        torn = tear_checkpoints(cluster, 8)
+        told.save_more(10)
+        cluster.world.run_for(5)
+        assert len(torn & folders(cluster, "/checkpoint-")) <= 3
+        command(cluster, Cancel(told.id))
+        cluster.world.run_for(DAY_S / 2)
+        [stand_in] = folders(cluster, "/checkpoint-") - torn
+        assert CheckpointName.parse(stand_in).layer > max(CheckpointName.parse(each).layer for each in torn)
+        prune(cluster)
+        cluster.until(lambda: not cluster.files("/checkpoint-"))
+
+
+def test_a_shelved_store_goes_on_from_such_a_checkpoint_though_the_serving_one_has_cancelled_the_run():
+    def name_the_stand_in(tidier, run, layers):
+        before = tidier._stand_ins.get(run)
+        renew(tidier, run, layers)
+        if tidier._stand_ins.get(run) != before:
+            stand_ins[run] = tidier._ledger.runs[run], tidier._ledger.saved[run]
+
+    renew = tidying.Tidier._renew_stand_in
+    with (
+        patch.object(tidying.Tidier, "_renew_stand_in", name_the_stand_in),
+        swaps("a long series", grace_s=10.0) as told,
+    ):
+        cluster, stand_ins = told.cluster, told.cluster.observer.other_stores.stand_ins
+        told.save_more(2)
+        told.suspend()
+        shelved = told.put_back(told.back_up(), is_restored=False)
+        command(cluster, Retune(told.id, held=False))
+        tear_checkpoints(cluster, 8)
+        told.save_more(10)
+        command(cluster, Cancel(told.id))
+        told.settle()
+        layer = stand_ins[told.id][1].newest_layer
+        told.put_back(shelved, is_restored=False)
+        assert told.missing()
+        cluster.until(lambda: told.ledger.saved[told.id].newest_layer == layer and not told.missing())
 
 
 def test_old_leftovers_that_turn_up_go_though_the_inherited_checkpoint_has_since_lost_a_shard():

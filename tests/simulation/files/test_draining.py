@@ -521,8 +521,9 @@ def test_serve_ends_the_drain_of_a_machine_that_was_said_to_be_gone_since():
         assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
 
 
-def test_no_power_cut_brings_erased_files_back_to_a_disk_that_says_drained():
-    """They were not moved, and a backup may list them."""
+def test_no_power_cut_brings_erased_files_back_to_a_disk_that_says_drained(monkeypatch):
+    """They were not moved, and a backup may list them. A file keeper may die before it syncs an erasure."""
+    monkeypatch.setattr("tests.simulation.harness.volume.Mount.sync_removal", lambda *_: None)
     with scene(machine_count=3) as cluster:
         cluster.submit(depth=200, checkpoint_every_s=0.1)
         cluster.finish()
@@ -556,14 +557,17 @@ def test_a_drained_machine_that_was_called_gone_does_not_serve_for_a_moment_when
         assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
 
 
-@pytest.mark.parametrize("is_in_the_trash", [True, False])
-def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain(is_in_the_trash):
+@pytest.mark.parametrize(("is_in_the_trash", "is_synced"), [(True, False), (False, False), (False, True)])
+def test_a_job_that_was_deleted_since_the_backup_holds_up_no_drain(is_in_the_trash, is_synced):
+    """Unless its erasure `is_synced`, the power cut brings back some of its files."""
     with story(machine_count=3) as told:
         cluster, holder = told.cluster, told.confirmed[0][0]
         assert command(cluster, Delete("r1")) == "r1"
         cluster.until(lambda: not any(holders_of(cluster, file) for _, file in told.confirmed))
         for machine in () if is_in_the_trash else cluster.machines.values():
             machine.volume.trash = []
+            if is_synced:
+                machine.volume.synced_entries = dict(machine.volume.entries)
         record = msgspec.json.encode(Restoration(1.8e9, 0.0, first_job=2))
         told.restart_with(told.newer | {note_key(restoration.NOTE): record})
         if not (row := drain(cluster, holder)).drained:

@@ -6,6 +6,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from bondchain.protocol.files import DAMAGED
 from bondchain.protocol.leader.commands import Cancel, Retune, Submit, carry_out
 from bondchain.protocol.ledger import Ledger, job_key, run_key
 from bondchain.protocol.run.chain import RunController
@@ -14,6 +15,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
+from tests.simulation.files.test_renamed_machines import declare, listed
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
@@ -290,3 +292,29 @@ def test_a_cancelled_extension_keeps_all_of_a_job_that_lost_its_circuit_under_an
     for command in Submit(told.job.spec, ""), Cancel("r1"):
         ledger.apply(carry_out(command, ledger, 0.0, lambda _: True)[0])
     assert (ledger.job("r1").phase, ledger.job("r1").spec.ladder, ledger.saved) == ("failed", first, saved)
+
+
+@pytest.mark.parametrize("damaged", ["every reading", "those of spare rungs", "the second of the first rung"])
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_damaged_readings_of_rungs_that_the_result_does_not_need_hold_up_no_drain(damaged, has_new_leader):
+    with scene(machine_count=4, coordinator_count=3) as cluster:
+        told = Story(cluster, *FIRST_AND_EXTENDED["a smaller tolerance"])
+        finish(cluster, lambda: told.job.phase == "done")
+        job, saved = told.job, told.ledger.saved
+        spare = [run for member, run in job.runs.items() if member not in job.decision.members]
+        assert "r1" in spare
+        files = {
+            "every reading": [file for run in job.runs.values() for file in saved[run].point_files],
+            "those of spare rungs": [file for run in spare for file in saved[run].point_files],
+            "the second of the first rung": saved["r1"].point_files[1:2],
+        }[damaged]
+        if has_new_leader:
+            cluster.crash(cluster.leader(), 1.0)
+        copies = [copy for file in files for copy in cluster.files(file)]
+        for machine, name in copies:
+            machine.volume.rot(name)
+        drained = max(machine.name for machine, _ in copies)  # The store is on the first.
+        declare(cluster, "draining", drained)
+        cluster.until(lambda: cluster.leader() and listed(cluster, drained).drained)
+        finish(cluster, lambda: told.job.phase == "done" and not cluster.files(DAMAGED))
+        assert told.job.decision == job.decision

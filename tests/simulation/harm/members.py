@@ -23,6 +23,13 @@ def _awaits_rows(part):
     return len(part.order.slices.nodes) > 1 and not (part.task or part.lacking_count or part.is_weighed)
 
 
+def _pauses_a_gather(_, share):
+    """For no other reason than that a slice here waits for rows."""
+    group = share.sites.group
+    urgencies = (-group.gathers.under_way[own[0][0]].layer for own in group.gathers._unasked.values())
+    return any(group.fetching.most_urgency < each <= group.member.rows_urgency for each in urgencies)
+
+
 def _has_written(cluster, share):
     """Its part is over, but its owner has yet to hear from all."""
     group, groups = share.sites.group, (each.sites.group for _, each in shares_in(cluster))
@@ -46,6 +53,10 @@ STAGES = {
     "gathering": lambda _, share: share.sites.group.gathers.under_way,
     "being emptied": _is_being_emptied,
 }
+# Scripted scenes wait for this one too. Seeds draw only from the others.
+ALL_STAGES = STAGES | {
+    "pausing a gather for rows": _pauses_a_gather,
+}
 
 
 def shares_in(cluster):
@@ -62,7 +73,7 @@ def members_at(cluster, stage):
     return [
         node
         for node, share in shares_in(cluster)
-        if node.name not in share.attempt.plan.layout.by_node and STAGES[stage](cluster, share)
+        if node.name not in share.attempt.plan.layout.by_node and ALL_STAGES[stage](cluster, share)
     ]
 
 

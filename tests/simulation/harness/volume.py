@@ -274,6 +274,11 @@ class Mount:
         for name in [name for name in self._volume.entries if name.startswith(folder + "/")]:
             self.remove(name)
 
+    def sync_removal(self, folder):
+        self._change("sync_folder")
+        for name in [name for name in self._volume.synced_entries if folder_of(name) == folder]:
+            del self._volume.synced_entries[name]
+
     def walk(self):
         self._check()
         return iter(list(self._volume.entries))

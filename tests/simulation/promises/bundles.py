@@ -1,13 +1,13 @@
 """Where the entries of every spread site are, in one attempt. census.py follows the headers.
 
 Each bundle that a header or a gather names is with the holder that it names, and together they have the
-reference's bits. Only one try of a gate gives headers, and no other try's bundles are read. Once the groups
-are at rest, no node holds a bundle that no header names.
+reference's bits. Only one try of a gate gives headers, and no other try's bundles are read. Whenever the
+groups have said all and gather nothing, each bundle that a node holds is a header's or a present try's.
 """
 
 from bondchain.mps.spread.bundles import Gathering, cut
 from bondchain.mps.spread.header import BundleName, SiteHeader
-from bondchain.protocol.groups import FetchBlocks
+from bondchain.protocol.groups import FetchBlocks, Knock, Standing
 from tests.simulation.harness.world import require
 
 
@@ -74,9 +74,12 @@ class BundleCensus:
             return False
         if not all(name in self._shares and _is_at_rest(self._shares[name]) for name in participants):
             return False
-        for name in participants:
-            for each in self._held[name]:
-                require(self._is_named(each, name), "blocks are freed", f"{name} keeps {each}")
+        groups = {name: self._shares[name].sites.group for name in participants}
+        dealt = {each for group in groups.values() for each in group.spread_gates.dealt}
+        for name, group in groups.items():
+            for each, held in group.bundles.held.items():
+                is_needed = held.written_in in dealt or self._is_named(each, name)
+                require(is_needed, "blocks are freed", f"{name} keeps {each}")
         return True
 
     def _is_named(self, name, holder):
@@ -88,12 +91,18 @@ class BundleCensus:
         require(is_held, "blocks are held", f"{what} names {name}, which {holder} lacks")
 
 
+def _has_said_all(group_links):
+    """But for what busy and idle nodes say alike, which moves no block."""
+    links = [link for lane in group_links.lanes.values() for link in lane.by_peer.values()]
+    unheard = (each.payload for link in links for each in link._unacknowledged.values())
+    is_all_sent = not (group_links.inbox or any(link._unsent for link in links))
+    return is_all_sent and all(type(each) in (Standing, Knock) for each in unheard)
+
+
 def _is_at_rest(share):
-    if not (share.sites and share.group_links.are_settled):
+    if not (share.sites and _has_said_all(share.group_links)):
         return False
     group = share.sites.group
     if not (group.readings.is_empty and share.sites.readings.queue.is_empty and share.links.are_settled):
         return False
-    return not (
-        group.member.parts or group.spread_gates.dealt or group.gathers.under_way or group.gathers.waiting
-    )
+    return not (group.gathers.under_way or group.gathers.waiting)

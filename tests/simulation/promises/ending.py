@@ -15,7 +15,7 @@ from bondchain.protocol.names import job_of
 from tests.simulation.harm.kept_runs import is_kept_run
 from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.world import Breach
-from tests.simulation.promises.given_up import left_lying
+from tests.simulation.promises.given_up import is_spare, left_lying
 from tests.simulation.promises.trash import left_in_the_trash
 
 FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
@@ -64,6 +64,8 @@ def _flaws_of_runs(cluster):
     for name, saved in ledger.saved.items():
         if {ledger.runs[name].phase, ledger.job(job_of(name)).phase} & {"staging", "active"}:
             yield "never stuck", _states(cluster)
+        if saved.given_up.has_work and is_spare(ledger.job(job_of(name)), name):
+            yield "disks do not fill up", f"{name} keeps lost files that nothing will replace"
         for file, machines in saved.copies.items():
             if not all(_serves(cluster.machines[machine], file) for machine in machines):
                 yield "copies are made again", f"{file} on {machines}"

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from bondchain.protocol.files import DAMAGED, UNREADABLE, run_of
-from bondchain.protocol.ledger import files_of
+from bondchain.protocol.ledger import Job, files_of
 from tests.simulation.harness.world import require
 
 PROMISE = "giving up forgets nothing"
@@ -22,6 +22,8 @@ def check_given_up(job, run, before, saved, events):
     # What can be made again must be saved, given up, or saved anew.
     layers = [point.layer for point in saved.points + now.points]
     old_layers = [point.layer for point in before.points + was.points]
+    if is_spare(job, run.id):  # The observer still checks that only a lost reading ends the saved ones.
+        old_layers = old_layers[: len(saved.points)]
     require(layers[: len(old_layers)] == old_layers, PROMISE, f"points at {old_layers} became {layers}")
     ranges = {each.batch for each in saved.batches + now.batches}
     for each in before.batches + was.batches:
@@ -41,6 +43,12 @@ def check_given_up(job, run, before, saved, events):
         made_again = {event["file"] for event in events if event["event"] in ("batch", "batch_begun")}
         is_told = taken_back <= made_again or any("taken_back" in (each["event"], *each) for each in events)
         require(is_told, PROMISE, f"{min(taken_back)} was taken back in silence")
+
+
+def is_spare(job, run_id):
+    """Is it a member of a finished job, whose result does not need it?"""
+    is_finished = isinstance(job, Job) and job.phase == "done"
+    return is_finished and run_id not in map(job.runs.get, job.decision.members)
 
 
 def check_removal(ledger, machine, listed):

@@ -42,6 +42,7 @@ class OtherStores:
         self._finished = set()  # The runs that it has had done, of jobs that keep no state.
         self._term, self._newest = "", {}  # As of the last commit. The second is by run, like the next.
         self._inherited = {}  # Its entry and its saved work, as of the start of the last term.
+        self.stand_ins = {}  # The same as of a later moment, which a scripted story may name in its place.
         self._short_of_room_s = {}  # By machine: when it last was.
         self._ordered_s = {}  # By path: when a leader of the serving store last ordered it to be erased.
         self._earlier_orders = []  # The same for each store that has served, and the files that it needed.
@@ -177,9 +178,10 @@ class OtherStores:
 
         That must be of its own arithmetic, and whole on the disks, with the readings before it.
         """
-        if (layer := store.owed[name]) is None or run_of(name) not in self._inherited:
+        candidates = self._inherited | self.stand_ins
+        if (layer := store.owed[name]) is None or run_of(name) not in candidates:
             return ""
-        run, saved = self._inherited[run_of(name)]
+        run, saved = candidates[run_of(name)]
         (other := Ledger()).apply(store.keys)
         if (later := saved.manifests[0]).layer <= layer or other.runs[run.id].arithmetic != run.arithmetic:
             return ""

@@ -15,8 +15,8 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
@@ -64,30 +64,19 @@ def compile_file(
     options: CompileOptions,
     limits: CompileLimits | None = None,
     readout: Request | None = None,
-) -> Header:
-    """As compiler.compile_circuit. A crash of the compiler, or a limit that is reached, is a BadInput too.
-
-    So is a `readout` that does not suit the circuit: finding that out can take seconds.
-    """
-    return write_compiled_file(path, out, options, limits or CompileLimits(), readout).header
-
-
-def write_compiled_file(
-    path: Path,
-    out: Path,
-    options: CompileOptions,
-    limits: CompileLimits,
-    readout: Request | None,
     values: Any = None,
 ) -> Written:
-    """`values` are those of the circuit's parameters, if it has any."""
-    name = options.name or str(path)
+    """As compiler.write_compiled. A crash of the compiler, or a limit that is reached, is a BadInput too.
+
+    So is a `readout` that does not suit the circuit: finding that out can take seconds.
+    `values` are those of the circuit's parameters, if it has any.
+    """
+    name, limits = options.name or str(path), limits or CompileLimits()
     arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout, values
+    fix = "check its loops and definitions. Plain calls of gates, one after another, compile fastest."
     try:
-        reply = _ask("compile", arguments, limits, _kind_of(path), path.is_file)  # Not from a pipe.
-    except TimeoutError:
-        fix = "check its loops and definitions. Plain calls of gates, one after another, compile fastest."
-        raise CompilerGaveOut(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
+        with _in_time(f"{name}: compiling", limits, fix):
+            reply = _ask("compile", arguments, limits, _kind_of(path), path.is_file)  # Not from a pipe.
     finally:
         partial_path(out).unlink(missing_ok=True)
     return msgspec.convert(_answer(reply, name, out, limits), Written)
@@ -120,12 +109,8 @@ def compile_list(
     paths = sources.absolute(), members.absolute(), out.absolute()
     arguments = *paths, truncation, identity, noise, names_a_shot, start, bra
     given = members.read_bytes()
-    try:
+    with _in_time("compiling the list", limits, "split it."):
         reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)
-    except TimeoutError:
-        raise CompilerGaveOut(
-            f"compiling the list took more than {limits.time_s:g} s.", "split it."
-        ) from None
     return msgspec.convert(_answer(reply, "the list", out, limits), ListOutline, str_keys=True)
 
 
@@ -140,10 +125,8 @@ def split_qpy_file(path: Path, folder: Path, limits: CompileLimits) -> list[Path
 
 
 def _names_from(task: str, path: Path, limits: CompileLimits, *more: object) -> list[str]:
-    try:
+    with _in_time(f"{path}: reading it", limits):
         reply = _ask(task, (path.absolute(), str(path), *more), limits, CIRCUIT)
-    except TimeoutError:
-        raise CompilerGaveOut(f"{path}: reading it took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, str(path), path, limits), list[str])
 
 
@@ -151,31 +134,25 @@ def write_shots(
     program: Path, out: Path, request: Request, truncation: Truncation, has_start: bool, limits: CompileLimits
 ) -> ListOutline:
     """Write what `members.list_shots` gives. That may run a shot, to see how large its bonds get."""
-    try:
+    with _in_time("trying the first shot", limits):
         reply = _ask(
             "list_shots", (program.absolute(), out.absolute(), request, truncation, has_start), limits
         )
-    except TimeoutError:
-        raise CompilerGaveOut(f"trying the first shot took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, "the circuit", out, limits), ListOutline, str_keys=True)
 
 
 def check_state(paths: list[Path], header: Header | None, limits: CompileLimits) -> list[tuple[int, ...]]:
     """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
     arguments = [path.absolute() for path in paths], header
-    try:
+    with _in_time("checking the saved state", limits):
         reply = _ask("rewrite_shards", arguments, limits, can_begin_again=lambda: False)  # It works in place.
-    except TimeoutError:
-        raise CompilerGaveOut(f"checking the saved state took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
 
 
 def survey_state(paths: list[Path], limits: CompileLimits) -> StateSurvey:
     """As state.survey_of, but in a child."""
-    try:
+    with _in_time("checking the saved state", limits):
         reply = _ask("survey_of", ([path.absolute() for path in paths],), limits)
-    except TimeoutError:
-        raise CompilerGaveOut(f"checking the saved state took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), StateSurvey)
 
 
@@ -187,11 +164,17 @@ def rewrite_series(
     In place of the earlier run's `end`, it takes a shard of that run's state, and returns any past in that.
     """
     arguments = path.absolute(), end, request, header
-    try:
+    with _in_time("checking the earlier series", limits):
         reply = _ask("rewrite_series", arguments, limits, can_begin_again=lambda: False)
-    except TimeoutError:
-        raise CompilerGaveOut(f"checking the earlier series took more than {limits.time_s:g} s.") from None
     return next(iter(msgspec.convert(_answer(reply, "the earlier series", path, limits), list[Past])), None)
+
+
+@contextmanager
+def _in_time(work: str, limits: CompileLimits, fix: str = "") -> Iterator[None]:
+    try:
+        yield
+    except TimeoutError:
+        raise CompilerGaveOut(f"{work} took more than {limits.time_s:g} s.", fix) from None
 
 
 def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:

@@ -9,21 +9,19 @@ ahead, and the kernel counts its chance.
 """
 
 import math
+from collections.abc import Callable
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.mps.contraction import Contractions, weights_of
 from bondchain.mps.dynamic.expressions import evaluate
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe, Staircase
 from bondchain.mps.dynamic.table import as_array
 from bondchain.mps.dynamic.trajectory import Span, Trajectory
-from bondchain.mps.pages import DRAWN_SLOT, SLOT_LIMIT, Page
-from bondchain.mps.site import Site
-from bondchain.mps.tensor import Array, BlockTensor, read_pattern
-from bondchain.system.claims import claim, spend
+from bondchain.mps.pages import ASKED_SLOT, DRAWN_SLOT, SLOT_LIMIT, Page
+from bondchain.mps.tensor import Array
 
 IDENTITY = np.eye(4, dtype="<c16").tobytes()
 # The kernel normalises what comes out of a gate, so this factor on a staircase's steps changes only how they
@@ -32,54 +30,10 @@ _STEP_SCALE = (np.eye(4, dtype="<c16") * (63 / 64)).tobytes()
 # Outcomes that surely leave this much of the state are not scaled up, and the kernel counts their chance.
 _LEAST_UNSCALED_WEIGHT = 1e-3
 _SPAN_MARGIN = 1e-9  # Far above the rounding of the weights.
-# For a product of two sites, the weights that hold the left qubit at 0 or at 1, and keep the right one's leg.
-_LEFT_QUBIT_AT = [weights_of(np.outer(value, [1, 0]), np.outer(value, [0, 1])) for value in np.eye(2)]
 
-
-class Densities:
-    """The density matrices of two neighbours, if the chain is canonical there. Each is found when needed.
-
-    They are no `cached_property`, which in Python 3.11 has one lock for all instances: see `Kernel.holding`.
-    """
-
-    def __init__(self, left: Site, right: Site, threads: int) -> None:
-        self._left, self._right, self._threads = left, right, threads
-        self._weighted_left: BlockTensor | None = None
-        self._of_left: Array | None = None
-        self._of_pair: Array | None = None
-
-    def _weighted(self) -> BlockTensor:
-        if self._weighted_left is None:
-            tensor = self._left.tensor
-            claim(16 * tensor.data.size * (2 + tensor.is_single))
-            parts = tensor.data.astype(complex, copy=False).view(float)
-            weighted = parts * np.repeat(self._left.schmidt, _row_lengths(tensor.table))
-            spend(weighted.nbytes)
-            self._weighted_left = BlockTensor(tensor.shape, tensor.table, weighted.view(complex))
-        return self._weighted_left
-
-    @property
-    def of_left(self) -> Array:
-        if self._of_left is None:
-            work, weighted = Contractions(), self._weighted()
-            joined = work.join(weighted, weighted)
-            self._of_left = np.asarray(work.run(self._threads).numbers[joined])
-        return self._of_left
-
-    @property
-    def of_pair(self) -> Array:
-        if self._of_pair is None:
-            work, weighted = Contractions(), self._weighted()
-            halves = [work.product(weighted, self._right.tensor, weights) for weights in _LEFT_QUBIT_AT]
-            joined = np.array([[work.join(ket, bra) for bra in halves] for ket in halves])
-            self._of_pair = np.asarray(work.run(self._threads).numbers[joined].swapaxes(1, 2).reshape(4, 4))
-        return self._of_pair
-
-    def weights(self, before: bytes, kraus: tuple[bytes, ...]) -> list[float]:
-        """What each Kraus operator leaves of the state, after the matrix `before`."""
-        effects = _effects(before, kraus)
-        density = self.of_left if effects.shape[1] == 2 else self.of_pair
-        return [max(0.0, weight) for weight in np.einsum("kij,ji->k", effects, density).real.tolist()]
+# Gives the density matrix of a size: 2 for a gate's left qubit, and 4 for both. The chain must be canonical.
+Densities = Callable[[int], Array]
+Bits = tuple[int, ...]
 
 
 class Followed(NamedTuple):
@@ -99,7 +53,7 @@ def follow(
     """
     assert page.recipes
     matrices, layer, bond = page.recipes.matrices, page.layers.item(step), page.bonds.item(step)
-    matrix: bytes = page.matrices[page.slots.item(step)].tobytes()
+    matrix: bytes = page.matrices[page.slots.item(step) % SLOT_LIMIT].tobytes()
     has_drawn, weight_left, surely_left = False, 0.0, 1.0
     for position, action in enumerate(page.recipes.recipe(step).actions):
         if action.condition != 1 and not evaluate(action.condition, ones):
@@ -108,7 +62,9 @@ def follow(
         if action.draws_from_state:
             bounds = _bounds(kraus := tuple([matrices[number] for number in action.matrices]))
             if densities:
-                weights = densities.weights(matrix, kraus)
+                effects = _effects(matrix, kraus)
+                traces = np.einsum("kij,ji->k", effects, densities(effects.shape[1])).real.tolist()
+                weights = [max(0.0, trace) for trace in traces]
                 weight_left = weights[outcome := trajectory.draw(weights, layer, bond, position)]
             elif (sure := trajectory.draw_if_sure(bounds.spans, layer, bond, position)) is not None:
                 outcome = sure
@@ -130,24 +86,27 @@ def follow(
     return Followed(matrix, chance=min(weight_left, 1.0) or 1.0)
 
 
-def hand_out(recipe: Recipe, ones: set[int], left: Site, right: Site) -> tuple[Site, Site]:
-    """The two sites with the classical bits that they hold after the recipe."""
-    written = (bit for action in recipe.actions for bit in action.bits)
-    taken = {*written, *recipe.to_left, *recipe.to_right, *recipe.dropped}
-
-    def given(site: Site, bits: tuple[int, ...]) -> Site:
-        return replace(site, bits=tuple(sorted(set(site.bits) - taken | ones.intersection(bits))))
-
-    return (given(left, recipe.to_left), given(right, recipe.to_right)) if taken else (left, right)
+def hand_out(recipe: Recipe, ones: set[int], left: Bits, right: Bits) -> tuple[Bits, Bits]:
+    """The classical bits that two sites hold after the recipe, from those that they held before."""
+    taken = {*recipe.to_left, *recipe.to_right, *recipe.dropped}
+    for action in recipe.actions:
+        taken.update(action.bits)
+    if not taken:
+        return left, right
+    on_left = set(left) - taken | ones.intersection(recipe.to_left)
+    on_right = set(right) - taken | ones.intersection(recipe.to_right)
+    return tuple(sorted(on_left)), tuple(sorted(on_right))
 
 
 def for_all_trajectories(page: Page) -> Page:
     """With the matrices of the recipes that draw nothing, and stops at those that need classical bits."""
     assert page.recipes
     recipes = {at: page.recipes.recipe(at) for at, own in enumerate(page.recipes.numbers) if own != NO_RECIPE}
-    stops = tuple(page.layers.item(step) for step, recipe in recipes.items() if recipe.needs_bits)
+    asked, slots = [step for step, recipe in recipes.items() if recipe.needs_bits], page.slots.copy()
+    slots[asked] += ASKED_SLOT
     free = {step: recipe for step, recipe in recipes.items() if not recipe.needs_bits}
-    fixed = replace(page, stops=stops, undrawn=tuple(step for step in free if not free[step].actions))
+    undrawn = tuple(step for step in free if not free[step].actions)
+    fixed = replace(page, slots=slots, stops=tuple(page.layers[asked].tolist()), undrawn=undrawn)
     return replace(
         drawn_ahead(fixed, Trajectory()), undrawn=tuple(step for step in free if free[step].actions)
     )
@@ -162,6 +121,7 @@ def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
     for step in page.undrawn:
         if (followed := follow(page, step, trajectory, set())) is None:
             stops.append(page.layers.item(step))
+            slots[step] += ASKED_SLOT
             continue
         matrix, mark, _ = followed
         if staircase := page.recipes.recipe(step).staircase:
@@ -225,13 +185,3 @@ def _eigenvalue_bounds(matrices: Array) -> tuple[Array, Array]:
     centres = matrices.real.diagonal(axis1=1, axis2=2)
     radii = np.einsum("kij->ki", abs(matrices.real) + abs(matrices.imag)) - centres
     return (centres - radii).min(axis=1), (centres + radii).max(axis=1)
-
-
-@lru_cache(maxsize=256)
-def _row_lengths(table: bytes) -> Array:
-    """For each state of a tensor's left bond, how many real numbers its blocks hold."""
-    left_sizes, right_sizes, places = read_pattern(table)
-    lengths = [0] * len(left_sizes)
-    for left, _, right in places:
-        lengths[left] += 2 * right_sizes[right]
-    return np.repeat(lengths, left_sizes)

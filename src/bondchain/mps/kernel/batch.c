@@ -18,6 +18,8 @@
 #define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define DRAWN_SLOT 0x40000    /* Likewise. */
+#define ASKED_SLOT 0x80000    /* Likewise. */
+#define ASKING_S 50e-6        /* About what a follower takes for a recipe. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 #define CUT_PERIOD 60 /* See cuts.py, which also says what the fields of Cuts mean. */
 
@@ -42,8 +44,17 @@ INLINE double age(const Record *bond) { return bond->earlier_gates + bond->clock
 
 typedef enum { ABSENT, WAITING, CLAIMED, LEAVING } State; /* Of a site in the loop of tiles.c. */
 
-/* A site, with its page of the program (pages.Page). */
+/* What the kernel and a follower exchange about one gate: see following.c. */
 typedef struct {
+    double density[4][8]; /* The follower reads it from the Question's address. */
+    double matrix[32], log_chance;
+    Size slot_mark; /* Negative if the gate needs no arithmetic. */
+    const struct Site *left;
+    bool may_share;
+} Question;
+
+/* A site, with its page of the program (pages.Page). */
+typedef struct Site {
     Tensor tensor; /* Borrowed from Python, until a gate replaces it. */
     Record record;
     Size index, step, step_count, matrix_count;
@@ -53,7 +64,8 @@ typedef struct {
     _Atomic Size stops[2]; /* No gate runs from these layers on: on its left bond, and on its right. */
     Size widest, rank;     /* Nor does one if it has a wider bond. Among equal clocks, low ranks go first. */
     State state;
-    bool is_new;
+    bool is_new, has_moved; /* Its tensor is no longer the borrowed one; its record has changed. */
+    void *follower; /* A borrowed Python object, or NULL. */
     const struct Reading *_Atomic next_reading; /* If set, the next that the loop is to serve: see series.c. */
     struct Series *series;
     const char *axes; /* Of its basis, before each step. NULL if it is the user's. */
@@ -245,26 +257,35 @@ static void note_exposure(Record *bond, const double (*matrix)[32], double disca
     bond->crossed_weight = MAX(bond->crossed_weight, lost * arrived);
 }
 
-static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
-    Size slot = left->slots[left->step] % SLOT_LIMIT, one_site = left->slots[left->step] % DRAWN_SLOT / SLOT_LIMIT;
+/* The answer is NULL unless the gate's slot says that it must be asked for. */
+static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right, const Question *answer) {
+    Size slot = answer ? answer->slot_mark : left->slots[left->step], one_site = slot % DRAWN_SLOT / SLOT_LIMIT;
     Tensor pair[] = {left->tensor, right->tensor};
-    if (!are_alike(bond_of(pair, true), bond_of(pair + 1, false)) || slot >= left->matrix_count)
+    if (!are_alike(bond_of(pair, true), bond_of(pair + 1, false)) || slot % SLOT_LIMIT >= left->matrix_count)
         return (Outcome){MISFIT};
+    const double(*matrix)[32] = answer ? &answer->matrix : left->matrices + slot % SLOT_LIMIT;
     double later_gates = MAX(0, left->bond_gate_count - right->record.bond_gates - 1);
-    if (one_site) return apply_to_one(pair, one_site == 1, left->matrices[slot], b, &right->record, later_gates);
-    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record, later_gates, true);
+    Outcome out = one_site ? apply_to_one(pair, one_site == 1, matrix, b, &right->record, later_gates)
+                           : apply_to_pair(pair[0], pair[1], matrix, b, &right->record, later_gates, true);
     if (out.route >= NO_ROUTE_PASSED) return out;
+    if (slot & DRAWN_SLOT && out.weight > 0 && out.weight < 1) right->record.surprise -= log(out.weight);
+    if (one_site) return out;
     right->record.reweighted += out.reweighting;
     /* Under a threshold, the cap may be far above the bond that has cut. */
-    note_exposure(&right->record, left->matrices + slot, out.discarded, b->threshold ? out.right.left : b->max_bond);
+    note_exposure(&right->record, matrix, out.discarded, b->threshold ? out.right.left : b->max_bond);
     return out;
+}
+
+static void pass_step(Site *s, uint64_t layer, Size bond) {
+    s->has_moved = true, s->step++;
+    s->record.clock++, s->record.layer = layer + 1;
+    s->record.history = (s->record.history + (layer << 32) + bond + 1) * HISTORY_FACTOR;
 }
 
 static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
     if (s->is_new) free_data(s->tensor.data);
-    s->tensor = fresh, s->is_new = true, s->step++;
-    s->record.clock++, s->record.layer = layer + 1;
-    s->record.history = (s->record.history + (layer << 32) + bond + 1) * HISTORY_FACTOR;
+    s->tensor = fresh, s->is_new = true;
+    pass_step(s, layer, bond);
 }
 
 /* A bond's running totals are kept by the site on its right. */
@@ -319,6 +340,8 @@ static bool meet(const Site *left, const Site *right) {
 
 #include "series.c"
 
+static Route ask(const Batch *, const Site *left, Question *); /* In following.c. */
+
 /* Sweep over some sites until no gate is ready, one fails, or the budget is spent. */
 static void sweep(const Batch *b, Site *first, Site *end, double budget_s, Spent *spent, Sheet **sheets) {
     Times now = thread_times();
@@ -327,20 +350,29 @@ static void sweep(const Batch *b, Site *first, Site *end, double budget_s, Spent
         for (Site *left = first, *right = first + 1; right < end; left++, right++) {
             if (!meet(left, right) || is_too_wide(left) || is_too_wide(right)) continue;
             Size layer = left->layers[left->step];
+            Question question, *answer = left->slots[left->step] & ASKED_SLOT ? &question : NULL;
+            if (answer) { /* A site that has a follower has no readings. */
+                if ((spent->failure = ask(b, left, answer))) return (void)(spent->failed_bond = left->index);
+                right->record.surprise -= answer->log_chance, spent->modelled_s += ASKING_S, now = thread_times();
+            }
+            if (answer && answer->slot_mark < 0) {
+                pass_step(left, layer, left->index), pass_step(right, layer, left->index);
+                right->record.bond_gates++, spent->gate_count++, moved = true;
+                if (spent->modelled_s >= budget_s) return;
+                continue;
+            }
             OldValue *old[2] = {0};
             Size bytes[] = {prepare_readings(left, layer, old), prepare_readings(right, layer, old + 1)};
             bool is_read = bytes[0] || bytes[1];
             bool has_room = !is_read || (MIN(bytes[0], bytes[1]) >= 0 && reserve(sheets, bytes[0] + bytes[1]));
             Record of_right = right->record; /* The gate adds to it. */
-            Outcome out = has_room ? apply_next_gate(b, left, right) : (Outcome){OUT_OF_MEMORY};
+            Outcome out = has_room ? apply_next_gate(b, left, right, answer) : (Outcome){OUT_OF_MEMORY};
             if (out.route >= NO_ROUTE_PASSED) {
                 free(old[0]), free(old[1]);
                 spent->failure = out.route, spent->failed_bond = left->index;
                 return;
             }
             if (out.route != BY_GRAM) fallback_counts[out.route - BY_LEVELS]++;
-            if (left->slots[left->step] & DRAWN_SLOT && out.weight > 0 && out.weight < 1)
-                right->record.surprise -= log(out.weight);
             Times before = now, after = now = thread_times();
             if (is_read && serve_readings(left, &left->record, layer, old[0], *sheets) +
                                serve_readings(right, &of_right, layer, old[1], *sheets))

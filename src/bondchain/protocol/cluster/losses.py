@@ -99,6 +99,17 @@ def is_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
     return bool(readings) and not may_still_have(roster, readings)
 
 
+def count_erased_since_backup(roster: Roster, ledger: Ledger, machine: str) -> int:
+    """The machine's copies of files that a backup's finished jobs name, and that every holder lacks."""
+    restored = last_restoration(ledger)
+    return sum(
+        machine in holders and not (roster.machines.places(name) or may_still_have(roster, {name: holders}))
+        for run, saved in (ledger.saved.items() if restored else ())
+        if is_from_a_backup(restored, run) and ledger.job(job_of(run)).phase == "done"
+        for name, holders in saved.copies.items()
+    )
+
+
 def erased_point_programs(roster: Roster, ledger: Ledger, job: str) -> Copies:
     """Unlike other inputs, the leader can compile these again: see leader/point_programs.py.
 

@@ -77,7 +77,6 @@ class Roster:
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
         self._hung_up: dict[str, KnownNode] = {}  # By address: those that have, and have not reported since.
-        self.death_count = 0  # How often a node has been found dead.
         self._last_loss = "", -math.inf  # The last machine whose copies went out of reach, and when.
         self.losses_overlapped_at: float | None = None  # The date, as last seen. It is for the ledger.
         self.strays = Strays()
@@ -224,7 +223,6 @@ class Roster:
     def see_refusal(self, address: str) -> None:
         if node := self._hung_up.pop(address, None):
             node.is_dead = True
-            self.death_count += 1
 
     def ask_for_answers(self) -> Callable[[str], bool]:
         """Returns a test of whether a machine's file keeper has answered orders that are sent from now on."""
@@ -496,7 +494,9 @@ class Roster:
         identity, node = report.identity, self.nodes.get(report.identity.name)
         if node and node.identity.incarnation == identity.incarnation:
             return node if report.serial > node.report.serial else None
-        if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
+        obeys_earlier_term = 0 < report.echo[0] < self.term  # A new coordinator has not known that life.
+        is_earlier = node and (identity.incarnation in node.earlier_lives or obeys_earlier_term)
+        if is_earlier and self.responsive(identity.name):
             return None
         earlier_lives = (*node.earlier_lives[-REMEMBERED_LIVES:], node.identity.incarnation) if node else ()
         self.nodes[identity.name] = KnownNode(report, {}, self.clock.now_s, earlier_lives)

@@ -17,7 +17,7 @@ store, and an order to erase it does no harm however late it is carried out.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Container, Iterator
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
@@ -46,9 +46,14 @@ class Unneeded(NamedTuple):
 
 
 def find_unneeded(
-    ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str
+    ledger: Ledger,
+    own_tag: str,
+    run_id: str,
+    files: Collection[str],
+    machine: str,
+    spared: Container[str] = (),
 ) -> Unneeded:
-    """`files` are all that the machine lists under that run's id."""
+    """`files` are all that the machine lists under that run's id. `spared` checkpoints become leftovers."""
     if run_id == MARKS:
         return Unneeded(tuple(sorted(name for name in files if _is_replaced_mark(name, files))))
     if not (files and job_number(run_id)):
@@ -76,7 +81,7 @@ def find_unneeded(
         dead.add(f"{run_id}/work")
     leftovers = set[str]()
     for path, tag, is_committed in _unneeded_paths(run, saved, given_up, by_folder):
-        if tag != own_tag:
+        if tag != own_tag or path in spared:
             leftovers.add(path)
         elif is_committed:  # If we are slow to hear of a commit, a successor may be making files for it.
             dead.add(path)

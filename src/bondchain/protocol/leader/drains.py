@@ -3,7 +3,7 @@
 A store may be an old copy, and a machine's folder may be a bare mount point, so nothing that the ledger says
 of a machine proves anything of its disk. A drain therefore ends in these steps:
 
-    1. the machine has no work, and the ledger names no copy there;
+    1. the machine has no work, and the ledger names no copy there, but for those erased since a backup;
     2. each file that the disk lists has been read on two other disks that count (cluster/evacuation.py);
     3. the leader commits an id for the drain, and the file keeper writes it to the file `DRAINED`.
 
@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.disks import why_unformatted
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
-from bondchain.protocol.cluster.losses import lacks_a_missing_file, search_rest_s
+from bondchain.protocol.cluster.losses import count_erased_since_backup, lacks_a_missing_file, search_rest_s
 from bondchain.protocol.cluster.receivers import Receivers
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, run_of
@@ -69,11 +69,21 @@ class Drain:
         self.is_ready = False  # Nothing but the writing of that file is left.
         self._obstacle, self._obstacle_since_s = "", 0.0
         self._searched_s, self._does_a_file_lack_a_copy = -math.inf, False
+        self._counted_s, self._erased_count = -math.inf, 0
 
     @property
     def files_left(self) -> int:
         """Beside those that the ledger credits to the machine."""
         return sum(map(self._is_ours_to_move, self.evacuation.needs.values())) if self.evacuation else 0
+
+    @property
+    def credited_count(self) -> int:
+        """The copies that the ledger names here. None count if no repair could ever move any of them."""
+        count, now_s = self._ledger.copy_counts[self._name], self._roster.clock.now_s
+        if count and now_s - self._counted_s >= search_rest_s(self._ledger):
+            self._erased_count = count_erased_since_backup(self._roster, self._ledger, self._name)
+            self._counted_s = now_s
+        return 0 if count == self._erased_count else count
 
     @property
     def obstacle(self) -> str:
@@ -144,7 +154,7 @@ class Drain:
         has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
         if has_work:
             return ""
-        if self._ledger.copy_counts[name]:
+        if self.credited_count:
             is_lacking = self._a_saved_file_lacks_a_copy() and lacks_a_missing_file(
                 roster, self._ledger, name
             )
@@ -243,10 +253,10 @@ class Drains:
         return [(target, transfer) for each in evacuations for _, target, transfer in each.transfers]
 
     def describe(self, status: MachineStatus, is_idle: bool) -> MachineStatus:
-        """Complete a machine's status, whose count of copies is the ledger's."""
+        """Complete a machine's status."""
         if (drain := self.by_machine.get(status.name)) is None or status.state != "draining":
             return status
-        left, says_drained = (status.copy_count or 0) + drain.files_left, self._says_drained(status.name)
+        left, says_drained = drain.credited_count + drain.files_left, self._says_drained(status.name)
         if says_drained and not (left or status.guest):
             left = self._count_last_copies(status.name)
         is_done = says_drained and is_idle and not left

@@ -9,8 +9,9 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
 
     - this leader has seen its job done or cancelled for a day;
     - or its disk is short of room, or would soon have to erase from its trash (cluster/thinning.py);
-    - or a later leftover stays in its place. That is the checkpoint which this term has *inherited* as the
-      run's newest, and so knows to be whole. See journal/saving/few-leftovers.md.
+    - or a later one stays in its place, as a leftover. That *stand-in* is the checkpoint which this term has
+      inherited as the run's newest, or one of its own if too many lie beyond that. See
+      journal/saving/few-leftovers.md.
 
 Strays go only at `store prune --strays`. A deleted job's files become strays if the disks show just then that
 another store has got further with it: its owner has not seen that work, and a full disk keeps no trash.
@@ -34,13 +35,14 @@ from bondchain.protocol.cluster.thinning import Thinning
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
-from bondchain.protocol.ledger import Ledger, Run, files_of
+from bondchain.protocol.ledger import Ledger, Run, Saved, files_of
 from bondchain.protocol.names import job_of, tag_of
 from bondchain.protocol.restoration import SignsOfNewerStore
 
 LEFTOVERS_STAY_S = 24 * 3600.0
 SWEEP_EVERY_S = 2.0
 LATEST_LEFTOVERS = 3  # So many checkpoints of a run stay, even if a later one could stand for them.
+MOST_LEFTOVERS = 6  # Checkpoints of a run that gets on.
 
 
 class _Kept(Struct):
@@ -60,12 +62,13 @@ class Tidier:
         self._ever_condemned: set[str] = set()  # An order to erase one of these may still be on its way.
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
-        self._inherited = {
+        self._stand_ins = {
             name: ledger.saved[name].manifests[0]
             for name, run in ledger.runs.unpacked.items()
             if run.phase == "active" and ledger.saved[name].manifests
         }
-        self._seen_whole: set[str] = set()  # The runs whose inherited checkpoint has been on the disks.
+        self._seen_whole: set[str] = set()  # The runs whose stand-in has been on the disks.
+        self._spared: set[str] = set()  # The folders of the stand-ins that this term has chosen.
         self.signs = SignsOfNewerStore(ledger)
         roster.strays, roster.machines.kept_runs = Strays(), ledger.runs
         self.thinning = Thinning(roster, ledger)
@@ -95,7 +98,7 @@ class Tidier:
         for run in reversed([*machine.runs_to_tidy]):
             del machine.runs_to_tidy[run]
             files = machine.files.of_run(run)
-            found = find_unneeded(self._ledger, self._roster.tag, run, files, name)
+            found = find_unneeded(self._ledger, self._roster.tag, run, files, name, self._spared)
             _put(kept.leftovers, run, found.leftovers)
             _put(kept.strays, run, found.strays)
             if found.strays and not machine.guest:
@@ -224,7 +227,7 @@ class Tidier:
         nodes = self._roster.nodes.values()
         short_of_room = {node.identity.machine for node in nodes if node.report.is_short_of_room}
         short_of_room |= self.thinning.find_tight_disks(under_way)
-        surplus = {path for run in self._inherited for path in self._surplus(run)}
+        surplus = {path for run in {*self._stand_ins, *under_way} for path in self._surplus(run)}
         chosen = {
             name: paths
             for name, kept in self._listed()
@@ -245,25 +248,39 @@ class Tidier:
         return {job for job, since_s in self._over_since_s.items() if now_s - since_s >= LEFTOVERS_STAY_S}
 
     def _surplus(self, run: str) -> list[str]:
-        """The run's older leftovers, for which the inherited checkpoint stays. None under a known backup.
+        """The run's older leftovers, for which its stand-in stays. None under a known backup.
 
         Once that has been whole, they were all due. So those on a disk that turns up later go too, even if it
         has lost a shard since.
         """
-        files, inherited_layer = files_of([self._inherited[run]]), self._inherited[run].layer
-        if run not in self._seen_whole and not all(map(self._roster.machines.places, files)):
-            return []
-        self._seen_whole.add(run)
+        stand_in, places = self._stand_ins.get(run), self._roster.machines.places
+        if stand_in and run not in self._seen_whole and all(map(places, files_of([stand_in]))):
+            self._seen_whole.add(run)
         paths = {path for _, kept in self._listed() for path in kept.leftovers.get(run, ())}
         folders = ((CheckpointName.parse(path), path) for path in paths)
         ranked = sorted((each.layer, path, each.lineage) for each, path in folders if each and each.layer)
-        if len(ranked) <= LATEST_LEFTOVERS or any(self.signs.point_to(path) for _, path, _ in ranked):
+        others = {path for _, path, _ in ranked} - self._spared
+        if len(ranked) <= LATEST_LEFTOVERS or any(map(self.signs.point_to, others)):
             return []
+        self._renew_stand_in(run, [layer for layer, _, _ in ranked])
+        if run not in self._seen_whole:
+            return []
+        stand_in = self._stand_ins[run]
         return [
             path
             for layer, path, lineage in ranked[:-LATEST_LEFTOVERS]
-            if layer < inherited_layer and lineage == lineage_in(files[0])
+            if layer < stand_in.layer and lineage == lineage_in(stand_in.shards[0].file)
         ]
+
+    def _renew_stand_in(self, run: str, leftover_layers: list[int]) -> None:
+        """Each leader that saves nothing leaves torn checkpoints beyond the one that the next inherits."""
+        covered_layer = self._stand_ins[run].layer if run in self._seen_whole else 0
+        staying = [layer for layer in leftover_layers if layer >= covered_layer]
+        saved = self._ledger.saved.get(run, Saved())
+        if len(staying) > MOST_LEFTOVERS and saved.newest_layer > max(staying) and self._is_on_the_disks(run):
+            self._stand_ins[run] = saved.manifests[0]
+            self._seen_whole.add(run)
+            self._spared |= saved.manifests[0].folders
 
     def _due(
         self, kept: _Kept, expired: Collection[str], surplus: set[str], is_short_of_room: bool

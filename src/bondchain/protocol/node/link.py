@@ -20,6 +20,8 @@ import math
 import sys
 from bisect import bisect_right
 from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
 
 from msgspec import Struct
 
@@ -38,6 +40,8 @@ WINDOW_PAYLOADS = 1024  # Encoding so many takes about one tick.
 UNASKED_PAYLOAD_BYTES = 2**22  # So many may go beyond the grant. They come out of the peer's reserve.
 WISH_BYTES = 2**24  # Room is asked for so many of the bytes that wait, or else for one payload.
 DROP_AFTER_S = 0.5  # A small file holds a link for less, and is not worth the bytes that would be lost.
+
+T = TypeVar("T")
 
 
 class _Unacknowledged(Struct):
@@ -316,11 +320,23 @@ class Links:
         self._attempt.node.effects.append(Send(plan.participants[name].address, envelope))
 
 
+def in_batches(items: Iterable[T], size_of: Callable[[T], int], batch_bytes: int) -> Iterator[list[T]]:
+    """In order, with small ones put together until they have so many bytes."""
+    batch, batched_bytes = list[T](), 0
+    for item in items:
+        batch.append(item)
+        if (batched_bytes := batched_bytes + size_of(item)) >= batch_bytes:
+            yield batch
+            batch, batched_bytes = [], 0
+    if batch:
+        yield batch
+
+
 def size_bytes(payload: Payload) -> int:
     if isinstance(payload, OldValues):
         return sum(site.tensor.nbytes for site in payload.sites)
     if isinstance(payload, PieceMessage):
-        return payload.piece.nbytes
+        return sum(piece.nbytes for piece in payload.pieces)
     if isinstance(payload, Carrier):
         return payload.cargo.size_bytes
     return sum(tracked.site.tensor.data.nbytes for tracked in sites_in(payload))

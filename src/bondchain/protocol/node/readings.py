@@ -15,6 +15,7 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from operator import attrgetter
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
@@ -23,7 +24,7 @@ from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER, Layout
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.link import Links
+from bondchain.protocol.node.link import Links, in_batches
 from bondchain.protocol.tasks import RunReadingSteps
 from bondchain.readout.memory import is_large
 from bondchain.readout.point import Point
@@ -41,6 +42,9 @@ POINT_SHARE = (
 LOCAL_CALL_BACKS = (
     2  # So many threads leave their gates at once for a local reading. Others soon come anyway.
 )
+# A series may send hundreds of pieces in a tick. Each message would wait for the peer's interpreter and lock,
+# and the sites behind them for all of those.
+PIECE_BATCH_BYTES = 2**20
 LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
 TWO_STATES_MEMORY_SHARE = 0.5  # If a reading and a second state would take more, the gates wait for it.
 TWO_STATES_BYTES = 3 * 2**30  # So they do beyond this, where the wait is short beside the reading itself.
@@ -66,7 +70,7 @@ class Readings:
         self._later_total_bytes = 0
         # By index, for each large site that is ours: what it takes with a reading, and with its next value.
         self._large_bytes: dict[int, int] = {}
-        self.done_share = 0.0  # How much of the final reading has been done on this node.
+        self.done_share = 0.0  # Of each reading that `_shows_progress`, how much was done here, added up.
 
     @property
     def layout(self) -> Layout:
@@ -216,10 +220,14 @@ class Readings:
         self._running_tasks -= 1
         for step, done in zip(steps, results, strict=True):
             self.queue.finish(step, done)
-            if step.piece.purpose == Purpose.FINAL:
-                self.done_share += self.reader.reading(Purpose.FINAL, step.piece.layer).progress(step, done)
+            if self._shows_progress(purpose := step.piece.purpose):
+                self.done_share += self.reader.reading(purpose, step.piece.layer).progress(step, done)
         self._send_off()
         return [done.point for done in results if done.point]
+
+    def _shows_progress(self, purpose: Purpose) -> bool:
+        """Of local readings only the last does, since the others are mostly made along with the gates."""
+        return purpose == Purpose.FINAL or not (self.are_local or purpose == Purpose.UNDECIDED)
 
     def take_back(self, steps: list[Step]) -> None:
         self._running_tasks -= 1
@@ -230,9 +238,15 @@ class Readings:
     def _send_off(self) -> None:
         """Send the pieces whose sites belong to other nodes."""
         leaving, self.queue.leaving = self.queue.leaving, []
+        together: dict[str, list[Piece]] = defaultdict(list)  # By owner.
         for piece in leaving:
             owner, has_headers = self.layout.owner(piece.site), getattr(piece.body, "headers", None)
             if has_headers and self._attempt.plan.participants[owner].guest:
                 self.queue.with_headers.append(piece)
+            elif self.are_local and piece.purpose != Purpose.FINAL:
+                together[owner].append(piece)
             else:
                 self._links.send(owner, PieceMessage(piece))
+        for owner, pieces in together.items():
+            for first, *others in in_batches(pieces, attrgetter("nbytes"), PIECE_BATCH_BYTES):
+                self._links.send(owner, PieceMessage(first, tuple(others)))

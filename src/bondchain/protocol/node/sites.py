@@ -47,7 +47,7 @@ from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import DYNAMIC_SITES_AT_ONCE, OPENING_S, SITES_AT_ONCE, GateQueue
 from bondchain.protocol.node.group import GroupWork
 from bondchain.protocol.node.group_links import GroupLinks
-from bondchain.protocol.node.link import Links
+from bondchain.protocol.node.link import Links, in_batches
 from bondchain.protocol.node.points import Points
 from bondchain.protocol.node.readings import Readings
 from bondchain.protocol.node.saving import Saver
@@ -86,10 +86,11 @@ class NodeSites:
         self._place_in_time(tracked_sites[:SITES_AT_ONCE], leaving)
         # Placing these may release others at once, as when a wide site meets the partner that it waited for.
         self._place_in_time(self.gates.take(), leaving)
-        self.readings.add_found(self.gates.take_found())
         for node, group in leaving.items():
-            for batch in _in_batches(group):
-                self._links.send(node, batch)
+            group.sort(key=lambda tracked: tracked.layer)  # The order in which they are needed.
+            for batch in in_batches(group, lambda tracked: tracked.site.tensor.nbytes, SITE_BATCH_BYTES):
+                self._links.send(node, SiteBatch(batch))
+        self.readings.add_found(self.gates.take_found())  # Only now, as a neighbour waits for the sites.
 
     def _place_in_time(self, tracked_sites: list[TrackedSite], leaving: dict[str, list[TrackedSite]]) -> None:
         """Once this tick's time for opening pages is spent, the rest join the backlog."""
@@ -156,8 +157,8 @@ class NodeSites:
             case SiteBatch(tracked_sites):
                 # The sender's link may still hold the originals, if the two nodes share a process.
                 self._place_all([copy(tracked) for tracked in tracked_sites])
-            case PieceMessage(piece):
-                self.readings.add([piece])
+            case PieceMessage():
+                self.readings.add(payload.pieces)
             case OldValues(layer, sites):
                 self.saver.retain(layer, sites)
 
@@ -309,17 +310,3 @@ class NodeSites:
             self.saver.retained.size_bytes + self.saver.pinned_bytes + self.readings.queue.held_bytes()
         )
         return site_bytes + beside_bytes + self.group.held_bytes() + self.program.cached_bytes
-
-
-def _in_batches(tracked_sites: list[TrackedSite]) -> Iterator[SiteBatch]:
-    """The sites in the order in which they are needed, with small ones put together."""
-    group: list[TrackedSite] = []
-    size_bytes = 0
-    for tracked in sorted(tracked_sites, key=lambda tracked: tracked.layer):
-        group.append(tracked)
-        size_bytes += tracked.site.tensor.nbytes
-        if size_bytes >= SITE_BATCH_BYTES:
-            yield SiteBatch(group)
-            group, size_bytes = [], 0
-    if group:
-        yield SiteBatch(group)

@@ -64,6 +64,7 @@ PLANS_PER_GATE, LONGEST_PAUSE_S = 2, 1.0
 _FIRST_LAYOUT = "first layout"
 _SHORT_OF_MEMORY = "a node is short of memory"
 _NO_USE_FOR_MEMBERS = "it has no more use for members"
+_IDLE_NODES_JOIN = "idle nodes join its slowest groups"
 _BALANCING_IS_OFF = "balancing is off, so it uses all the nodes that it is given"
 
 
@@ -101,6 +102,7 @@ class Balancer:
         self._first_plan_s, self._last_plan_s = math.inf, -math.inf
         self._last_size = 0.0  # See `_size`.
         self._regret_s = 0.0
+        self._unfilled_s = 0.0  # For so long, idle nodes could have helped its slowest groups.
         self.is_spread = False  # Its cuts are even in bytes, and not in work: see memory.py.
         self._shortages = Shortages(program.site_count)
         self._has_stood_still = False  # The attempt began spread, and no cut has moved since.
@@ -209,7 +211,13 @@ class Balancer:
             layer_s, layer_count = groups.best.pace_s, self._depth - int(chain.layers.min())
             left_s = layer_s * max(0, layer_count - LAYERS_UNDER_WAY)
             prospect = _Prospect(1.0, left_s, left_s, layer_s * min(layer_count, STOPGAP_LAYERS))
-            return self._choose(groups, prospect, elapsed_s, by_name, old, forced_by)
+            move = self._choose(groups, prospect, elapsed_s, by_name, old, forced_by)
+            refilled = groups.refilled() if not move and layer_count > STOPGAP_LAYERS else None
+            self._unfilled_s = self._unfilled_s + elapsed_s if refilled else 0.0
+            if refilled and self._unfilled_s > max(LAYERS_UNDER_WAY * layer_s, self._commit_s / NOISE):
+                self._unfilled_s = 0.0
+                return Move(refilled, _IDLE_NODES_JOIN)
+            return move
         if old and old.members:
             forced_by = forced_by or _NO_USE_FOR_MEMBERS
 

@@ -1,13 +1,14 @@
 """The layouts with members that the balancer may choose from. groups.py finds their cuts and sizes.
 
-A range goes to the owner that has most of its sites. Members either stay with their owners, or are dealt
-anew so that fast nodes make up for slow ones.
+A range goes to the owner that has most of its sites. Members stay with their owners, but a few may change
+places, so that fast nodes make up for slow ones. One that moves must finish its old group's gate beside its
+new group's, and finds none of its blocks at hand.
 """
 
 import heapq
 from collections import Counter
-from collections.abc import Sequence
-from itertools import pairwise
+from collections.abc import Iterator, Sequence
+from itertools import islice, pairwise
 from statistics import median
 
 import numpy as np
@@ -61,21 +62,37 @@ class GroupOptions:
         self._places = np.repeat(np.arange(len(now.ranges)), np.diff(_cuts_of(now)))  # By site.
         self.present = self._option(now)
 
-        fresh = (self._option(self._dealt(plan.cuts, plan.sizes, stay)) for stay in (True, False))
+        fresh = map(self._option, self._dealt(plan.cuts, plan.sizes))
         self._all = [replace(each, pace_s=each.pace_s * (DOUBT if now.members else 1)) for each in fresh]
         sizes = [len(each.group) for each in now.ranges]
         if now.members and sum(sizes) <= len(speeds) and not self.present.is_short_of_memory:
-            self._all[:0] = (self._option(self._dealt(_cuts_of(now), sizes, stay)) for stay in (True, False))
+            self._all[:0] = map(self._option, self._dealt(_cuts_of(now), sizes))
         least_s = min(each.pace_s for each in self._all)
         self.best = next(each for each in self._all if each.pace_s <= (1 + NOISE / 2) * least_s)
 
     def all(self) -> list[LayoutOption]:
         return self._all
 
-    def _dealt(self, cuts: list[int], sizes: list[int], do_members_stay: bool) -> Layout:
-        """The fastest node that is free goes to the slowest group that has a place for it."""
+    def refilled(self) -> Layout | None:
+        """The present layout, with idle nodes that do not lag in its slowest groups. Nobody else moves."""
+        now, speeds = self._now, self._speeds
+        least_speed, sizes = LAGGING * median(speeds.values()), [len(each.group) for each in now.ranges]
+        idle = [name for name, speed in speeds.items() if name not in now.range_of and speed >= least_speed]
+        larger = self._planner.with_idle_nodes(_cuts_of(now), sizes, sum(sizes) + len(idle))
+        if larger == sizes:
+            return None
+        fastest, ranges = iter(sorted(idle, key=lambda name: -speeds[name])), []
+        for own, size in zip(now.ranges, larger, strict=True):
+            if joining := tuple(islice(fastest, size - len(own.group))):
+                inner_cuts = self._inner_cuts(own.start, own.stop, size)
+                own = replace(own, members=own.members + joining, inner_cuts=inner_cuts)
+            ranges.append(own)
+        return replace(now, ranges=tuple(ranges))
+
+    def _dealt(self, cuts: list[int], sizes: list[int]) -> Iterator[Layout]:
+        """The fastest free node goes to the slowest group with a place for it. Then the same, with swaps."""
         speeds, times_s = self._speeds, self._planner.times_s(cuts, sizes).tolist()
-        groups, free = self._kept_groups(cuts, sizes, do_members_stay)
+        groups, free = self._kept_groups(cuts, sizes)
 
         def urgency(place: int) -> tuple[float, int]:
             """It is as if the places that are still open went to the slowest nodes."""
@@ -90,11 +107,38 @@ class GroupOptions:
                 groups[place := heapq.heappop(open_places)[1]].append(name)
                 if len(groups[place]) < sizes[place]:
                     heapq.heappush(open_places, urgency(place))
+        yield self._layout(cuts, groups)
+        if self._swap_members(groups, np.multiply(times_s, sizes)):
+            yield self._layout(cuts, groups)
+
+    def _swap_members(self, groups: list[list[str]], work_s: Array) -> bool:
+        """The slowest group swaps its slowest member for another group's, for as long as that gains."""
+        seats = [(place, at) for place, group in enumerate(groups) for at in range(1, len(group))]
+        places = np.array([place for place, _ in seats], int)
+        speeds = np.array([self._speeds[groups[place][at]] for place, at in seats])
+        totals = np.array([sum(map(self._speeds.__getitem__, group)) for group in groups])
+        has_swapped = False
+        while len(own := np.flatnonzero(places == (slowest := int((work_s / totals).argmax())))):
+            gains = np.maximum(speeds - speeds[first := own[speeds[own].argmin()]], 0) * (places != slowest)
+            after_s = np.maximum(
+                work_s[slowest] / (totals[slowest] + gains), work_s[places] / (totals[places] - gains)
+            )
+            if after_s[second := after_s.argmin()] >= (1 - NOISE) * work_s[slowest] / totals[slowest]:
+                break
+            (_, at), (other, others_at), has_swapped = seats[first], seats[second], True
+            groups[slowest][at], groups[other][others_at] = groups[other][others_at], groups[slowest][at]
+            totals[[slowest, other]] += gains[second], -gains[second]
+            speeds[[first, second]] = speeds[[second, first]]
+        return has_swapped
+
+    def _layout(self, cuts: list[int], groups: list[list[str]]) -> Layout:
         ranges = (
             Range(node, start, stop, tuple(members), self._inner_cuts(start, stop, 1 + len(members)))
             for (start, stop), (node, *members) in zip(pairwise(cuts), groups, strict=True)
         )
-        return Layout(tuple(ranges), (0,) * (len(sizes) - 1))  # A swing would bring two large gates together.
+        return Layout(
+            tuple(ranges), (0,) * (len(groups) - 1)
+        )  # A swing would bring two large gates together.
 
     def _inner_cuts(self, start: int, stop: int, size: int) -> tuple[int, ...]:
         """They share out the bytes that the range will have. Any nodes without a share are the last."""
@@ -105,9 +149,7 @@ class GroupOptions:
         inner = sorted(set(cuts[1:-1]) - {0})
         return tuple(start + each for each in inner) + (stop,) * (size - 1 - len(inner))
 
-    def _kept_groups(
-        self, cuts: list[int], sizes: list[int], do_members_stay: bool
-    ) -> tuple[list[list[str]], list[str]]:
+    def _kept_groups(self, cuts: list[int], sizes: list[int]) -> tuple[list[list[str]], list[str]]:
         """By range, the nodes that it takes over from the group with most of its bytes. And all others."""
         by_speed, least_speed = (
             sorted(self._speeds, key=lambda name: -self._speeds[name]),
@@ -124,7 +166,7 @@ class GroupOptions:
         groups: list[list[str]] = [[] for _ in sizes]
         for (place, old_place), _ in overlaps.most_common():
             left = [name for name in self._now.ranges[old_place].group if name in free]
-            for name in left[: (sizes[place] if do_members_stay else 1) - len(groups[place])]:
+            for name in left[: sizes[place] - len(groups[place])]:
                 groups[place].append(name)
                 del free[name]
         return groups, list(free)

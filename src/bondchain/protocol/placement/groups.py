@@ -133,25 +133,25 @@ class GroupPlanner:
         found = _fastest(np.minimum.accumulate(times_s, axis=-1), edges, node_count)
         if not found:
             return None
-        found = self._with_idle_nodes(found, node_count - node_count // NODES_PER_SPARE)
+        found = found._replace(sizes=self.with_idle_nodes(found.cuts, found.sizes, node_count))
         if has_members:
             return found
         alone = _fastest(times_s[..., :1], edges, max(node_count, lone_count))
         alone_s = self.times_s(alone.cuts, alone.sizes).max() if alone else 0.0
         return found if LEAST_GAIN * found.layer_s <= alone_s and max(found.sizes) > 1 else None
 
-    def _with_idle_nodes(self, plan: GroupPlan, node_count: int) -> GroupPlan:
+    def with_idle_nodes(self, cuts: list[int], least_sizes: list[int], node_count: int) -> list[int]:
         """Gates vary, so a group that is nearly the slowest often holds up the others too."""
-        sizes = np.array(plan.sizes)
+        sizes, node_count = np.array(least_sizes), node_count - node_count // NODES_PER_SPARE
         while sizes.sum() < node_count and sizes.max() > 1:
-            times_s, with_more_s = (self.times_s(plan.cuts, each.tolist()) for each in (sizes, sizes + 1))
+            times_s, with_more_s = (self.times_s(cuts, each.tolist()) for each in (sizes, sizes + 1))
             would_gain = (with_more_s < (1 - LEAST_FURTHER_GAIN) * times_s) & (sizes < GROUP_SIZES[-1])
             slowest_first = np.argsort(-times_s, kind="stable")
             takers = slowest_first[(would_gain & (times_s > NEARLY_SLOWEST * times_s.max()))[slowest_first]]
             if not len(takers):
                 break
             sizes[takers[: node_count - sizes.sum()]] += 1
-        return plan._replace(sizes=sizes.tolist())
+        return list(map(int, sizes))
 
     def _nodes(self, counts: Array, speeds: Array | float) -> Nodes:
         return Nodes(counts, speeds, self._threads, self._link.bytes_per_s, self._link.delay_s)

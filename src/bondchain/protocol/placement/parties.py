@@ -46,7 +46,7 @@ class Parties:
 
         line = self._line
         are_others_first = len(nodes) > 1 or (self._first_turn_s or 0.0) > 0
-        are_all_paused = all(claim.quarantine.is_paused for claim in claims if claim.quarantine)
+        are_all_paused = all(claim.is_paused for claim in claims if claim.quarantine)
         are_all_paused &= any(claim.quarantine for claim in claims)
         if (are_others_first or are_all_paused) and not any(each.least_threads for each in needs.values()):
             if len(line) <= len(nodes):  # All can be served, if those with the least choice pick first.

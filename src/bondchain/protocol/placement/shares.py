@@ -39,7 +39,6 @@ class Quarantine(Struct, frozen=True):
     avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
     least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
     occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
-    is_paused: bool = False  # Its attempt waits for a silent node, and could not use another meanwhile.
     is_set_aside: bool = False  # It has no share, and gets only the nodes that no other run has a use for.
 
 
@@ -64,6 +63,7 @@ class Claim(Struct, frozen=True):
     harmful_job: str = ""  # Its job, if another run of that has done harm. This one may do the same.
     member_threads: int = 0  # So many more would help its large gates: see groups.py.
     members: frozenset[str] = frozenset()  # Those of its nodes that it gives up next after the unused ones.
+    is_paused: bool = False  # Its attempt waits for a silent node, and could not use another meanwhile.
 
     @property
     def party(self) -> str:
@@ -180,7 +180,9 @@ class ThreadShares:
         taken_briefly = 0.0  # By short runs, for which no run is suspended.
         for claim in queue:
             is_in_its_turn = claim.nodes and claim.run not in self._had_turn
-            if is_in_its_turn or (claim.counts_as_running and taken - taken_briefly < equal_share):
+            if is_in_its_turn and claim.is_short and claim.is_paused:
+                running.append(claim)  # It uses no thread, so its owner's next run need not wait with it.
+            elif is_in_its_turn or (claim.counts_as_running and taken - taken_briefly < equal_share):
                 running.append(claim)
                 taken += self._minimum_share(claim)
                 taken_briefly += self._minimum_share(claim) if claim.is_short and is_in_its_turn else 0.0

@@ -111,7 +111,7 @@ class RunController(Controller):
                 self._step(RunEvent.LOADED)
         if self.state is not RunState.LOADING:
             progress.measure_pace()
-            self._time_left.observe()
+            self._time_left.observe(self._checkpoints.count_readings(plan.read_after, progress.slowest))
             self._work_by_layer.observe(restart_point(saved).layer)
 
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]

@@ -251,6 +251,9 @@ class Checkpoints:
         """The layers at which the state has yet to be read, or whose points are not yet safe."""
         return self._readings[bisect_right(self._readings, saved.read_through) :]
 
+    def count_readings(self, after_layer: int, through_layer: int) -> int:
+        return bisect_right(self._readings, through_layer) - bisect_right(self._readings, after_layer)
+
     def whereabouts(self, saved: Saved, last_layout: Layout | None) -> Whereabouts | None:
         """Of the newest checkpoint. None if there is none, or if nothing tells how the chain was cut."""
         newest = restart_point(saved)

@@ -153,6 +153,7 @@ class Controller(ABC):
             quarantine=self.failure_tracker.quarantine(run),
             work_left_s=work_left_s,
             unused=frozenset(self._granted).difference(in_use),
+            is_paused=run.plan is not None and not all(map(self._roster.responsive, run.plan.participants)),
         )
 
     def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Stall | None:

@@ -125,6 +125,7 @@ def _with_sick_disks(run: Run, workers: list[Worker], roster: Roster) -> list[Wo
         for each in roster.workers_with_any_disk()
         if each.machine in machines and each.arithmetic == arithmetic and each.name not in names
         if roster.may_join(run.id, each.name)
+        if run.failure_history.has_run_out_of_memory or not roster.outages.is_aside(each.name)
     ]
 
 

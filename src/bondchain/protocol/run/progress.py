@@ -24,6 +24,7 @@ from bondchain.mps.cost import site_bytes
 from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.program import gates_by_bond
 from bondchain.mps.tensor import Array
+from bondchain.protocol.bounds import MOST_LAYERS
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Manifest
 from bondchain.protocol.messages import RunReport
@@ -50,6 +51,7 @@ LAYERS_TO_SHOW_PACE = 2  # Until then, an attempt is expected to go as the one b
 WEIGH_EVERY_S = 0.5  # Or more often at the start, when bonds change fastest.
 # In these first seconds, only so much growth is believed.
 FIRST_GROWTH_S, FIRST_GROWTH = (2.0, 2)
+STILL_GATES_S = 2.0  # Gates that stand for so long while a reading is under way are taken to wait for it.
 LEAST_STEP_SHARE = 0.1  # A step of the last reading is at least about this share of its site's part in it.
 
 
@@ -126,8 +128,8 @@ class Progress:
 
     @property
     def reading_done(self) -> float:
-        """How far the last reading has got, from 0 to 1."""
-        return min(1.0, sum(self._reading_done.values()))
+        """How many of the attempt's readings are done, with parts of them. Of local ones, only the last."""
+        return min(max(0.0, sum(self._reading_done.values())), MOST_LAYERS)
 
     @property
     def sizes_bytes(self) -> Array:
@@ -273,20 +275,35 @@ class TimeLeft:
         self._work_done_s = 0.0
         self._weighed_clocks, self._weighed_s = progress.clocks.astype(float), -np.inf
         self._step_costs_s = np.zeros(len(step_counts))  # By site, as last weighed.
-        self._reading_done = 0.0
+        # In readings: those that are done, and those between which the present wait for them has to get.
+        self._reading_done, self._awaited_readings = 0.0, range(0)
+        self._gates_done_count, self._gate_done_s = -1, 0.0  # And when that count last changed.
         self._gate_counts, self._max_bond = gates_by_bond(step_counts), max_bond
         self._growth = Growth()
         self._outlook: Outlook | None = None  # It is made only if somebody asks, and once for each weighing.
 
-    def observe(self) -> None:
-        """Call it only once the sites are loaded."""
-        progress = self._progress
-        if self._are_gates_done:
+    def observe(self, due_count: int = 0) -> None:
+        """Call it only once the sites are loaded. They have all come to `due_count` readings."""
+        progress, are_gates_done = self._progress, self._are_gates_done
+        has_long_gate = any(task.work == "gate" for task in progress.long_tasks)
+        if (gates_done := progress.gates_done) != self._gates_done_count or has_long_gate:
+            self._gates_done_count, self._gate_done_s = gates_done, progress.computed_s
+        due_count = max(0 if progress.reads_locally else due_count, int(are_gates_done))
+        is_behind = progress.reading_done < due_count - 1e-6  # The shares of steps are rounded.
+        is_waiting = are_gates_done or (is_behind and progress.computed_s > self._gate_done_s + STILL_GATES_S)
+        if not is_waiting:
+            self._awaited_readings = range(0)
+        elif due_count != self._awaited_readings.stop:
+            self._awaited_readings = range(min(int(progress.reading_done), due_count - 1), due_count)
+        if is_waiting:
             begun = sum(task.done for task in progress.long_tasks if task.work == "reading")
             done = progress.reading_done + begun * LEAST_STEP_SHARE / len(progress.clocks)
-            self._reading_done = min(1.0, max(self._reading_done, done))
+            self._reading_done = max(self._reading_done, done)
             self._reading_rate.add(progress.computed_s, self._reading_done)
-        elif progress.computed_s - self._weighed_s >= min(WEIGH_EVERY_S, self._work_rate.span_s / 8):
+        is_weighing_due = progress.computed_s - self._weighed_s >= min(
+            WEIGH_EVERY_S, self._work_rate.span_s / 8
+        )
+        if is_weighing_due and not are_gates_done:
             self._weigh_work()
 
     @property
@@ -312,10 +329,17 @@ class TimeLeft:
     def stage(self) -> Stage:
         """Of a run that has loaded its sites, and has yet to finish its last reading."""
         progress = self._progress
-        if self._are_gates_done:
-            done = max(self._reading_done, progress.reading_done)
-            is_too_early = done <= 0.05
-            return Stage("reading", done, None if is_too_early else self._reading_rate.time_for_s(1 - done))
+        if not (self._awaited_readings or self._are_gates_done):
+            return self._stage_of_gates()
+        awaited = self._awaited_readings or range(1)
+        done = min(1.0, (max(self._reading_done, progress.reading_done) - awaited.start) / len(awaited))
+        if not self._are_gates_done:
+            return Stage("reading", done, self._stage_of_gates().left_s)
+        left_s = self._reading_rate.time_for_s((1 - done) * len(awaited))
+        return Stage("reading", done, left_s if done * len(awaited) > 0.05 else None)
+
+    def _stage_of_gates(self) -> Stage:
+        progress = self._progress
         done = float(np.maximum(progress.clocks, self._weighed_clocks).sum() / self._step_counts.sum())
         if not self._work_rate.span_s:
             return Stage("gates", done)

@@ -77,8 +77,7 @@ class FailureTracker:
             if node.identity.machine in machines or not _is_larger(node, history.too_small_bytes)
         )
         occupied = frozenset(name for name, node in nodes.items() if node.runs.keys() - {run.id})
-        is_paused = run.plan is not None and not all(map(self._roster.responsive, run.plan.participants))
-        return Quarantine(avoided, history.least_threads, occupied, is_paused, history.is_set_aside)
+        return Quarantine(avoided, history.least_threads, occupied, history.is_set_aside)
 
     def wants_no_nodes(self, run: Run) -> bool:
         """It rests while it is set aside, or it has run out on all nodes that work and waits for another."""

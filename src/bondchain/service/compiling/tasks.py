@@ -11,7 +11,7 @@ from typing import ClassVar
 from msgspec import Struct
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written
-from bondchain.circuit.sandbox.parent import compile_list, write_compiled_file, write_shots
+from bondchain.circuit.sandbox.parent import compile_file, compile_list, write_shots
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.reference.state import StateSurvey
@@ -27,7 +27,7 @@ class CompileCircuit(Struct, frozen=True, tag=True):
 
     def run(self, paths: Sequence[Path], limits: CompileLimits) -> Written:
         circuit, program = paths
-        return write_compiled_file(circuit, program, self.options, limits, self.request)
+        return compile_file(circuit, program, self.options, limits, self.request)
 
 
 class CompileList(Struct, frozen=True, tag=True):

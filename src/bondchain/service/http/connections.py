@@ -11,6 +11,7 @@ connection that never finishes its TLS handshake.
 """
 
 import asyncio
+import logging
 import resource
 import socket
 import traceback
@@ -25,6 +26,7 @@ from uvicorn.server import ServerState
 from bondchain.runtime.net.stream import has_hung_up
 from bondchain.runtime.tickets import next_ticket
 from bondchain.service.http.limits import Arrivals
+from bondchain.system.memory import is_shortage
 
 TLS_BUFFER_BYTES = 2**15  # For each connection. asyncio would take eight times that, even for a silent one.
 TLS_HANDSHAKE = b"\x16"  # The first byte of one. No request of HTTP begins so.
@@ -36,6 +38,17 @@ UPLOAD_STEP_BYTES = 2**16  # So the slowest upload that is waited for sends 1 Ki
 # The event loop needs so many rounds to answer a newcomer's hello. If more newcomers were let in meanwhile,
 # each of those rounds would take as long as a whole handshake, for them and for everybody else.
 ROUNDS_TO_GREET = 4
+SHORTAGE_PAUSE_S = 0.01
+
+
+def _name_a_shortage(record: logging.LogRecord) -> bool:
+    """asyncio and uvicorn drop a connection that finds no memory, and would log that as they do a bug."""
+    error = record.exc_info[1] if record.exc_info else None
+    while isinstance(error, Exception) and not is_shortage(error):
+        error = error.__cause__  # Starlette wraps one that comes in the middle of an answer.
+    if isinstance(error, Exception):
+        record.msg, record.args, record.exc_info = "a connection was dropped for lack of memory", (), None
+    return True
 
 
 class Pool:
@@ -74,6 +87,8 @@ class HttpListener:
         settings.load()
         self.needs_tls = bool(settings.ssl) and not allows_plain_http
         SSLProtocol.max_size = TLS_BUFFER_BYTES
+        for name in "asyncio", "uvicorn.error":
+            logging.getLogger(name).addFilter(_name_a_shortage)
         self.settings, self.uvicorn_state = settings, ServerState()
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for nodes and the store.
         self.unknown_callers = Pool(min(MOST_UNKNOWN_CALLERS, most_files // 8))
@@ -85,16 +100,21 @@ class HttpListener:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._drop_slow_clients())
             while True:
-                link, address = await arrivals.next()
-                if self.needs_tls and has_hung_up(link):  # It could never finish a handshake.
-                    link.close()
-                    await asyncio.sleep(0)
-                    continue
-                connection = Connection(self, link)
-                self.unknown_callers.add(connection, address)
-                tasks.create_task(connection.begin())
-                for _ in range(ROUNDS_TO_GREET):
-                    await asyncio.sleep(0)
+                try:
+                    await self._admit(*await arrivals.next(), tasks)
+                except MemoryError:  # The newcomer's socket is closed as it is let go of.
+                    await asyncio.sleep(SHORTAGE_PAUSE_S)
+
+    async def _admit(self, link: socket.socket, address: str, tasks: asyncio.TaskGroup) -> None:
+        if self.needs_tls and has_hung_up(link):  # It could never finish a handshake.
+            link.close()
+            await asyncio.sleep(0)
+            return
+        connection = Connection(self, link)
+        self.unknown_callers.add(connection, address)
+        tasks.create_task(connection.begin())
+        for _ in range(ROUNDS_TO_GREET):
+            await asyncio.sleep(0)
 
     async def _drop_slow_clients(self) -> None:
         """It counts its own rounds rather than reading a clock, so a pause of ours is blamed on nobody."""
@@ -129,6 +149,8 @@ class Connection(H11Protocol):
         except OSError as error:  # The handshake failed, or we dropped it.
             traceback.clear_frames(error.__traceback__)  # Or its buffers would wait for the collector.
             self._leave_pools()
+        except MemoryError:  # The client tries again.
+            self.drop()
 
     async def _first_byte(self) -> bytes:
         """It is left to be read. Empty if the client has hung up, or we have dropped it."""

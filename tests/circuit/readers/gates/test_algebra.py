@@ -45,7 +45,7 @@ def test_eigenvectors_and_the_cosine_sine_decomposition(size, seed=0):
 
 def test_a_column_of_each_is_prepared_as_a_state(seed=0):
     for matrix in hard_unitaries(32, seed):
-        factors = synthesis.of_state(matrix[:, 3], range(5))
+        factors = synthesis.of_states(matrix[None, :, 3], range(5))
         assert_close(synthesis.applied(factors, np.eye(32)[0]), matrix[:, 3])
 
 
@@ -84,7 +84,7 @@ def test_a_long_state_whose_amplitudes_repeat_is_prepared(seed):
     state = np.tile(ends / np.linalg.norm(ends) / 2**7, (1, 2**14, 1))
     columns, _, rows = algebra.orthogonal_columns(state.reshape(-1, 4))
     assert_close(columns @ rows, state.reshape(-1, 4))
-    assert synthesis.of_state(state.ravel(), range(18))
+    assert synthesis.of_states(state.reshape(1, -1), range(18))
 
 
 def test_a_long_state_whose_amplitudes_repeat_keeps_its_norm():
@@ -119,4 +119,4 @@ def test_a_state_that_would_need_too_wide_a_gate_is_prepared_without_one(monkeyp
     )
     for vector in dense, dense.real, abs(dense), graded, sparse:
         state = vector / np.linalg.norm(vector)
-        assert_close(synthesis.applied(synthesis.of_state(state, range(6)), zero), state)
+        assert_close(synthesis.applied(synthesis.of_states(state.reshape(1, -1), range(6)), zero), state)

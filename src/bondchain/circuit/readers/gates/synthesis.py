@@ -50,11 +50,6 @@ def of_isometry(columns: Array, inputs: Array, qubits: Sequence[int]) -> list[Fa
     return of_unitary(matrix, qubits)
 
 
-def of_state(vector: Array, qubits: Sequence[int]) -> list[Factor]:
-    """Prepare it from |0...0>."""
-    return of_states(vector.reshape(1, -1), qubits)
-
-
 def of_states(vectors: Array, qubits: Sequence[int]) -> list[Factor]:
     """Prepare the orthonormal vectors[k] where the first qubits spell k and the others are in |0>.
 

@@ -1,0 +1,11 @@
+# A state that 0.3 had pickled failed at its first use
+
+**Fixed,** before any release had it. Found by a model, in [the checks of the release](../../testing/checks-of-the-release-0.4.md).
+
+**How it showed.** A pickled `State`, or a `Result` with one, loaded. A run or a reading from it then raised `struct.error`.
+
+**Cause.** A pickle has the fields of a `Site` by position, and `bond_gates` and `cuts` came in before the last two. Shards go by names, and were sound.
+
+**Fix.** `State.__setstate__` moves those two fields. The other records in a result's pickle go by names, or have only grown at their ends.
+
+**Test.** `tests/release/test_pickles.py`, on a pickle that 1ff255f4 wrote.
