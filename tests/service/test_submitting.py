@@ -5,8 +5,9 @@ import os
 import socket
 import struct
 import threading
+import time
 import zlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, nullcontext, suppress
 from typing import get_type_hints
 from unittest.mock import MagicMock, Mock
@@ -408,3 +409,18 @@ def test_millions_of_values_in_the_settings_take_none_of_the_coordinators_memory
     settings = msgspec.json.encode(submission(request=Request(("ab",) * 3_300_000)))
     answer = operator.post("/runs", files={"submission": settings, "circuit": BELL})
     assert answer.status_code == 422 and cluster.peak_bytes() < before_bytes + 2**27
+
+
+def test_the_only_coordinator_of_a_host_refuses_no_call_for_having_stalled(tmp_path):
+    """A busy host can stall a process for longer than the lease of coordinators that have rivals."""
+    with one_host(tmp_path / "cluster") as cluster, ThreadPoolExecutor(8) as pool:
+        (pid,) = [each.pid for each in local.processes(cluster.folder) if each.role == "coordinator"]
+        coordinator, http = psutil.Process(pid), cluster.user().http
+        forms = [{"submission": msgspec.json.encode(submission()), "circuit": BELL} for _ in range(8)]
+        calls = [pool.submit(http.post, "/runs", files=form) for form in forms]
+        for _ in range(4):
+            wait(calls, 0.15)
+            coordinator.suspend()
+            time.sleep(2.2)
+            coordinator.resume()
+        assert [call.result().text for call in calls if not call.result().is_success] == []

@@ -56,6 +56,8 @@ from bondchain.system.ports import PortClaims
 if TYPE_CHECKING:
     from bondchain.client import Client
 
+# No other coordinator can take over here, and a lapse would only refuse calls after a stall of the host.
+LONE_LEASE_S = 30.0
 LOOPBACK = "127.0.0.1"
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
 RESULT_NOTE = Path("coordinator", "result-of")  # Which run that is the result of, as a folder may have many.
@@ -420,6 +422,7 @@ def configure(
         machines=machines,
         keys_dir=folder / "keys",
         grace_s=options.grace_s,
+        lease_s=LONE_LEASE_S,
         memory_bytes=options.memory_bytes,
         limits=earlier.limits if earlier else UserLimits(),
     )
