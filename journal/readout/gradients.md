@@ -12,12 +12,14 @@ All times here are single runs on one core of a busy host. [The last section](#o
 - **Environments are kept.** A gate that both states undo changes only those of its own bond. A staircase of 59 layers on 50 qubits would otherwise contract 2,950 sites from each side, for 294 gates.
 - **They use the kernel's contractions,** and so its blocks. With the first change, the deeper gradient fell from 3.7 s to 1.2 s. The two were not timed apart.
 - **The router sees stand-ins** (`circuit/chain/lineup.py`), because fusing would lose which factor has which parameter. The density method shares that, and the replay of layers that do not fit (`system/replay.py`).
-- **A gate's slope comes from four shifts of its own matrix,** which is exact for every standard gate. Any other gate with a parameter is opened. Our own modifiers need numbers, so Qiskit applies those.
+- **A gate's slope comes from four shifts of its own matrix,** which is exact for every standard gate. Any other gate with a parameter is opened. Qiskit applied the modifiers of such gates, [which was wrong](../bugs/circuits/a-gradient-ran-another-circuit.md).
 - **The bra of a mean is (H − ⟨H⟩)|ψ⟩,** cut by its exact density matrix. Its operators are I, Z, S+ and S−, chosen among their own rows, so that a charge's zeros survive.
 - **The bra's cutoff is 1e-12.** Using that for both states moved slopes by 7e-7 at most, and 1e-10 by 3e-6.
 - **Free memory is read once.** Asking for each site took 0.09 s of 1.3 s.
 
 ## When to warn
+
+This rule [was wrong, and is replaced](../bugs/results/slopes-were-far-off-with-no-warning.md).
 
 On 14 qubits we compared six circuits, a mean and a fidelity each, at caps 8 to 96 with the exact slopes. From a discarded weight of 1e-3 on, the relative error was 0.25 to 2 times that weight.
 Below it, a fidelity's could be far more than the weight, but stayed under 4e-4. So the warning comes at 3e-3.

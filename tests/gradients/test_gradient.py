@@ -1,12 +1,14 @@
 """`bondchain.gradient` against differences of state vectors."""
 
+import warnings
 import weakref
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, transpile
 from qiskit.circuit import Parameter, ParameterVector, library
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_pauli, random_unitary
+from qiskit.transpiler import CouplingMap
 from qiskit_aer.noise import NoiseModel, depolarizing_error
 from qiskit_algorithms import VQE
 from qiskit_algorithms.optimizers import L_BFGS_B
@@ -254,3 +256,41 @@ def test_other_refusals():
             gradient(
                 **{"circuit": circuit, "max_bond": 2, "observable": "Z0", "parameters": [1, 2]} | options
             )
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_slopes_are_close_or_come_with_a_warning(seed, recwarn):
+    """Small angles give small slopes, which a small discarded weight can hide."""
+    rng, count = np.random.default_rng(seed), 10
+    warnings.simplefilter("always")
+    circuit = library.efficient_su2(count, reps=3, entanglement=["pairwise", "circular"][seed % 2])
+    point = rng.normal(size=circuit.num_parameters) * [0.02, 0.05, 0.2][seed % 3]
+    observable = ["Z0", "Y2 Y7", heisenberg(count)][seed // 4]
+    _, exact = gradient(circuit, 32, observable, parameters=point)
+    assert not recwarn
+    for cap in 4, 8, 16:
+        recwarn.clear()
+        _, slopes = gradient(circuit, cap, observable, parameters=point)
+        assert recwarn or np.linalg.norm(slopes - exact) < 3e-3 * np.linalg.norm(exact)
+
+
+def test_slopes_that_the_cap_has_cut_away_altogether_get_a_warning():
+    terms = [("XX", [at, at + far], size) for far, size in [(1, 1), (2, 0.04)] for at in range(8 - far)]
+    circuit = QuantumCircuit(8)
+    for at, angle in enumerate(ParameterVector("angle", 6)):
+        circuit.s(at + 2), circuit.rxx(angle, at, at + 2), circuit.sdg(at + 2)
+    with pytest.warns(UserWarning, match="slopes unreliable"):
+        gradient(circuit, 4, SparsePauliOp.from_sparse_list(terms, 8), parameters=np.zeros(6))
+
+
+@pytest.mark.parametrize("kind", ["start_bits", "start_state"])
+def test_the_estimators_gradient_starts_where_the_estimator_does(kind):
+    layout = {"initial_layout": [3, 1, 0, 2], "coupling_map": CouplingMap.from_line(5), "seed_transpiler": 0}
+    ansatz = library.real_amplitudes(4, reps=1)
+    circuit = transpile(ansatz, basis_gates=["ry", "cx"], qubits_initially_zero=False, **layout)
+    energy = SparsePauliOp(["IIZZ", "IZXI", "ZIII"], [1, 0.5, 0.7])
+    state = bondchain.run(QuantumCircuit(4), 2, start_bits="1100", keep_state=True, progress=False).state
+    point, start = np.linspace(0.2, 1.1, 8), {kind: "1100" if kind == "start_bits" else state}
+    found = EstimatorGradient(8, **start).run(circuit, energy.apply_layout(circuit.layout), point).result()
+    _, exact = gradient(ansatz, 8, energy, parameters=point, start_bits="1100")
+    assert found.gradients[0] == pytest.approx(exact, abs=1e-6)

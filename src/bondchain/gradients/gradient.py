@@ -1,5 +1,6 @@
 """`bondchain.gradient`."""
 
+import math
 import warnings
 from typing import Any
 
@@ -29,8 +30,9 @@ from bondchain.readout.request import PauliSum, check_bits, parse_observables
 from bondchain.system.replay import ENOUGH_BYTES, allowed_bytes, backwards, check_room
 
 WORKING_CHAINS = 12  # The bra, the environments and what a layer contracts take the room of so many states.
-BRA_CUTOFF = 1e-12  # At least. What the bra loses so is nearly orthogonal to every slope.
-MOST_DISCARDED = 3e-3  # The slopes are off by about the same share: see journal/readout/gradients.md.
+BRA_CUTOFF = 1e-12  # At least.
+LOST_TO_CUTOFF = 10 * BRA_CUTOFF  # The weight that a gate may discard though no cap binds.
+MOST_ERROR = 3e-3  # Of the slopes' size. See journal/readout/gradients.md for how their error is estimated.
 ROUNDING = 1e-7  # Of an observable's weights. A smaller bra is only that, and its losses do not count.
 UNRELIABLE = "Truncation has discarded enough to make these slopes unreliable. Raise max_bond, and compare."
 
@@ -73,11 +75,24 @@ def gradient(
         raise BadInput(
             "a gradient needs a QuantumCircuit that has qubits.", "load any file with Qiskit first."
         )
+    job = make_job(circuit, max_bond, (), start_bits=start_bits, start_state=start_state, cutoff=cutoff)
+    return gradient_of_job(job, observable, target, parameters, progress, memory)
+
+
+def gradient_of_job(
+    job: JobDescription,
+    observable: Any,
+    target: Any,
+    parameters: Any,
+    progress: bool,
+    memory: str | int | None,
+) -> tuple[float, Array]:
+    """The job has the circuit, its start and its truncation. The rest is as for `gradient`."""
+    circuit: Any = job.circuit
     if (observable is None) == (target is None):
         raise BadInput(
             "a gradient is that of an observable, or of the fidelity with a target.", "give one of them."
         )
-    job = make_job(circuit, max_bond, (), start_bits=start_bits, start_state=start_state, cutoff=cutoff)
     if job.ladder:
         raise BadInput("a gradient has one bond cap.", "to compare two, call it twice.")
     terms, count = _terms(observable, circuit.num_qubits), circuit.num_qubits
@@ -86,7 +101,9 @@ def gradient(
     given = bra or start  # Swaps would make its bonds grow, so the circuit begins and ends in its order.
     order = [*((given and given.order) or range(count)), *range(count, 2)]  # A lone qubit gets a spare one.
     is_not_zeros = bool(start) or "1" in bits
-    options = CompileOptions(as_written=True, keep_order=bool(given), has_start_ones=is_not_zeros)
+    options = CompileOptions(
+        as_written=True, keep_order=bool(given), has_start_ones=is_not_zeros, keep_layout=job.warn_of_layout
+    )
     with refusals_named(job.name):
         read = read_slopes(circuit, _point(job, parameters), options)
         gates = SlopedLayers(read, order, options)
@@ -98,9 +115,11 @@ def gradient(
         passes = _Passes(gates, first, job.truncation, most_bytes, display)
         value, between = passes.for_fidelity(bra.sites) if bra else passes.for_mean(terms)
         display.finish()
-    for warning in wiring_warnings(read.wiring, 0) + [UNRELIABLE] * (passes.discarded > MOST_DISCARDED):
-        warnings.warn(warning, stacklevel=3)  # One frame is the decorator's.
-    return value, gates.slopes(between, circuit.num_parameters)
+    slopes = gates.slopes(between, circuit.num_parameters)
+    is_unreliable = passes.error * gates.strongest_turn() > MOST_ERROR * np.linalg.norm(slopes)
+    for warning in wiring_warnings(read.wiring, 0) + [UNRELIABLE] * bool(is_unreliable):
+        warnings.warn(warning, stacklevel=4)  # One frame is the decorator's.
+    return value, slopes
 
 
 class _Passes:
@@ -120,12 +139,14 @@ class _Passes:
         self._kets = backwards(first, step, len(gates.layers), size_of, min(most_bytes // 3, ENOUGH_BYTES))
         self._ket = next(self._kets)
         self._weight = overlap(self._ket, self._ket).real  # Truncation lets it drift from 1.
-        self.discarded = _discarded(self._ket) - _discarded(first)  # By both states, in these passes.
+        self._ket_loss = self._lost_amplitude(_discarded(self._ket) - _discarded(first))
+        self.error = 0.0  # Of the slope by a parameter that turns the state by one radian for each unit.
 
     def for_fidelity(self, target: Chain) -> tuple[float, Array]:
         way, weight = WayBack(target, self._ket), self._weight * overlap(target, target).real
         between = way.between(self._gates.layers, self._kets, self._of_bra, self._on_layer)
-        self.discarded += _discarded(way.bra) - _discarded(target)
+        loss = self._ket_loss + self._lost_amplitude(_discarded(way.bra) - _discarded(target))
+        self.error = 2 * loss * (abs(way.overlap) + loss + abs(between).max(initial=0))
         return abs(way.overlap) ** 2 / weight, 2 * way.overlap.conjugate() / weight * between
 
     def for_mean(self, terms: PauliSum) -> tuple[float, Array]:
@@ -134,8 +155,16 @@ class _Passes:
         bra, norm = applied(operators, self._ket, self._of_bra, self._most_bytes // 3)
         way = WayBack(bra, self._ket)
         between = way.between(self._gates.layers, self._kets, self._of_bra, self._on_layer)
-        self.discarded += _discarded(way.bra) * (norm > ROUNDING * sum(abs(weight) for weight, _ in terms))
+        weights = [abs(weight) for weight, string in terms if string]
+        bra_loss = self._lost_amplitude(_discarded(way.bra)) * (norm > ROUNDING * sum(weights))
+        # What the ket has lost may be far from the mean, however near to it the rest is.
+        self.error = 2 * (norm * bra_loss + max([norm, *weights]) * self._ket_loss)
         return mean, 2 * norm / self._weight * between
+
+    def _lost_amplitude(self, discarded: float) -> float:
+        """A slope is an overlap of two states, so it errs by the root of the weight that they lose."""
+        cut_count = self._gates.gate_count + len(self._ket)
+        return math.sqrt(discarded) if discarded > LOST_TO_CUTOFF * cut_count else 0.0
 
     def _on_layer(self, chain: Chain, gate_count: int) -> None:
         check_room(WORKING_CHAINS * size_of(chain), self._most_bytes)

@@ -59,6 +59,11 @@ class SlopedLayers:
         of_turns = np.sum(self._generators * between[self._owners], axis=(1, 2)).real
         return np.bincount(self._columns, of_turns, parameter_count).astype(float)
 
+    def strongest_turn(self) -> float:
+        """The most that any parameter turns the state, for each of its units. Its turns add up in squares."""
+        squares = np.sum(abs(self._generators) ** 2, axis=(1, 2)) / 4
+        return float(np.sqrt(np.bincount(self._columns, squares, 1).max()))
+
 
 def _on_pairs(matrices: Array, seats: Array) -> Array:
     """The matrix of one qubit is given in the top left corner."""

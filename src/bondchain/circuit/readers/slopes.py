@@ -12,11 +12,12 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import NO_MATRICES, NONE, Gate, Operations, place, weave
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.calls import CallCollector, GateConverter, wiring_of
-from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.draws import read_with_draws
-from bondchain.circuit.readers.gates.formulas import worked_out
-from bondchain.circuit.readers.gates.kinds import circuit_of, one_thread_at_a_time
-from bondchain.circuit.readers.gates.modifiers import flattened, is_root
+from bondchain.circuit.readers.gates.duals import real
+from bondchain.circuit.readers.gates.formulas import as_dual
+from bondchain.circuit.readers.gates.free_modifiers import opened
+from bondchain.circuit.readers.gates.kinds import one_thread_at_a_time
+from bondchain.circuit.readers.gates.modifiers import flattened
 from bondchain.circuit.readers.gates.shared import with_own_parameters
 from bondchain.circuit.readers.sweep import check_count
 from bondchain.circuit.refusals import NotUnitary, Refusal
@@ -72,22 +73,16 @@ class _Binding:
             return self._values[given], [(self._columns[given], 1.0)]
         if foreign := [each.name for each in given.parameters if each not in self._values]:
             raise refusals.unbound("a definition", sorted(foreign))
+        own = {each: self._values[each] for each in given.parameters}
         try:
-            slopes = [(self._columns[each], self._number(given.gradient(each))) for each in given.parameters]
-            return self._number(given), sorted(slopes)
+            found = as_dual(given, own)
+            slopes = [(self._columns[each], real(slope)) for each, slope in found.slopes.items()]
+            return float(found), sorted(slopes)
         except (ArithmeticError, TypeError, ValueError, RuntimeError):
             problem = f"the angle `{str(given)[:60]}` has no finite real value and slope at this point."
             raise Refusal(
                 problem, "choose another point, or give the angle a parameter of its own."
             ) from None
-
-    def _number(self, given: Any) -> float:
-        if _is_free(given):
-            own = {each: self._values[each] for each in given.parameters}
-            given = given.bind(own) if (found := worked_out(given, own)) is given else found
-        if (number := complex(given)).imag or not np.isfinite(number):
-            raise ValueError
-        return number.real
 
 
 class _SlopeCollector(CallCollector):
@@ -103,7 +98,7 @@ class _SlopeCollector(CallCollector):
         if (
             self._converter.from_library(item)
             or item.is_control_flow()
-            or not any(map(_is_free, item.params))
+            or not any(map(_is_free, [*item.params, *getattr(flattened(item.operation)[0], "params", ())]))
         ):
             super()._add_item(item, qubits, bit_of, repeats)
         else:
@@ -145,20 +140,10 @@ class _SlopeCollector(CallCollector):
 
 
 def _opened(operation: Any) -> QuantumCircuit:
-    """Our own modifiers work on numbers, so Qiskit applies those of a gate that has parameters."""
-    gate, given = flattened(operation)
     try:
-        for modifier in given:
-            if isinstance(modifier, qk.ControlModifier):
-                gate = gate.control(modifier.num_ctrl_qubits, ctrl_state=modifier.ctrl_state, annotated=False)
-            elif isinstance(modifier, qk.InverseModifier):
-                gate = gate.inverse()
-            elif is_root(modifier):
-                raise ValueError
-            else:
-                gate = (gate.inverse() if modifier.power < 0 else gate).repeat(abs(int(modifier.power)))
-        return circuit_of(gate) if given else definition_of(gate)
+        return opened(operation)
     except (Refusal, QiskitError, TypeError, ValueError):
+        gate, _ = flattened(operation)
         problem = f"`{gate.name}` has a parameter, and no definition that says how it depends on that."
         raise Refusal(problem, "write it in standard gates.") from None
 

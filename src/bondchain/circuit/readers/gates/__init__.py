@@ -9,12 +9,14 @@
     algebra.py      its decompositions, with the same bits on every processor. Their loops are in _algebra.c
     matrices.py     the matrices that Qiskit would compute, with the same bits on every processor
     modifiers.py    inverses, controls and powers
+    free_modifiers.py  the same for a gate whose parameters have no values yet
     exported.py     recognises Qiskit's gates among the definitions of a file
     inverses.py     recognises their inverses, which Qiskit makes plain blocks
     binding.py      gives values to a circuit's parameters
     shared.py       undoes what Qiskit's own binding has done to the gates that circuits share
     draws.py        keeps the draws of random product formulas, also in our copies of a circuit
-    formulas.py     those of their expressions that Qiskit must not work out
+    formulas.py     those of their expressions that Qiskit must not work out, and the slopes of all
+    duals.py        numbers that carry their slopes
 
 They may import the files of circuit/, and whatever that folder may.
 """

@@ -82,8 +82,9 @@ def _as_wide_as(operation: Any, body: QuantumCircuit) -> QuantumCircuit:
 
 def parts_of(circuit: QuantumCircuit, wires: Sequence[int]) -> Iterator[tuple[Any, list[int]]]:
     """The gates of a block that has to be one gate, and their wires. Its phase is a gate on no qubit."""
-    if circuit.global_phase:
-        yield gates.GlobalPhaseGate(*kinds.angles("global phase", [circuit.global_phase])), []
+    if phase := circuit.global_phase:
+        is_free = getattr(phase, "parameters", None)  # Only a gradient leaves any without a value.
+        yield gates.GlobalPhaseGate(phase if is_free else kinds.angles("global phase", [phase])[0]), []
     wire_of = dict(zip(circuit.qubits, wires, strict=True))
     for item in circuit.data:
         qubits = [wire_of[qubit] for qubit in item.qubits]

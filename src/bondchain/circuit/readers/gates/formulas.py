@@ -22,6 +22,7 @@ from qiskit.circuit.parameterexpression import op_code_to_method
 
 from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers import functions
+from bondchain.circuit.readers.gates.duals import Dual, with_slopes
 from bondchain.circuit.refusals import Refusal
 
 # Each step of an expression has the name of the method that made it.
@@ -33,7 +34,7 @@ _FUNCTIONS |= {"abs": abs, "conjugate": float, "sign": lambda number: float(np.s
 _OPERATORS = {name: getattr(operator, name) for name in ("__add__", "__sub__", "__mul__", "__truediv__")}
 _REVERSED = {f"__r{name}__": f"__{name}__" for name in ("sub", "truediv", "pow")}
 # What an expression's text calls the same things.
-_PRINTED = {name.replace("arc", "a"): function for name, function in _FUNCTIONS.items()} | {"conj": float}
+_PRINTED = {name.replace("arc", "a"): name for name in _FUNCTIONS} | {"conj": "conjugate"}
 _SIGNS = dict(zip((ast.Add, ast.Sub, ast.Mult, ast.Div), _OPERATORS.values(), strict=True))
 _INEXACT_TEXT = re.compile(r"(sin|cos|tan|exp|log)\(|\*\*")
 # As a complex or undefined step gives.
@@ -41,6 +42,7 @@ _ERRORS = (ArithmeticError, ValueError, TypeError, KeyError, RuntimeError)
 _ANY = Parameter("any")
 _ROUNDING = 1e-13  # Two orders of working out an angle may differ by so much.
 _LOST_TERM = 1e-6  # More than merging an expression's constants can explain.
+_NUDGE = 1e-4  # Of a parameter. Two formulas that agree at a point and so near it have the same slopes.
 QISKIT_VERSION = tuple(map(int, qiskit.__version__.split(".")[:2]))
 # Such a one simplifies some expressions wrongly, and gives a false record of the steps of others.
 IS_QISKIT_OLD = QISKIT_VERSION < (2, 6)
@@ -70,6 +72,31 @@ def worked_out(angle: Any, values: Mapping[Parameter, Any]) -> Any:
         if plain is None or _are_close(float(found), plain, _ROUNDING):
             return angle if not is_ours else found if found.parameters else float(found)
     return angle if plain is None else plain
+
+
+def as_dual(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> Dual:
+    """Its value and its slopes. Raises ArithmeticError or ValueError where it has none."""
+    duals = {each: Dual(number, {each: 1.0}) for each, number in numbers.items()}
+    if not IS_QISKIT_OLD or _holds_near(_by_steps, angle, numbers):
+        found: Dual = _value(angle, duals, Dual.of)
+    elif _holds_near(_by_text, angle, numbers):
+        found = _text_value(angle, duals, Dual.of)
+    else:
+        raise _false_account(angle)
+    return found
+
+
+def _holds_near(read: Account, angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> bool:
+    """Does this account of an old Qiskit's give the formula's value just beside the point?"""
+    for side in 1, -1:
+        near = {
+            each: numbers[each] + (numbers[each] or 1) * side * _NUDGE * (1 + 0.9**at)
+            for at, each in enumerate(sorted(numbers, key=_place))
+        }
+        if (wanted := _plain(angle, near)) is not None:
+            found = read(angle, near)
+            return found is not None and math.isclose(found, wanted, rel_tol=_NUDGE**2, abs_tol=0)
+    raise ValueError("It has no value on either side.")
 
 
 def _check_nothing_is_lost(
@@ -122,7 +149,11 @@ def _plain(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> fl
         return trusted[0]
     if qiskits is None and not values:
         return None
-    raise Refusal(
+    raise _false_account(angle)
+
+
+def _false_account(angle: ParameterExpression) -> Refusal:
+    return Refusal(
         f"Qiskit before 2.6 gives a false account of the formula `{angle}`, and may lose tiny numbers in it.",
         "install a newer Qiskit, or give that angle a parameter of its own.",
     )
@@ -153,13 +184,17 @@ def _by_steps(angle: ParameterExpression, numbers: Mapping[Parameter, float]) ->
 
 
 def _by_text(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> float | None:
+    return _if_finite(lambda: _text_value(angle, numbers, float))
+
+
+def _text_value(angle: ParameterExpression, numbers: Mapping[Parameter, Any], constant: Constant) -> Any:
     """A parameter's name may be anything, so each is replaced by one that Python can parse."""
     own = sorted(angle.parameters, key=lambda each: -len(each.name))
     names = {each.name: f"_{at}" for at, each in enumerate(own)}
     pattern = rf"(?<![\w.])(?:{'|'.join(map(re.escape, names))})(?![\w(])"
     text = re.sub(pattern, lambda name: names.get(name[0], ""), str(angle))
     by_name = {names[each.name]: numbers[each] for each in own}
-    return _if_finite(lambda: _value_of_text(ast.parse(text, mode="eval").body, by_name))
+    return _value_of_text(ast.parse(text, mode="eval").body, by_name, constant)
 
 
 def _if_finite(work_out: Callable[[], Any]) -> float | None:
@@ -168,32 +203,34 @@ def _if_finite(work_out: Callable[[], Any]) -> float | None:
     return None
 
 
-def _value_of_text(node: ast.expr, numbers: Mapping[str, float]) -> Any:
+def _value_of_text(node: ast.expr, numbers: Mapping[str, Any], constant: Constant) -> Any:
+    of = functools.partial(_value_of_text, numbers=numbers, constant=constant)
     match node:
         case ast.Constant(int() | float() as number):
-            return float(number)
+            return constant(float(number))
         case ast.Name(name):
             return numbers[name]
         case ast.UnaryOp(ast.USub(), operand):
-            return -_value_of_text(operand, numbers)
+            return -of(operand)
         case ast.Call(ast.Name(name), [operand]):
-            return _PRINTED[name](_value_of_text(operand, numbers))
+            return _function(_PRINTED[name], [of(operand)], constant)
+        case ast.BinOp(left, ast.Pow(), right):
+            return _function("__pow__", [of(left), of(right)], constant)
         case ast.BinOp(left, sign, right):
-            function = _power if isinstance(sign, ast.Pow) else _SIGNS[type(sign)]
-            return function(_value_of_text(left, numbers), _value_of_text(right, numbers))
+            return _SIGNS[type(sign)](of(left), of(right))
     raise ValueError("It is no formula.")
 
 
 def _as_expression(number: float) -> ParameterExpression:
-    return _ANY.bind({_ANY: number})
+    return _ANY.bind({_ANY: float(number)})
 
 
-def _value(operand: Any, numbers: Mapping[Parameter, float], constant: Constant) -> Any:
+def _value(operand: Any, numbers: Mapping[Parameter, Any], constant: Constant) -> Any:
     """A constant, or an expression of the parameters that are left. The steps are a stack machine's."""
     if isinstance(operand, Parameter):
         return constant(numbers[operand]) if operand in numbers else operand
     if not isinstance(operand, ParameterExpression):
-        return constant(float(operand))
+        return constant(operand)
     stack = []
     for step in private.steps_of(operand):
         stack += [_value(each, numbers, constant) for each in (step.lhs, step.rhs) if each is not None]
@@ -206,9 +243,14 @@ def _value(operand: Any, numbers: Mapping[Parameter, float], constant: Constant)
         elif any(getattr(each, "parameters", None) for each in operands):
             stack.append(getattr(operands[0], name)(*operands[1:]))
         else:
-            function: Callable[..., float] = _power if name == "__pow__" else _FUNCTIONS[name]
-            stack.append(constant(function(*map(float, operands))))
+            stack.append(_function(name, operands, constant))
     return stack.pop()
+
+
+def _function(name: str, operands: list[Any], constant: Constant) -> Any:
+    function: Callable[..., float] = _power if name == "__pow__" else _FUNCTIONS[name]
+    value = function(*map(float, operands))
+    return with_slopes(name, value, *operands) if isinstance(operands[0], Dual) else constant(value)
 
 
 @functools.lru_cache(maxsize=1024)
