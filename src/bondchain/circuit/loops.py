@@ -4,13 +4,13 @@ import itertools
 import re
 from collections import defaultdict
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_char_p, c_int64, c_void_p
 from pathlib import Path
 
 import numpy as np
 
 from bondchain.mps.tensor import Array
+from bondchain.system.threads import OptionalThreads
 
 NONE = -1  # As in _loops.c.
 _COMMENT = re.compile(rb"/(?:/[^\n]*|\*.*?(?:\*/|(?P<never_ends>\Z)))", re.DOTALL)
@@ -33,7 +33,7 @@ def scan(text: bytes, most: int) -> Iterator[tuple[list[bytes], Array, Array]]:
     While the caller works on one batch, another thread scans the next.
     """
     text = _without_comments(text)
-    with ThreadPoolExecutor(1) as scanner:
+    with OptionalThreads(1) as scanner:
         written, statements, numbers = _scan_batch(text, 0, most)
         while len(statements):
             is_full, stop = len(statements) == most, int(statements[-1, 3])

@@ -8,7 +8,6 @@ import math
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -37,6 +36,7 @@ from bondchain.results.result import Result, Timing
 from bondchain.results.unused_noise import model_misses_all_gates
 from bondchain.system.children import usable_cores
 from bondchain.system.replay import allowed_bytes
+from bondchain.system.threads import OptionalThreads
 
 MOST_THREADS = 8  # Python's part of a layer would leave more of them idle.
 # A job of shots gets the hint if it is expected to take so long, and so many times as long as this method.
@@ -80,7 +80,7 @@ def run_density(
         check_suits_density(member)
     most_bytes = allowed_bytes(host.memory_bytes)
     threads = host.threads or min(usable_cores(), MOST_THREADS)
-    with ThreadPoolExecutor(threads, "bondchain") as pool, single_threaded(), np.errstate(all="ignore"):
+    with OptionalThreads(threads) as pool, single_threaded(), np.errstate(all="ignore"):
         for member in members:
             began_s, circuit = time.monotonic(), _transfers(member)
             if circuit.unused_noise is UnusedNoise.MISTAKEN and not job.members:

@@ -4,6 +4,8 @@ import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+import numpy as np
+
 from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend.options import JOB_OPTIONS
 
@@ -34,8 +36,10 @@ def with_keywords(message: str) -> str:
 
 @contextmanager
 def keywords_in_errors() -> Iterator[None]:
+    """Around each call from Python. It also shields our arithmetic from the caller's `numpy.seterr`."""
     try:
-        yield
+        with np.errstate(all="warn", under="ignore"):
+            yield
     except (BadInput, RunFailed) as error:
         error.args = (with_keywords(str(error)),)
         raise

@@ -7,7 +7,7 @@ gates and steps of readings, and never the kernel's own pool, whose threads a fo
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from typing import Self, TypeVar
 
@@ -20,6 +20,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
 from bondchain.readout.steps import Step, StepDone
+from bondchain.system.threads import OptionalThreads
 
 MOST_THREADS = 8  # Python's part of so short a job would leave more of them idle.
 PACE = TilePace(0.01, 2e-4, 1e-3, 1.0, 0)
@@ -43,7 +44,7 @@ class OwnThreads:
         self._reader: Reader | None = None  # Once it is known to allow that.
         self._points: dict[int, Point] = {}
         self._all_count, self._count, self._on_gates = count, min(count, MOST_THREADS), on_gates
-        self._helpers = ThreadPoolExecutor(count, "bondchain")  # It starts none until one is needed.
+        self._helpers = OptionalThreads(count)  # It starts none until one is needed.
         self._began_s = time.monotonic(), time.thread_time()
         self._cpu_s = {threading.get_ident(): self._began_s[1]}  # Of each thread, as it last told.
 
@@ -97,12 +98,13 @@ class OwnThreads:
             tell_of_gates()
             if objections:
                 raise objections[0]
-            for task in [each for each in tasks if each.done()]:
-                tasks.remove(task)
-                task.result()
+            for ended in [each for each in tasks if each.done()]:
+                tasks.remove(ended)
+                ended.result()
             for _ in range(min(count, loop.counts.ready) - 1 - len(tasks)):
-                tallies.append(Spent())
-                tasks.append(self._helpers.submit(help_out, tallies[-1]))
+                if task := self._helpers.offer(partial(help_out, spent := Spent())):
+                    tallies.append(spent)
+                    tasks.append(task)
             if series:
                 series.make_points()
             nap_if_idle()

@@ -4,7 +4,6 @@ import math
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from typing import Any, NamedTuple, Self
 
@@ -20,6 +19,7 @@ from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, Pattern, sector_
 from bondchain.mps.tiles import Spent, TileLoop, TilePace, run_to_end
 from bondchain.mps.watch import Stopped, Watch
 from bondchain.protocol.placement.outlook import Outlook
+from bondchain.system.threads import OptionalThreads
 
 PACE = TilePace(0.02, 1e-4, 5e-3, 1e-3, 5e-3)
 NAP_S = 1e-4  # For each thread there is. One that finds no gate leaves the interpreter to the others so long.
@@ -74,10 +74,11 @@ class TimedCores:
         with ExitStack() as stack:
             for context in single_threaded(), suppress(Stopped), watching(self._watch):
                 stack.enter_context(context)
-            pool = stack.enter_context(ThreadPoolExecutor(self._threads))
+            pool = stack.enter_context(OptionalThreads(self._threads))
             try:
                 for _ in range(self._threads - 1):
-                    stack.callback(pool.submit(self._help).result)
+                    if helping := pool.offer(self._help):
+                        stack.callback(helping.result)
             finally:
                 stack.callback(self._watch.stop)
             stack.callback(self._alarm.cancel)

@@ -5,7 +5,7 @@ import threading
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -41,6 +41,7 @@ from bondchain.results.layouts import check_layout_suits, laid_out_warnings
 from bondchain.results.members import LargeLadder
 from bondchain.results.result import Result
 from bondchain.system.forks import in_background
+from bondchain.system.threads import OptionalThreads
 
 QUALITY = "truncation_error", "fidelity_estimate", "fidelity_pessimistic"  # In every result's metadata.
 
@@ -210,7 +211,7 @@ class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
         self, backend: Any, job_id: str, work: Callable[[], Any], cancelled: threading.Event
     ) -> None:
         super().__init__(backend, job_id)
-        self._cancelled, executor = cancelled, ThreadPoolExecutor(1)
+        self._cancelled, executor = cancelled, OptionalThreads(1)
         self._future = executor.submit(in_background()(work))
         executor.shutdown(wait=False)
 
