@@ -14,3 +14,10 @@ def test_a_result_that_release_0_3_has_pickled_is_read_and_given_more_steps():
     assert first.state.read().values == pytest.approx(first.values, abs=1e-12)
     both = bondchain.run(stage(), after=first, progress=False)
     assert both.series.values == pytest.approx(np.array(expected), abs=1e-12)
+
+
+def test_a_series_that_release_0_3_has_pickled_keeps_the_order_of_its_columns():
+    series = bondchain.run(stage(), 4, ["Z2", "Z0", "X2"], at_barriers=True, progress=False).series
+    kind, fields = series.__reduce__()
+    old = kind(*fields[:-3], fields[-1])  # It had neither times nor energies.
+    assert np.array_equal(old.values, series.values) and not len(old.times)

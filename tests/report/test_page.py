@@ -9,8 +9,9 @@ import subprocess
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from qiskit import QuantumCircuit, qasm3
+from qiskit import QuantumCircuit, qasm3, qpy
 from qiskit.circuit import Parameter
+from qiskit.quantum_info import SparsePauliOp
 
 import bondchain as package
 from bondchain.frontend.run import as_ladder
@@ -129,12 +130,11 @@ def test_the_figures_mark_exactly_what_has_not_converged(not_converged):
     assert "Hatched" in drawn["observables"].caption and "Hatched" in drawn["correlations"].caption
 
 
-def test_no_name_is_obeyed_by_a_shell_or_a_terminal():
-    result = package.run(
-        QuantumCircuit(2, name="--help ; touch x ;.qpy"), max_bond=2, observables={"--a;b": "Z0"}
-    )
+def test_no_name_is_obeyed_by_a_shell_or_a_terminal(tmp_path):
+    (circuit := tmp_path / "--help ; touch x ;.qasm").write_text(qasm3.dumps(QuantumCircuit(2)))
+    result = package.run(circuit, max_bond=2, observables={"--a;b": "Z0"})
     words = shlex.split(html.unescape(re.findall("<pre>(.*?)</pre>", page(result, []), re.DOTALL)[0]))
-    assert "./--help ; touch x ;.qpy" in words and "touch" not in words
+    assert str(circuit) in words and "touch" not in words
     assert "\x1b" not in repr(replace(result, observables={"\x1b[2J": 1.0}))
 
 
@@ -265,6 +265,54 @@ def test_the_command_repeats_one_point_of_a_sweep(tmp_path):
     assert package.load(tmp_path / "again.json").values.ravel() == pytest.approx(point.values)
 
 
-@pytest.mark.parametrize(("name", "file"), [("caps", "CIRCUIT"), ("h=0.5", "CIRCUIT"), ("a.qasm", "a.qasm")])
-def test_a_runs_name_is_not_taken_for_its_file(name, file):
-    assert command(package.run(QuantumCircuit(2), 2).with_origin(Origin(name)))[2] == file
+@pytest.mark.parametrize("name", ["caps", "h=0.5", "a.qasm"])
+def test_a_runs_name_is_not_taken_for_its_file(name):
+    result = package.run(QuantumCircuit(2), 2).with_origin(Origin(name))
+    assert command(result)[2] == "CIRCUIT" and "CIRCUIT is its file" in page(result, [])
+
+
+def test_the_command_runs_its_own_circuit_beside_another_of_that_name(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "sub").mkdir()
+    for folder, layers in ("sub", 3), (".", 2):
+        (tmp_path / folder / "kicked.qasm").write_text(qasm3.dumps(brickwork(4, layers)))
+    with (tmp_path / "sub" / "both.qpy").open("wb") as file:
+        qpy.dump([brickwork(4, 3), brickwork(4, 2)], file)
+    alone, listed = package.run("sub/kicked.qasm", 4), package.run(["kicked.qasm", "sub/kicked.qasm"], 4)
+    for result in alone, listed[1]:
+        bondchain(*command(result)[1:], "--out", "again.json", cwd=tmp_path, check=True)
+        assert package.load("again.json").state_digest == result.state_digest
+    assert command(package.run("sub/both.qpy", 4)[0])[2] == "CIRCUIT"
+
+
+def test_a_climb_that_has_not_ended_has_no_command_of_another_job():
+    ended = package.run(brickwork(12, 10), 64, "Z5", tolerance=1e-5)
+    assert "--tolerance" in page(ended, []) and len(ended.ladder) > 1
+    text = page(replace(ended, tolerance_met=None), [])
+    assert "bondchain run" not in text and "No command gives these numbers" in text
+
+
+@pytest.mark.parametrize(("options", "count"), [({"error_bars": True}, 1), ({}, 2)])
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_runs_that_one_job_would_not_make_each_have_their_command(options, count):
+    runs = [package.run(brickwork(8, 8), cap, "Z3", threshold=1e-6, **options) for cap in (4, 8)]
+    assert page(runs[1] if options else as_ladder(runs), []).count("bondchain run") == count
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_an_evolution_is_drawn_and_judged_by_its_times():
+    terms = [("ZZ", [at, at + 1], 1) for at in range(11)] + [("X", [at], 1) for at in range(12)]
+    times, observables = [0, 0.1, 0.2, 0.5, 1, 3], [f"Z{at}" for at in range(12)]
+    energy = SparsePauliOp.from_sparse_list(terms, 12)
+    result = package.evolve(energy, max_bond=4, times=times, observables=observables, error_bars=True)
+    drawn = plates(result)
+    curves = next(plate for plate in drawn if plate.name == "series").figure.axes[0]
+    assert curves.get_xlabel() == "time" and list(curves.lines[0].get_xdata()) == times
+    titles = {
+        title
+        for plate in drawn
+        for axes in plate.figure.axes
+        for title in (axes.get_xlabel(), axes.get_ylabel())
+    }
+    text = page(result, []) + str(result)
+    assert "layer" not in titles and "from t = " in text and not re.search("(from|about) layer", text)

@@ -6,6 +6,9 @@
 
 **Cause.** A pickle has the fields of a `Site` by position, and `bond_gates` and `cuts` came in before the last two. Shards go by names, and were sound.
 
-**Fix.** `State.__setstate__` moves those two fields. The other records in a result's pickle go by names, or have only grown at their ends.
+**Fix.** `State.__setstate__` moves those two fields. We took the other records to go by names, or to have grown only at their ends.
+
+A test of the clients then showed that a `Series` that is pickled by itself gave its columns sorted by name, in silence: its request landed in `plain_times`. `Series.__post_init__` moves it.
+A pickled `Estimator`, `Backend` or `Plan` of 0.3 holds no result, and is not converted.
 
 **Test.** `tests/release/test_pickles.py`, on a pickle that 1ff255f4 wrote.

@@ -186,8 +186,15 @@ def _as_shards(state: State | None) -> tuple[bytes, ...]:
     return StateNote(state.survey).encoded(), shard.getvalue()
 
 
+def _path_of(job: JobDescription) -> str:
+    """Empty unless its circuit is a file that the job is named for, and that a command can name."""
+    if not isinstance(job.circuit, Path) or job.circuit.name != shown_name(job.name):
+        return ""
+    return path if storable(path := str(job.circuit.absolute())) == path else ""
+
+
 def _origin_of_member(number: int, asked: JobDescription, own: Result) -> Origin:
-    origin = Origin(shown_name(asked.name), swept=own.origin.swept)
+    origin = Origin(shown_name(asked.name), swept=own.origin.swept, circuit_path=_path_of(asked))
     return (
         origin
         if asked.values is None
@@ -752,6 +759,7 @@ class Execution:
             storable(final_state),
             storable(job.bra.name) if job.bra else "",
             after=storable(job.earlier_name),
+            circuit_path=_path_of(job),
         )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)

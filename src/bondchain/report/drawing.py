@@ -111,7 +111,7 @@ class Cells(NamedTuple):
     """
 
     title: str
-    numbers: Sequence[int]  # Of the qubits or layers, which the ticks show.
+    numbers: Sequence[float]  # Of the qubits, layers or times, which the ticks show.
     follows_gap: Array  # For each cell, whether a strip before it stands for qubits that were not read.
 
     @classmethod
@@ -119,8 +119,8 @@ class Cells(NamedTuple):
         return cls(title, ascending, np.diff(ascending, prepend=ascending[0]) > 1)
 
     @classmethod
-    def of_layers(cls, layers: Sequence[int]) -> "Cells":
-        return cls("layer", layers, np.zeros(len(layers), bool))
+    def of_points(cls, title: str, places: Sequence[float]) -> "Cells":
+        return cls(title, places, np.zeros(len(places), bool))
 
     @property
     def centres(self) -> Array:
@@ -148,7 +148,7 @@ class Cells(NamedTuple):
             if all(abs(centres[at] - centres[other]) >= least_distance for other in ticks):
                 ticks.append(at)
         ticks.sort()
-        axis.set_ticks(centres[ticks], [str(self.numbers[at]) for at in ticks])
+        axis.set_ticks(centres[ticks], [f"{self.numbers[at]:.10g}" for at in ticks])
         axis.set_label_text(self.title)
 
 

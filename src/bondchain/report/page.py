@@ -12,17 +12,21 @@ from importlib.resources import files
 from bondchain.report.drawing import Plate
 from bondchain.report.families import group_observables
 from bondchain.report.repeating import (
+    ANY_BRA,
     ANY_CIRCUIT,
     ANY_EARLIER,
+    ANY_NOISE,
+    ANY_START,
+    CIRCUIT_SUFFIXES,
     OBSERVABLES_FILE,
     PARAMETERS_FILE,
     command,
-    file_of,
-    is_later_stage,
     needs_file,
     observables_of,
+    runs_to_repeat,
 )
 from bondchain.results import tables
+from bondchain.results.moments import moment_at
 from bondchain.results.result import Result
 from bondchain.results.tables import TextTable
 
@@ -117,7 +121,7 @@ def _headline(result: Result) -> str:
 def _widest_bar(result: Result) -> str:
     """Of the final values, with those in tables."""
     if (layer := tables.first_layer_not_converged(result)) is not None:
-        return f"{tables.WITHHELD[result.trust]} from layer {layer:,}"
+        return f"{tables.WITHHELD[result.trust]} from {moment_at(result, layer)}"
     bars = list(result.error_bars.values())
     bars += [bar for table in result.plain_correlation_error_bars.values() for row in table for bar in row]
     if None in bars:
@@ -174,17 +178,29 @@ def _shown_command(result: Result) -> str:
     return f"<pre>{escape(lines)}</pre>"
 
 
-def _repeat(result: Result) -> str:
-    if result.ladder and result.trajectory_count:  # A run of a dynamic circuit takes only one cap.
-        body = "".join(map(_shown_command, result.ladder)) + "<p>The digests are the largest cap's.</p>"
-    elif result.step is not None:
-        body = "<p>Repeat the call that gave it its Hamiltonian, which the result does not hold.</p>"
-    else:
-        body = _shown_command(result)
-    if file_of(result) == ANY_CIRCUIT and result.step is None:
-        body += f"<p>{ANY_CIRCUIT} is its file. qiskit.qpy.dump writes one for a circuit built in Python.</p>"
-    if is_later_stage(result) and not result.origin.after:
-        body += f"<p>{ANY_EARLIER} is the run that it follows: its JSON file, or a name such as run:r12.</p>"
+def _commands(result: Result) -> str:
+    if result.step is not None:
+        return "<p>Repeat the call that gave it its Hamiltonian, which the result does not hold.</p>"
+    if not (runs := runs_to_repeat(result)):
+        return (
+            "<p>No command gives these numbers: they are those of one rung of a climb, and not of its end. "
+            f"To finish the climb, submit its job again with its tolerance of {result.tolerance:g}.</p>"
+        )
+    body, words = "".join(map(_shown_command, runs)), command(runs[-1])
+    body += "<p>The digests are the largest cap's.</p>" * (len(runs) > 1)
+    if "--tolerance" in words:
+        body += (
+            "<p>A new climb may end at another rung if this one was accepted, changed or short of memory.</p>"
+        )
+    name = f", {result.origin.circuit}" if result.origin.circuit.lower().endswith(CIRCUIT_SUFFIXES) else ""
+    meanings = {
+        ANY_CIRCUIT: f"its file{name}. qiskit.qpy.dump writes one for a circuit built in Python",
+        ANY_EARLIER: "the run that it follows: its JSON file, or a name such as run:r12",
+        ANY_NOISE: "a file with the JSON of its noise model's to_dict(True)",
+        ANY_START: "the folder of the state that it began from, or a name such as run:r12",
+        ANY_BRA: "the folder of the state that it was read against, or a name such as run:r12",
+    }
+    body += "".join(f"<p>{word} is {escape(text)}.</p>" for word, text in meanings.items() if word in words)
     if values := ",".join(map(repr, result.origin.parameters)):
         body += f"<details open><summary>{PARAMETERS_FILE}</summary><pre>{values}</pre></details>"
     elif (point := result.origin.point) is not None:
@@ -194,6 +210,10 @@ def _repeat(result: Result) -> str:
     if needs_file(result):
         listed = escape("\n".join(observables_of(result)))
         body += f"<details><summary>{OBSERVABLES_FILE}</summary><pre>{listed}</pre></details>"
+    return body
+
+
+def _repeat(result: Result) -> str:
     digests = {
         "program digest": result.program_digest,
         "arithmetic": result.arithmetic,
@@ -205,7 +225,9 @@ def _repeat(result: Result) -> str:
         "number of nodes. The arithmetic depends on the versions of bondchain and NumPy, and on the "
         "processor or OPENBLAS_CORETYPE."
     )
-    return _section("To repeat it", caption, body + _facts(digests | result.origin.versions, "digests"))
+    return _section(
+        "To repeat it", caption, _commands(result) + _facts(digests | result.origin.versions, "digests")
+    )
 
 
 def _section(title: str, caption: str, body: str) -> str:

@@ -1,5 +1,6 @@
 """The command that repeats a run, from the settings and the origin in its result."""
 
+import math
 import re
 
 from msgspec import UNSET
@@ -7,13 +8,14 @@ from msgspec.structs import asdict
 
 from bondchain.frontend.options import JOB_OPTIONS, SPEED
 from bondchain.frontend.text_files import can_be_listed
+from bondchain.mps.gate import Truncation
 from bondchain.readout.run_together import seems_several
-from bondchain.results.ladder import choose_ladder
+from bondchain.results.ladder import choose_ladder, truncation_of_rung
 from bondchain.results.result import Result
 
 MOST_OBSERVE_CHARACTERS = 300  # In the command that repeats the run.
 OBSERVABLES_FILE, PARAMETERS_FILE, ANY_CIRCUIT = "observables.txt", "point.csv", "CIRCUIT"
-ANY_EARLIER = "EARLIER_RESULT"
+ANY_EARLIER, ANY_NOISE, ANY_START, ANY_BRA = "EARLIER_RESULT", "NOISE_MODEL", "START_STATE", "BRA"
 CIRCUIT_SUFFIXES = ".qasm", ".qasm2", ".qasm3", ".qpy", ".program"
 _SEPARATOR = re.compile("[,;=]")
 
@@ -21,10 +23,9 @@ _SEPARATOR = re.compile("[,;=]")
 def command(result: Result) -> list[str]:
     """The words of a command that repeats the run. Many observables go to OBSERVABLES_FILE if they can."""
     caps = ",".join(str(rung.max_bond) for rung in result.ladder or [result])
-    if repeats_climb := bool(result.tolerance) and (is_later_stage(result) or _is_ended_climb(result)):
+    if repeats_climb := _repeats_climb(result):
         caps = str(result.bond_limit or result.max_bond)
-    circuit = file_of(result)
-    words = ["bondchain", "run", f"./{circuit}" if circuit.startswith("-") else circuit, "--max-bond", caps]
+    words = ["bondchain", "run", file_of(result), "--max-bond", caps]
     if needs_file(result):
         words += ["--observables", OBSERVABLES_FILE]
     else:
@@ -36,10 +37,10 @@ def command(result: Result) -> list[str]:
     if is_later_stage(result):
         given |= _options_of_stage(result)
     else:
-        given["start_state"] = result.origin.start_state or ("START_STATE" if result.start_digest else None)
-    given["bra"] = result.origin.bra or ("BRA" if result.settings.request.bra_digest else None)
+        given["start_state"] = result.origin.start_state or (ANY_START if result.start_digest else None)
+    given["bra"] = result.origin.bra or (ANY_BRA if result.settings.request.bra_digest else None)
     given = {name: value for name, value in given.items() if value is not UNSET}
-    given["noise_model"] = "NOISE_MODEL" if result.has_noise_model or result.origin.has_noise_model else None
+    given["noise_model"] = ANY_NOISE if result.has_noise_model or result.origin.has_noise_model else None
     given["trajectory"] = given["trajectory"] or None
     for option in (each for each in JOB_OPTIONS if each.help and each not in SPEED):
         value = given.get(option.name, option.default)
@@ -51,6 +52,26 @@ def command(result: Result) -> list[str]:
             # A later release may have other defaults.
             words += [option.flag, str(value)]
     return words
+
+
+def runs_to_repeat(result: Result) -> list[Result]:
+    """Those whose commands together repeat it: itself, or else each of its rungs. Empty if none can."""
+    if _repeats_climb(result):
+        return [result]
+    if result.tolerance and result.settings.threshold:  # No option gives a rung's own limit on rounding.
+        return []
+    rungs, last = list(result.ladder), result.settings
+    caps, job = [rung.max_bond for rung in rungs], Truncation(last.max_bond, threshold=last.threshold or 0.0)
+    is_one_job = len(set(caps)) == len(caps) and all(
+        math.isclose(rung.settings.threshold or 0, truncation_of_rung(job, rung.max_bond).threshold or 0)
+        for rung in rungs
+    )
+    # A run of a dynamic circuit takes only one cap.
+    return [result] if not rungs or (is_one_job and not result.trajectory_count) else rungs
+
+
+def _repeats_climb(result: Result) -> bool:
+    return bool(result.tolerance) and (is_later_stage(result) or _is_ended_climb(result))
 
 
 def observables_of(result: Result) -> tuple[str, ...]:
@@ -76,7 +97,7 @@ def is_later_stage(result: Result) -> bool:
 
 
 def _is_ended_climb(result: Result) -> bool:
-    """Only the caps repeat a climb that is under way, or one that was put beside other runs.
+    """A tolerance does not repeat a climb that is under way, or one that was put beside other runs.
 
     An earlier release did not keep the limit. Its caps are the better guide, unless one alone gives no bars.
     """
@@ -98,8 +119,9 @@ def _options_of_stage(result: Result) -> dict[str, object]:
 
 
 def file_of(result: Result) -> str:
-    """A run is named for its file, unless it got another name or its circuit was built in Python."""
-    return result.origin.circuit if result.origin.circuit.lower().endswith(CIRCUIT_SUFFIXES) else ANY_CIRCUIT
+    """A bare name would do only in the right folder. In another it might mean another circuit."""
+    path = result.origin.circuit_path
+    return path if path.lower().endswith(CIRCUIT_SUFFIXES) else ANY_CIRCUIT
 
 
 def needs_file(result: Result) -> bool:

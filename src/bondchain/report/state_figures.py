@@ -13,6 +13,7 @@ from bondchain.mps.tensor import Array
 from bondchain.report import drawing
 from bondchain.report.drawing import COLOURS, MAP_FROM_ROWS, Cells, Plate, one_panel
 from bondchain.report.value_figures import series_by_cap, series_for_a_map, when_read
+from bondchain.results.moments import axis_of
 from bondchain.results.result import Frame, Result
 
 BOND_COLOURS = LinearSegmentedColormap.from_list("bonds", ["#14213d", "#2b4c8c", "#93386f", "#ec5f24"])
@@ -23,7 +24,7 @@ def entropies(result: Result) -> Plate | None:
         return None
     figure, axes = one_panel(2.8, "bond", "bits")
     if series := series_for_a_map(result):
-        across, up = Cells.of_qubits("bond", bonds), Cells.of_layers(series.plain_layers)
+        across, up = Cells.of_qubits("bond", bonds), Cells.of_points(*axis_of(series))
         most_bits = float(series.entropies.max())
         most_bits = most_bits if most_bits > drawing.ROUNDING else 1
         drawing.heat_map(axes, across, up, series.entropies, cmap="PuBu", vmin=0, vmax=most_bits)
@@ -69,8 +70,8 @@ def bonds(result: Result) -> Plate | None:
         if dimensions.shape[1] < result.held_count - 1:
             caption += " Each column shows the largest of a few bonds."
     elif series:
-        figure, axes = one_panel(4.0, "site", "layer")
-        rows = Cells.of_layers(series.plain_layers)
+        rows = Cells.of_points(*axis_of(series))
+        figure, axes = one_panel(4.0, "site", rows.title)
         _paint_bonds(axes, result.held_count, rows.edges, series.bond_dimensions)
         rows.mark(axes.yaxis, 12)
         caption = "The bond dimension. Each row is one reading."
@@ -117,10 +118,11 @@ def truncation_error(result: Result) -> Plate | None:
     has_truncated = any(each.truncation_error for each in moments)
     if not (has_truncated and (result.series or len(result.timeline) >= MAP_FROM_ROWS)):
         return None
-    figure, axes = one_panel(2.6, "layer" if result.series else "gates applied", "truncation error")
+    title = axis_of(result.series)[0] if result.series else "gates applied"
+    figure, axes = one_panel(2.6, title, "truncation error")
     if result.series:
         for cap, series in series_by_cap(result).items():
-            axes.plot(series.layers, series.truncation_error, label=cap)
+            axes.plot(axis_of(series)[1], series.truncation_error, label=cap)
         axes.legend()
     else:
         axes.plot(*np.array([(frame.gates_done, frame.truncation_error) for frame in result.timeline]).T)

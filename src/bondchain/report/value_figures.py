@@ -14,6 +14,7 @@ from bondchain.report import drawing
 from bondchain.report.drawing import COLOURS, INK, MOST_PANELS, Cells, Plate, labels, left_out, rows_of
 from bondchain.report.families import choose_curves, group_observables
 from bondchain.results.fields import Trust
+from bondchain.results.moments import axis_of, moment_at, place_of
 from bondchain.results.result import Result, Series
 from bondchain.results.tables import first_layer_not_converged, rung_label
 
@@ -47,13 +48,16 @@ def in_time(result: Result) -> Plate | None:
     figure = drawing.new_figure(3.4 * (panel_count := math.ceil(len(names) / len(COLOURS))))
     panels = figure.subplots(panel_count, squeeze=False).ravel()
     smaller_caps, errors = list(series_by_cap(result).values())[:-1], _errors_in_time(result, series, names)
+    title, places = axis_of(series)
     for at, (name, label) in enumerate(zip(names, labels(names), strict=True)):
         axes, colour = panels[at // len(COLOURS)], COLOURS[at % len(COLOURS)]
         for smaller in smaller_caps:
-            axes.plot(smaller.layers, smaller.observables[name], "--", color=colour, alpha=0.45, linewidth=1)
-        drawing.curve(axes, series.layers, series.observables[name], errors[at], colour, label=label)
+            axes.plot(
+                axis_of(smaller)[1], smaller.observables[name], "--", color=colour, alpha=0.45, linewidth=1
+            )
+        drawing.curve(axes, places, series.observables[name], errors[at], colour, label=label)
     for axes in panels:
-        _shade_not_converged(drawing.label_axes(axes, "layer", "expectation value"), result, series)
+        _shade_not_converged(drawing.label_axes(axes, title, "expectation value"), result, series)
         drawing.hide_rounding(axes)
         drawing.legend_above(axes)
     caption = "Read from snapshots while the run went on."
@@ -107,13 +111,14 @@ def final_errors(result: Result, names: Sequence[str]) -> Array:
 
 
 def _shade_not_converged(axes: Axes, result: Result, series: Series) -> None:
-    """On a plot against layers, shade all from the layer that the result's warning names."""
+    """On a plot of the series, shade all from the layer that the result's warning names."""
     layer, until = first_layer_not_converged(result), result.tolerance_met_until
     if result.trust == "estimate":
         layer = next((each for each in series.plain_layers if until is None or each > until), None)
     if layer is not None:
-        label = f"not converged from layer {layer:,}"
-        axes.axvspan(layer, series.layers[-1], color=drawing.RULE, alpha=0.5, zorder=0, label=label)
+        label = f"not converged from {moment_at(result, layer)}"
+        span = place_of(series, layer), axis_of(series)[1][-1]
+        axes.axvspan(*span, color=drawing.RULE, alpha=0.5, zorder=0, label=label)
 
 
 def along_the_chain(result: Result) -> Plate | None:
@@ -128,7 +133,7 @@ def along_the_chain(result: Result) -> Plate | None:
         qubits, names = Cells.of_qubits("qubit i", list(family)), list(family.values())
         if series:
             values, bars = rows_of(series.observables, names).T, _bars_in_time(result, series, names).T
-            drawing.value_map(axes, qubits, Cells.of_layers(series.plain_layers), values, np.isnan(bars))
+            drawing.value_map(axes, qubits, Cells.of_points(*axis_of(series)), values, np.isnan(bars))
         else:
             points = [list(family), rows_of(result.observables, names), final_errors(result, names)]
             across, values, errors = np.insert(np.array(points), qubits.gaps, np.nan, axis=1)
@@ -213,20 +218,25 @@ def _draw_rungs(axes: Axes, across: Sequence[float], rungs: list[Result], label_
 def convergence(result: Result) -> Plate | None:
     if not (result.ladder and (series := result.series)):
         return None
-    figure, axes = drawing.one_panel(2.8, "layer", "largest change")
+    title, places = axis_of(series)
+    figure, axes = drawing.one_panel(2.8, title, "largest change")
     for (low_cap, low), (high_cap, high) in pairwise(series_by_cap(result).items()):
         at_low, at_high = (dict(zip(each.plain_layers, each.values, strict=True)) for each in (low, high))
         layers = [layer for layer in at_low if layer in at_high]
         moved = [abs(at_low[layer] - at_high[layer]).max() for layer in layers]
-        axes.plot(layers, moved, label=f"{low_cap} → {high_cap.partition(' ')[2]}")
+        axes.plot(
+            [place_of(high, layer) for layer in layers],
+            moved,
+            label=f"{low_cap} → {high_cap.partition(' ')[2]}",
+        )
     caption = "The most that any observable moves when the bond cap is raised."
     if series.error_bars:
         widest = np.max(list(series.error_bars.values()), axis=0)
-        axes.plot(series.layers, widest, color=INK, linestyle=":", label="widest error bar")
+        axes.plot(places, widest, color=INK, linestyle=":", label="widest error bar")
         caption += " Trust the curves above while the dotted line stays below the accuracy that you need."
     if series.error_estimates:
         largest = np.max(list(series.error_estimates.values()), axis=0)
-        axes.plot(series.layers, largest, color=INK, linestyle="--", label="largest error estimate")
+        axes.plot(places, largest, color=INK, linestyle="--", label="largest error estimate")
         caption += " The dashed line says how far off they probably are."
     if result.tolerance is not None:
         axes.axhline(result.tolerance, color=INK, linewidth=0.8, label=f"tolerance of {result.tolerance:g}")

@@ -16,6 +16,7 @@
     members.py     a list of circuits, or the shots of a dynamic one, as one job
     shot_trial.py  what such shots will cost, from a trial of the first
     mixture.py     means and standard errors over those shots
+    moments.py     when a point was read: its time, or its layer
     flips.py       what those errors allow for an event that no shot has had
     units.py       how errors are squared without underflow
     ladder.py      one circuit at several bond caps

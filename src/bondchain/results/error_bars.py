@@ -20,6 +20,7 @@ from bondchain.mps.tensor import Array
 from bondchain.results.estimates import error_of_the_cap, estimate
 from bondchain.results.evidence import FAR_ENOUGH, Comparison, Evidence, Terms
 from bondchain.results.losses import losses_over_time
+from bondchain.results.moments import moment_at
 from bondchain.results.result import Result, Series
 
 LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficients is on terms that are lost.
@@ -143,7 +144,7 @@ def not_converged_warning(result: Result, not_converged_from: dict[str, int]) ->
     remedy = "Lower the threshold" if is_below_cap else "Raise the bond cap"
     return [
         f"Not converged: {len(not_converged_from):,} of {len(result.observables):,} observables have no "
-        f"error bar, the first of them from about layer {min(not_converged_from.values()):,} on. "
+        f"error bar, the first of them from about {moment_at(result, min(not_converged_from.values()))} on. "
         f"{remedy}, or read earlier."
     ]
 

@@ -18,7 +18,7 @@ from typing import Any, Literal, Self, TypeVar, cast
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 from numpy.typing import NDArray
 
 from bondchain.errors import BadInput
@@ -230,6 +230,7 @@ class Origin(Struct, frozen=True):
     after: str = ""  # The file or the name of the run that it follows, if it was given so.
     swept: dict[str, float] = {}  # Of a point of a sweep: see `swept_parameters` in circuit/sweep.py.
     unfinished: str = ""  # If the run had not ended well when this was fetched: a sentence that says why.
+    circuit_path: str = ""  # The whole path of its file. A cluster knows only the name in `circuit`.
 
 
 class Frame(Struct, frozen=True):
@@ -302,6 +303,13 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     overlap = _read_as(_complexes, "plain_overlap")  # <bra|state> at each point.
     # The logarithm of the overlap's magnitude, which does not underflow.
     log_overlap = _read_as(_log_magnitudes, "plain_overlap")
+
+    def __post_init__(self) -> None:
+        """A pickle has the fields by position. In one of release 0.3, `request` follows `plain_samples`."""
+        misplaced: object = self.plain_times
+        if isinstance(misplaced, Request):
+            force_setattr(self, "request", misplaced)
+            force_setattr(self, "plain_times", UNSET)
 
     def __len__(self) -> int:
         return len(self.plain_layers)

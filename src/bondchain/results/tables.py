@@ -22,6 +22,7 @@ from bondchain.results.ladder import (
     describe_outlook,
     describe_rung,
 )
+from bondchain.results.moments import moment_at
 
 WIDEST_PADDING = 40  # A longer cell, such as a whole Hamiltonian, does not widen its column.
 DECIMALS = 12
@@ -217,7 +218,7 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
         values = [_down_to_error(rung.observables[name], bar, estimate) for rung in rungs]
         values += [_estimate_text(estimate)] if result.error_estimates else []
         if bar is None:
-            lost = f"{WITHHELD[result.trust]} from layer {result.not_converged_from[name]:,}"
+            lost = f"{WITHHELD[result.trust]} from {moment_at(result, result.not_converged_from[name])}"
             return [name, *values, lost]
         return [name, *values, _bar_text(bar)]
 
@@ -422,7 +423,8 @@ def notes(result: ResultFields) -> list[str]:
     withheld = WITHHELD[result.trust].capitalize()
     if (layer := first_layer_not_converged(result)) is not None:
         count, total = len(result.not_converged_from), len(result.observables)
-        found.append(f"{withheld}: {count:,} of {total:,} observables, the first from layer {layer:,}.")
+        moment = moment_at(result, layer)
+        found.append(f"{withheld}: {count:,} of {total:,} observables, the first from {moment}.")
     for key, bars in result.plain_correlation_error_bars.items():
         if count := sum(row.count(None) for row in bars):
             found.append(f"{withheld}: {count:,} of {sum(map(len, bars)):,} entries of the table {key}.")
@@ -459,7 +461,7 @@ def tolerance_outcome(result: ResultFields) -> str:
     outcome = {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
     until = None if result.tolerance_met else result.tolerance_met_until
     if until is not None and result.plain_series and until < result.plain_series.plain_layers[-1]:
-        outcome += f" after layer {until:,}"
+        outcome += f" after {moment_at(result, until)}"
     return f"{outcome} by the error estimates" if result.trust == "estimate" else outcome
 
 
