@@ -48,15 +48,19 @@ JOBS = {
 
 
 @pytest.fixture(autouse=True)
-def eager_threads(monkeypatch):
+def no_cluster(monkeypatch):
     monkeypatch.setattr(execution, "CLUSTER_START_S", 600.0)
+
+
+@pytest.fixture
+def eager_threads(monkeypatch):
     monkeypatch.setattr(own_threads, "PACE", TilePace(1e-4, 1e-5, 1e-5, 1.0, 0))
     monkeypatch.setattr(own_threads, "SHARED_STEP_S", 0)
 
 
 @pytest.mark.parametrize("allowed_count", [0, 1])
 @pytest.mark.parametrize("job", JOBS)
-def test_a_thread_that_cannot_be_started_costs_only_time(job, allowed_count, monkeypatch):
+def test_a_thread_that_cannot_be_started_costs_only_time(job, allowed_count, eager_threads, monkeypatch):
     expected, start, allowed = JOBS[job](), threading.Thread.start, iter(range(allowed_count))
 
     def start_if_allowed(thread):
