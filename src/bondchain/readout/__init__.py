@@ -21,6 +21,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     branches.py       several environments that cross a site at once, for the next two
     densities.py      density matrices of a few qubits, and distributions of a charge
     energy.py         the energy of a cooling run, and its variance
+    term_states.py    its Hamiltonian as a matrix product operator
     bra.py            the overlap and the matrix elements with a second state
     tiers.py          what amplitudes and overlaps carry, where its entries span more than a float can
     traversal.py      the two environments that all other readings need

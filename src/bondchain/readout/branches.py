@@ -21,12 +21,15 @@ from msgspec.structs import replace
 
 from bondchain.errors import OutOfMemory
 from bondchain.mps.contraction import Contractions, Operand
+from bondchain.mps.cost import TERMS_PER_S
+from bondchain.mps.native import count_work
 from bondchain.mps.tensor import Array, Block, BlockTensor
 from bondchain.readout.environment import Environment
 from bondchain.readout.steps import LEFT
 from bondchain.system.claims import claim, spend
 
 ENTRIES_PER_CALL = 2**16  # Branches share a call of the kernel until their halves have so many between them.
+BRANCH_S, BRANCH_BYTES = 1e-4, 1024  # What Python needs for a branch on one site, however small it is.
 
 Branches = dict[int, Environment]
 
@@ -77,6 +80,7 @@ def cross_site(
             for target, number in closings:
                 made = results.tensor(number)
                 beyond[target] = _sum(beyond[target], made) if target in beyond else made
+        count_work(int(len(closings) * BRANCH_S * TERMS_PER_S))  # The kernel counts no small products.
         densities |= {label: results.numbers[number] for label, number in joins.items()}
     return beyond, densities
 

@@ -1,13 +1,11 @@
 """The energy of a cooling run, and its variance, in one walk with branches.
 
-The Hamiltonian is a matrix product operator. Its *state* on a bond is what a term has spelled: nothing,
-the first letters of some string, or all. A branch has two such states, one for each factor of H². So the
-walk ends with <1>, <H> and <H²>.
+The Hamiltonian is a matrix product operator (term_states.py). A branch has two of its states, one for each
+factor of H². So the walk ends with <1>, <H> and <H²>.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cache, lru_cache, partial
 from itertools import product
 
 import numpy as np
@@ -15,18 +13,17 @@ from msgspec.structs import force_setattr, replace
 
 from bondchain.mps.contraction import weights_of
 from bondchain.mps.program import Header
-from bondchain.mps.tensor import Array
-from bondchain.readout.branches import BranchMove, labels_of
+from bondchain.mps.tensor import BlockTensor
+from bondchain.readout.branches import BRANCH_BYTES, BRANCH_S, BranchMove, labels_of
 from bondchain.readout.densities import BranchWalk
 from bondchain.readout.environment import inverse
 from bondchain.readout.ladders import MATRICES
 from bondchain.readout.point import Point
-from bondchain.readout.request import PauliString
 from bondchain.readout.steps import Extent, Step, WalkState
+from bondchain.readout.term_states import DONE, UNBEGUN, TermMove, TermStates
 
-_NOTHING, _ALL, _STATE_LIMIT = 0, 1, 2**31
-_Moves = dict[int, dict[int, Array]]  # Over one site: from each state, to each, with this operator.
-_ONE: _Moves = {_NOTHING: {_NOTHING: np.eye(2)}}
+_STATE_LIMIT = 2**31
+_ONE = [TermMove(UNBEGUN, "I")]
 
 
 class EnergyWalk(BranchWalk):
@@ -34,48 +31,39 @@ class EnergyWalk(BranchWalk):
         super().__init__("energy", range(header.site_count))
         site_of, self._has_variance = {qubit: site for site, qubit in enumerate(order)}, has_variance
         self._constant = sum(weight for weight, string in header.cooled or () if not string)
-        self._terms = [
+        terms = [
             (weight, tuple(sorted((site_of.get(qubit, qubit), letter) for qubit, letter in string)))
             for weight, string in header.cooled or ()
             if string
         ]
-
-    @cached_property
-    def _moves(self) -> list[_Moves]:
-        one = np.eye(2)
-        moves: list[_Moves] = [
-            defaultdict(dict, {_NOTHING: {_NOTHING: one}, _ALL: {_ALL: one}}) for _ in self.sites
-        ]
-        states: dict[PauliString, int] = {(): _NOTHING}
-        for weight, string in self._terms:
-            letters, state = dict(string), _NOTHING
-            for site in range(string[0][0], string[-1][0]):
-                spelled = tuple(factor for factor in string if factor[0] <= site)
-                state, before = states.setdefault(spelled, len(states) + 1), state
-                moves[site][before][state] = np.array(MATRICES[letters.get(site, "I")])
-            last = moves[string[-1][0]][state]
-            last[_ALL] = last.get(_ALL, 0) + weight * np.array(MATRICES[string[-1][1]])
-        return moves
+        self._states = TermStates(terms, header.site_count)
+        self._branch_count = self._states.most_count ** (2 if has_variance else 1)
 
     def _entries(self, widest: Extent) -> int:
-        return max(map(len, self._moves)) ** (2 if self._has_variance else 1) * widest.bond**2
+        return int(self._branch_count * widest.bond**2)
+
+    def cost_s(self, tensor: BlockTensor) -> float:
+        return super().cost_s(tensor) + float(self._branch_count * BRANCH_S)
+
+    def state_bytes(self, widest: Extent) -> int:
+        return super().state_bytes(widest) + int(self._branch_count * BRANCH_BYTES)
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
         branches = self._arriving(step, state)
         for resting in step.sites:
-            firsts = self._moves[resting.site.index]
-            seconds = firsts if self._has_variance else _ONE
-            moves = {}
+            moves_of, moves = cache(partial(self._states.moves, resting.site.index)), {}
             for label in branches:
                 second, first = divmod(label, _STATE_LIMIT)
                 moves[label] = [
-                    BranchMove(b * _STATE_LIMIT + a, weights_of(_product(of_a, of_b)))
-                    for (a, of_a), (b, of_b) in product(firsts[first].items(), seconds[second].items())
+                    BranchMove(
+                        b.state * _STATE_LIMIT + a.state, _product(a.letter, b.letter, a.weight * b.weight)
+                    )
+                    for a, b in product(moves_of(first), moves_of(second) if self._has_variance else _ONE)
                 ]
             branches, _ = self._over(resting, branches, moves, threads)
         if step.sites[-1].site.index < self.sites[-1]:
             return replace(state, arrays=(labels_of(branches),), environments=tuple(branches.values()))
-        ends = (branches.get(label) for label in (_NOTHING, _ALL, _ALL * _STATE_LIMIT + _ALL))
+        ends = (branches.get(label) for label in (UNBEGUN, DONE, DONE * _STATE_LIMIT + DONE))
         moments = np.array([float(each.dense().sum().real) if each else 0.0 for each in ends])
         return replace(state, arrays=(moments[1:] * inverse(moments[0]),), environments=())
 
@@ -85,7 +73,7 @@ class EnergyWalk(BranchWalk):
         force_setattr(point, "variance", max(0.0, square - mean * mean) if self._has_variance else None)
 
 
-def _product(first: Array, second: Array) -> Array:
-    """By parts, because NumPy rounds a complex product differently on different processors."""
-    terms = first[:, :, None] * second.real + first[:, :, None] * second.imag * 1j
-    return np.asarray(terms[:, 0] + terms[:, 1])
+@lru_cache(maxsize=1024)
+def _product(first: str, second: str, weight: float) -> bytes:
+    """The letters' product is exact, so every processor rounds it alike."""
+    return weights_of(np.array(MATRICES[first], complex) @ MATRICES[second] * weight)
