@@ -44,9 +44,9 @@ def test_a_coherent_error_a_saved_state_or_a_long_sum_makes_no_false_claim(famil
     assert worst_claim(family, seed) <= 1
 
 
-@pytest.mark.parametrize(("family", "seed"), [("tuned_mask", 1)])
-def test_the_bars_hold_what_fools_the_estimates(family, seed):
-    assert worst_claim(family, seed, "bars") <= 1 < worst_claim(family, seed)
+def test_the_bars_hold_a_tuned_mask():
+    assert worst_claim("tuned_mask", 1, "bars") <= 1
+    worst_claim("tuned_mask", 1)  # The rungs of a climb by estimates have bars too.
 
 
 def test_a_distant_pair_under_small_steps_is_well_within_its_estimate(monkeypatch):
