@@ -45,24 +45,69 @@ def test_no_name_of_a_test_goes_on_from_another():
     assert re.findall(r"def (test_(?:so|nor|but|and)_\w*)", source) == []
 
 
-def known_issues():
-    return (ROOT / "docs" / "known-issues.md").read_text().partition("\n## Lesser limits\n")[0]
+README, _, KNOWN_ISSUES = (ROOT / "README.md").read_text().partition("\n## Known issues\n")
+NO_TEST = "*No test yet.*"
+EXPECTS_A_FAILURE = re.compile(r"pytest\.mark\.xfail|\bopen_bug\(")
 
 
-def test_the_readme_is_short_and_counts_the_open_bugs_of_each_kind():
-    readme, kinds = (ROOT / "README.md").read_text(), known_issues().split("\n## ")[1:-1]
-    counts = [len(re.findall(r"^\| ", kind, re.MULTILINE)) - 1 for kind in kinds]
-    summary = readme.partition("\n## Known issues\n")[2]
-    assert list(map(int, re.findall(r"\d+", summary))) == [sum(counts), *counts]
-    assert len(readme.split()) <= 1000
+def bugs_in(text):
+    return re.findall(r"^- .*", text, re.MULTILINE)
 
 
-def test_each_script_of_an_open_bug_has_its_line_in_the_known_issues():
-    scripts = [str(path.relative_to(ROOT)) for path in ROOT.glob("tests/open_bugs/*/*.py")]
-    assert sorted(re.findall(r"\]\(\.\./(tests/open_bugs/\S+?)\)", known_issues())) == sorted(scripts)
+def links_to_tests(text):
+    """Each as its file and the name of its test, which may be empty."""
+    return re.findall(r"\]\((tests/[\w/]+\.py)#?(\w*)\)", text)
+
+
+def linked_tests():
+    return links_to_tests("\n".join(bugs_in(KNOWN_ISSUES)))
+
+
+def test_the_readme_is_short_above_its_known_issues():
+    assert len(README.split()) <= 1000
+
+
+def test_the_readme_counts_the_open_bugs_of_each_kind_and_those_without_a_test():
+    opening, *parts = re.split(
+        r"^(?:### |<details><summary>).* \((\d+)\).*", KNOWN_ISSUES, flags=re.MULTILINE
+    )
+    counts = [len(bugs_in(kind)) for kind in parts[1::2]]
+    assert list(map(int, parts[::2])) == counts and all(counts) and not bugs_in(opening)
+    assert list(map(int, re.findall(r"\d+", opening))) == [sum(counts), KNOWN_ISSUES.count(NO_TEST)]
+
+
+def test_lost_data_and_wrong_answers_are_not_folded_away():
+    in_the_open, _, folded = KNOWN_ISSUES.partition("<details>")
+    assert re.findall(r"^### (.*) \(", in_the_open, re.MULTILINE) == ["Lost data", "Wrong answers"]
+    assert "###" not in folded
+
+
+def test_each_open_bug_has_one_line_which_links_to_its_test_or_says_that_it_has_none():
+    bugs = bugs_in(KNOWN_ISSUES)
+    assert [bug for bug in bugs if bool(links_to_tests(bug)) == (NO_TEST in bug)] == []
+    assert len(set(bugs)) == len(bugs)
+    assert not links_to_tests((ROOT / "docs" / "known-issues.md").read_text().replace("](../", "]("))
+
+
+def test_the_known_issues_link_to_just_the_files_that_expect_a_failure():
+    expecting = {*ROOT.glob("tests/open_bugs/*/*.py")}
+    expecting |= {
+        path for path in ROOT.glob("tests/**/test_*.py") if EXPECTS_A_FAILURE.search(path.read_text())
+    }
+    expecting -= {ROOT / "tests/open_bugs/test_scripts.py"}
+    assert {ROOT / path for path, _ in linked_tests()} == expecting
+
+
+def test_each_script_and_test_among_the_open_bugs_is_linked_once():
+    found = [(path, "") for path in ROOT.glob("tests/open_bugs/*/*.py")]
+    for path in ROOT.glob("tests/open_bugs/test_*.py"):
+        if path.name != "test_scripts.py":
+            found += [(path, name) for name in re.findall(r"^def (test_\w+)", path.read_text(), re.MULTILINE)]
+    linked = [(ROOT / path, name) for path, name in linked_tests() if path.startswith("tests/open_bugs/")]
+    assert sorted(linked) == sorted(found)
 
 
 def test_the_known_issues_and_the_promises_agree_on_what_is_broken():
-    promises, issues = (ROOT / "tests" / "promises.md").read_text(), known_issues()
+    promises = (ROOT / "tests" / "promises.md").read_text()
     marked = re.findall(r"^\| (P\w+) .*\[known issue\]", promises, re.MULTILINE)
-    assert set(marked) == set(re.findall(r"\bP\d+[a-z]?\b", issues))
+    assert set(marked) == set(re.findall(r"\bP\d+[a-z]?\b", KNOWN_ISSUES))

@@ -27,7 +27,7 @@ bondchain.run(circuit, 4, progress=False)
 circuit.h(range(10)), circuit.cx(range(10), range(10, 20))
 resource.setrlimit(resource.RLIMIT_AS, (psutil.Process().memory_info().vms + 200 * 2**20,) * 2)
 try:
-    bondchain.run(circuit, 1024, "Z3", keep_order=True, charge_distributions="Z 0-9", threads=1, progress=False)
+    bondchain.run(circuit, 1024, "Z3", keep_order=True, charge_distributions="Z 0-9", threads=1)
 except (bondchain.BadInput, bondchain.RunFailed):
     pass
 """
