@@ -488,7 +488,7 @@ class JobDraft(_EntryDraft[Job]):
         """Its checkpoints stay for the next try, also if the job has had to make up for a loss since."""
         job = self.entry
         has_failed = (job.finished_form or job).reason.startswith(EXTENSION_FAILED)
-        has_failed |= bool(job.decision.climb and job.decision.climb.lacked_memory)
+        has_failed |= job.spec.has_met_the_memory
         return has_failed and not job.is_being_extended and member not in job.decision.members
 
     def changes(self, ledger: Ledger) -> Changes:

@@ -175,9 +175,10 @@ def run_job(
                 program, policy.truncation_of(member), request, goes_on=is_still_wanted
             )
         except Outgrown:
-            if run_layers or not (last_word := policy.without_memory(decision, member)):
+            if run_layers or not (retreat := policy.without_memory(decision, member, None)):
                 raise
-            decision = last_word
+            policy, decision = retreat
+            policy.study(program.header, request)
             continue
         if member == decision.main:
             main_sites = sites

@@ -64,12 +64,33 @@ class Footing(NamedTuple):
         return math.ldexp(FIRST_THRESHOLD, -self.step)
 
 
+def fineness(number: int) -> tuple[int, int, int]:
+    """Orders rungs as a climb runs them. Their numbers do not, since a larger cap may go with more drift."""
+    footing = Footing.of(number)
+    return (footing.step, footing.cap, footing.drift_halvings) if footing else (-1, number, 0)
+
+
 class SavedRungs(Struct, frozen=True):
-    """A climb that is asked for less than before begins with the rungs that it has, by their numbers."""
+    """What a climb cannot tell from its points: that it was asked for less, or has met the memory.
+
+    It then begins with the rungs that it has, by their numbers.
+    """
 
     rungs: tuple[int, ...] = ()
     ended_count: int = 0  # It does not stop below the last of so many. One more may be under way.
     lacks_memory: bool = False  # It goes no further, as the next rung did not fit.
+    outgrown_twins: tuple[int, ...] | UnsetType = UNSET  # Rungs that did not fit with the longer step.
+    of_circuits: tuple[tuple[int, "SavedRungs"], ...] | UnsetType = UNSET  # A list has only these, by place.
+
+    @property
+    def has_met_the_memory(self) -> bool:
+        of_circuits = (own.has_met_the_memory for _, own in self.of_circuits or ())
+        return bool(self.lacks_memory or self.outgrown_twins or any(of_circuits))
+
+    def for_another_try(self) -> "SavedRungs":
+        """There may be more memory by now."""
+        of_circuits = tuple((place, own.for_another_try()) for place, own in self.of_circuits or ())
+        return SavedRungs(self.rungs, self.ended_count, of_circuits=of_circuits or UNSET)
 
 
 class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
@@ -221,8 +242,8 @@ class Climb(Struct, frozen=True):
     @property
     def up_to_estimate(self) -> tuple[Rung, ...]:
         """The rungs of `--trust estimate`, or none if the estimates have yet to meet the tolerance."""
-        last = self.estimate_met_by or self.estimate_met_at or 0
-        return tuple(rung for rung in self.rungs if rung.member <= last)
+        last = fineness(self.estimate_met_by or self.estimate_met_at or 0)
+        return tuple(rung for rung in self.rungs if fineness(rung.member) <= last)
 
     def trying(self, number: int | None) -> "Climb":
         if number and (footing := Footing.of(number)):

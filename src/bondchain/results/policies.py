@@ -15,7 +15,7 @@ must never overturn a decision, because a leader may ask late, and a new leader 
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Mapping, Sequence
 from itertools import takewhile
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,7 +27,7 @@ from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
 from bondchain.results.error_bars import ladder_with_error_bars, not_converged_warning
-from bondchain.results.ladder import LONGER_STEP, Climb, Ladder, SavedRungs, truncation_of_rung
+from bondchain.results.ladder import LONGER_STEP, Climb, Ladder, SavedRungs, describe_rung, fineness, truncation_of_rung
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
@@ -54,14 +54,21 @@ class Decision(Struct, frozen=True):
         return self.members[0]
 
 
+class Retreat(NamedTuple):
+    """How a job goes on without a member that has outgrown the memory."""
+
+    policy: "Policy"  # It no longer asks for that member. The ledger keeps its `saved`.
+    decision: Decision  # What stands until it is asked.
+
+
 class Policy(ABC):
     needs_probes = False  # Its members must also read what error bars need.
     reads_values = False  # If not, `next` looks only at the `layer` and `final` of each last point.
     scope = Scope.GATES  # What its result depends on,
     scope_of_work = Scope.GATES  # and what the work that its members save does.
 
-    def __init__(self, truncation: Truncation) -> None:
-        self._truncation = truncation
+    def __init__(self, truncation: Truncation, saved: SavedRungs | None = None) -> None:
+        self._truncation, self.saved = truncation, saved or SavedRungs()
 
     def truncation_of(self, member: int) -> Truncation:
         return truncation_of_rung(self._truncation, member)
@@ -80,8 +87,8 @@ class Policy(ABC):
         """What stands of a decision for another ladder, until `next` is asked. The points lack values."""
         return self.next(points)
 
-    def without_memory(self, decision: Decision, member: int) -> Decision | None:
-        """The last word, if the job has a result although this member has outgrown the memory."""
+    def without_memory(self, decision: Decision, member: int, finished: Decision | None) -> Retreat | None:
+        """None if the job has no result without this member, or no better one than it had `finished`."""
         return None
 
     def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
@@ -114,8 +121,8 @@ class _LadderPolicy(Policy):
     needs_probes = True
     scope = Scope.RESULTS
 
-    def __init__(self, ladder: Ladder, truncation: Truncation) -> None:
-        super().__init__(truncation)
+    def __init__(self, ladder: Ladder, truncation: Truncation, saved: SavedRungs | None = None) -> None:
+        super().__init__(truncation, saved)
         self._ladder = ladder
 
     def _join(self, climb: Climb, rungs: Sequence[Result]) -> Result:
@@ -163,15 +170,11 @@ class Tolerance(_LadderPolicy):
     reads_values = True
     scope_of_work = Scope.RESULTS
 
-    def __init__(self, ladder: Ladder, truncation: Truncation, saved: SavedRungs | None) -> None:
-        super().__init__(ladder, truncation)
-        self._saved = saved or SavedRungs()
-
     def study(self, header: Header, request: Request) -> None:
-        self._search = RungSearch(self._ladder, self._saved, header, self._truncation, request)
+        self._search = RungSearch(self._ladder, self.saved, header, self._truncation, request)
 
     def next(self, points: PointsByMember) -> Decision:
-        first, *_ = self._saved.rungs or [self._ladder.first_rung]
+        first, *_ = self.saved.rungs or [self._ladder.first_rung]
         return _decision_for(self._search.climb(points) if points else Climb().trying(first))
 
     def take_over(self, decision: Decision, ladder: Ladder | None, points: PointsByMember) -> Decision:
@@ -186,25 +189,30 @@ class Tolerance(_LadderPolicy):
             return _decision_for(replace(climb, rungs=climb.up_to_estimate, tolerance_met=True))
         return Decision(decision.members, False, climb.trying(before.rung_under_way))
 
-    def without_memory(self, decision: Decision, member: int) -> Decision | None:
+    def without_memory(self, decision: Decision, member: int, finished: Decision | None) -> Retreat | None:
         climb = decision.climb or Climb()
-        if member != climb.rung_under_way or not any(rung.compared_with for rung in climb.rungs[-1:]):
+        if member != climb.rung_under_way or not climb.whole_rungs:
             return None
-        return _decision_for(replace(climb.trying(None), tolerance_met=False, lacked_memory=True))
+        if finished and not _may_replace(climb, finished.climb or Climb()):
+            return None
+        saved = SavedRungs(tuple(climb.whole_rungs), len(climb.whole_rungs), lacks_memory=True)
+        last_word = _decision_for(replace(climb.trying(None), tolerance_met=False, lacked_memory=True))
+        return Retreat(Tolerance(self._ladder, self._truncation, saved), last_word)
 
     def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
         """After an extension or a loss, the climb may not have come to the finest rung that is finished."""
         judged = set(finished).intersection((decision.climb or Climb()).whole_rungs)
-        finer = [] if decision.is_final else [each for each in finished if each > max(judged, default=0)]
+        reached = max(map(fineness, judged), default=fineness(0))
+        finer = [] if decision.is_final else [each for each in finished if fineness(each) > reached]
         return list(dict.fromkeys([*decision.members, *finer]))
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
         """The best so far is the finest whole rung, since that has bars."""
         climb = decision.climb or Climb()
         # A rung whose points were lost is being run again, and has no digest until it has finished.
-        whole = sorted(member for member, result in results.items() if result.state_digest)
+        whole = sorted((member for member, result in results.items() if result.state_digest), key=fineness)
         if not whole:
-            return self._join(Climb(), [replace(results[max(results)], probes=[])])
+            return self._join(Climb(), [replace(results[max(results, key=fineness)], probes=[])])
         own = [results[member] for member in whole]
         judged = [judge(own[: at + 1]) for at in range(len(own))]
         today = tuple(rung_of(member, each, own) for member, each in zip(whole, judged, strict=True))
@@ -222,10 +230,13 @@ class Tolerance(_LadderPolicy):
 
 
 class WithLongerStep(_LadderPolicy):
-    """Any ladder of a Hamiltonian, and its finest rung once more with twice the time step."""
+    """Any ladder of a Hamiltonian, and the *twin* of its finest rung, which has twice the time step.
+
+    A twin has somewhat wider bonds. If that of a climb outgrows the memory, the rung before gets one instead.
+    """
 
     def __init__(self, ladder: Ladder, truncation: Truncation, saved: SavedRungs | None) -> None:
-        super().__init__(ladder, truncation)
+        super().__init__(ladder, truncation, saved)
         self._inner = policy_for(for_truncation(ladder), truncation, saved)
         self.reads_values, self.scope_of_work = self._inner.reads_values, self._inner.scope_of_work
 
@@ -243,9 +254,18 @@ class WithLongerStep(_LadderPolicy):
         before = self._without_longer(decision), ladder and for_truncation(ladder), _of_usual_step(points)
         return self._with_longer(self._inner.take_over(*before), points)
 
-    def without_memory(self, decision: Decision, member: int) -> Decision | None:
-        last_word = self._inner.without_memory(self._without_longer(decision), member)
-        return last_word and self._with_longer(last_word, {})
+    def without_memory(self, decision: Decision, member: int, finished: Decision | None) -> Retreat | None:
+        usual, outgrown = self._without_longer(decision), self.saved.outgrown_twins or ()
+        if member == _twin_in(decision) and self._ladder.tolerance:
+            saved = replace(self.saved, outgrown_twins=(*outgrown, member - LONGER_STEP))
+        elif retreat := self._inner.without_memory(usual, member, finished):
+            saved, usual = retreat.policy.saved, retreat.decision
+        else:
+            return None
+        policy = WithLongerStep(self._ladder, self._truncation, saved)
+        decision = policy._with_longer(usual, {})
+        would_lose_bars = finished and _twin_in(finished) and not _twin_in(decision)
+        return None if would_lose_bars else Retreat(policy, decision)
 
     def shown(self, decision: Decision, finished: Collection[int]) -> list[int]:
         usual = [each for each in finished if each < LONGER_STEP]
@@ -256,21 +276,35 @@ class WithLongerStep(_LadderPolicy):
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
         usual = _of_usual_step(results)
         whole = self._inner.combine(self._without_longer(decision), usual)
-        pair = (results.get(number + decision.main) for number in (LONGER_STEP, 0))
-        return with_step_errors(whole, self._ladder, *pair)
+        twin = _twin_in(decision)
+        whole = with_step_errors(whole, self._ladder, results.get(twin), results.get(twin - LONGER_STEP))
+        if not (self.saved.outgrown_twins and decision.is_final and whole.error_bars):
+            return whole
+        warning = f"With twice the time step, {describe_rung(whole.rungs[-1])} outgrew the memory. So "
+        if checked := [rung for rung in whole.rungs if LONGER_STEP + rung.member == twin]:
+            warning += f"the step's error is that at {describe_rung(checked[0])}."
+        else:
+            warning += "the step's error is unknown, and no value has a bar."
+        return replace(whole, tolerance_met=bool(whole.tolerance_met), warnings=[*whole.warnings, warning])
 
     def _with_longer(self, decision: Decision, points: PointsByMember) -> Decision:
         """Only the end of a climb tells which rung is its finest."""
         if self._ladder.tolerance and not decision.is_final:
             return decision
-        longer = LONGER_STEP + decision.main
-        is_final = decision.is_final and _is_finished(points, longer)
-        return replace(decision, members=(*decision.members, longer), is_final=is_final)
+        outgrown = self.saved.outgrown_twins or ()
+        twins = [LONGER_STEP + rung for rung in decision.members if rung not in outgrown][:1]
+        is_final = decision.is_final and all(_is_finished(points, twin) for twin in twins)
+        return replace(decision, members=(*decision.members, *twins), is_final=is_final)
 
     def _without_longer(self, decision: Decision) -> Decision:
         members = tuple(each for each in decision.members if each < LONGER_STEP)
         has_climbed = self._ladder.tolerance is not None and members != decision.members
         return replace(decision, members=members, is_final=decision.is_final or has_climbed)
+
+
+def _twin_in(decision: Decision) -> int:
+    """Its number, or 0 if there is none."""
+    return next((member for member in decision.members if member >= LONGER_STEP), 0)
 
 
 def _of_usual_step(by_member: Mapping[int, T]) -> dict[int, T]:
@@ -280,12 +314,29 @@ def _of_usual_step(by_member: Mapping[int, T]) -> dict[int, T]:
 def rungs_to_keep(decision: Decision, limit: int, finished: Decision | None = None) -> SavedRungs:
     """For a climb that is asked for less: those of its finished result, and any finer within its limit."""
     climb, kept = decision.climb or Climb(), (finished.climb or Climb()).whole_rungs if finished else []
-    finer = [rung for rung in climb.rungs if not rung.given_up and rung.member > max(kept, default=0)]
+
+    def is_finer(number: int) -> bool:
+        return fineness(number) > fineness(kept[-1] if kept else 0)
+
+    finer = [rung for rung in climb.rungs if not rung.given_up and is_finer(rung.member)]
     fitting = list(takewhile(lambda rung: (rung.widest or rung.max_bond) <= limit, finer))
     kept += [rung.member for rung in fitting]
     begun = climb.rung_under_way or 0
-    goes_on = fitting == finer and begun > max(kept, default=0) and (climb.next_cap or 0) <= limit
+    goes_on = fitting == finer and is_finer(begun) and (climb.next_cap or 0) <= limit
     return SavedRungs((*kept, *[begun] * goes_on), len(kept))
+
+
+def _may_replace(climb: Climb, finished: Climb) -> bool:
+    """Is a climb that ends here better than the finished one? An equal one is, if that had ended so too.
+
+    The two may have other limits and other rungs. So their bonds count first, and their thresholds second.
+    """
+    new, old = (
+        max((rung.widest or rung.max_bond, fineness(rung.member)) for rung in each.rungs if not rung.given_up)
+        for each in (climb, finished)
+    )
+    keeps_bars = climb.rungs[-1].compared_with or not finished.rungs[-1].compared_with
+    return bool(keeps_bars) and (new > old or (new == old and finished.lacked_memory))
 
 
 def _decision_for(climb: Climb) -> Decision:
@@ -296,12 +347,15 @@ def _decision_for(climb: Climb) -> Decision:
 class CircuitList(Policy):
     """One run for all the small members, which holds the job's place in the queue, and one for each other."""
 
-    def __init__(self, outline: ListOutline, truncation: Truncation) -> None:
-        super().__init__(truncation)
+    def __init__(self, outline: ListOutline, truncation: Truncation, saved: SavedRungs | None = None) -> None:
+        super().__init__(truncation, saved)
         self._outline = outline
         self.scope = self.scope_of_work = Scope.COMPILER if outline.has_shapes else Scope.RESULTS
-        ladders = outline.ladders_apart.items()
-        self._of_circuits = {circuit: policy_for(each.ladder, truncation) for circuit, each in ladders}
+        self._saved_by_circuit = dict(self.saved.of_circuits or ())
+        self._of_circuits = {
+            circuit: policy_for(each.ladder, truncation, self._saved_by_circuit.get(circuit))
+            for circuit, each in outline.ladders_apart.items()
+        }
         self.reads_values = any(each.reads_values for each in self._of_circuits.values())
 
     def of_circuits(self) -> Mapping[int, Policy]:
@@ -326,6 +380,22 @@ class CircuitList(Policy):
         members = sorted(member for part in needed for member in part.members)
         is_final = not (others or any(each.awaits_program for each in self._outline.shots_apart))
         return Decision((SMALL_MEMBERS, *members), is_final, of_circuits=of_circuits)
+
+    def take_over(self, decision: Decision, ladder: Ladder | None, points: PointsByMember) -> Decision:
+        return replace(decision, is_final=False)
+
+    def without_memory(self, decision: Decision, member: int, finished: Decision | None) -> Retreat | None:
+        """That is for the policy of the member's circuit to say."""
+        rung, circuit = cap_and_circuit(member)
+        if not (rung and (own := decision.of_circuits.get(circuit))):
+            return None
+        before = finished.of_circuits.get(circuit) if finished else None
+        if not (retreat := self._of_circuits[circuit].without_memory(own, rung, before)):
+            return None
+        saved = SavedRungs(of_circuits=tuple((self._saved_by_circuit | {circuit: retreat.policy.saved}).items()))
+        members = tuple(each for each in decision.members if each != member)
+        decision = Decision(members, of_circuits=decision.of_circuits | {circuit: retreat.decision})
+        return Retreat(policy_for_list(self._outline, self._truncation, saved), decision)
 
     def _next_of_circuits(self, points: PointsByMember) -> dict[int, Decision]:
         by_cap: dict[int, dict[int, Sequence[Point]]] = {circuit: {} for circuit in self._of_circuits}
@@ -354,8 +424,8 @@ class Shots(CircuitList):
         return average(self._finished(results))
 
 
-def policy_for_list(outline: ListOutline, truncation: Truncation) -> Policy:
-    return Shots(outline, truncation) if outline.is_one_circuit else CircuitList(outline, truncation)
+def policy_for_list(outline: ListOutline, truncation: Truncation, saved: SavedRungs | None = None) -> Policy:
+    return (Shots if outline.is_one_circuit else CircuitList)(outline, truncation, saved)
 
 
 def _is_finished(points: PointsByMember, member: int) -> bool:

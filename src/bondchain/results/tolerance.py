@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND, Truncation
 from bondchain.mps.program import Header
-from bondchain.mps.tensor import Array
+from bondchain.mps.tensor import MOST_BOND, Array
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
@@ -47,6 +47,7 @@ from bondchain.results.ladder import (
     describe_estimate_met,
     describe_outlook,
     describe_rung,
+    fineness,
     rounded_cap,
     truncation_of_rung,
 )
@@ -150,6 +151,7 @@ class RungSearch:
     ) -> None:
         assert ladder.tolerance is not None
         self._ladder, self._tolerance, self._saved = ladder, ladder.tolerance, saved
+        self._limit = min(ladder.max_bond, MOST_BOND)  # No rung can have a larger cap.
         self._header, self._truncation, self._request = header, truncation, request
         sums = Terms(replace(request, correlations=()), header).parts()
         self._scale = max(float(part.scale.max(initial=bool(request.correlations))) for part in sums)
@@ -179,6 +181,7 @@ class RungSearch:
                 climb = self._with_outlook(climb, ended)
                 return replace(climb, tolerance_met=False, lacked_memory=saved.lacks_memory)
             member = next(given, 0) or self._next_rung(ended, stage)
+            assert fineness(member) > fineness(last.rung.member), "a climb would go round in a circle"
         return (self._with_outlook(climb, ended) if ended else climb).trying(member)
 
     def _of_earlier_release(self, points: PointsByRung) -> SavedRungs:
@@ -213,8 +216,8 @@ class RungSearch:
     def _is_at_its_end(self, last: _EndedRung, stage: Trust) -> bool:
         """No finer rung would meet the tolerance, or give a much better answer."""
         cutting, miss, footing = last.cutting, last.misses[stage], Footing.of(last.rung.member)
-        is_at_limit = cutting.cap >= self._ladder.max_bond
-        if _only_cutoff_cuts(cutting, self._truncation.cutoff) or cutting.widest > self._ladder.max_bond:
+        is_at_limit = cutting.cap >= self._limit
+        if _only_cutoff_cuts(cutting, self._truncation.cutoff) or cutting.widest > self._limit:
             return True
         if footing is None or footing.step == LAST_STEP:
             return is_at_limit
@@ -233,7 +236,7 @@ class RungSearch:
     def _is_beyond_limit(self, last: _EndedRung, stage: Trust) -> bool:
         """What the limit cuts seems to miss the tolerance by itself."""
         miss, share = last.misses[stage], last.cutting.share_of_cap
-        is_at_limit = last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond
+        is_at_limit = last.cutting.is_at_cap and last.cutting.cap >= self._limit
         return is_at_limit and miss.own * share**2 + miss.lasting > self._tolerance
 
     def _steps_left(self, miss: Miss, goal: Trust) -> int:
@@ -247,7 +250,7 @@ class RungSearch:
         )
 
     def _next_rung(self, ended: Sequence[_EndedRung], stage: Trust) -> int:
-        last, limit = ended[-1], self._ladder.max_bond
+        last, limit = ended[-1], self._limit
         if (footing := Footing.of(last.rung.member)) is None:
             return min(2 * last.rung.max_bond, limit)
         leap, may_do = self._leap(ended, stage)
@@ -262,7 +265,7 @@ class RungSearch:
         growth = 2 ** (MOST_GROWTH * leap) * SPARE_BOND * (2 if last.cutting.is_at_cap else 1)
         cap = max(footing.cap, rounded_cap(last.cutting.widest * growth))
         if step == LAST_STEP or len(ended) + 1 >= MOST_RUNGS:
-            step, cap, limit = LAST_STEP, self._ladder.max_bond, self._ladder.max_bond
+            step, cap, limit = LAST_STEP, self._limit, self._limit
         return Footing(step, NO_DRIFT if stage == "bars" else self._drift_halvings, min(cap, limit)).number
 
     def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> tuple[int, bool]:
@@ -280,7 +283,7 @@ class RungSearch:
         leap = max(needed, SHORTEST_LEAP)
         if needed > LAST_LEAP:
             leap = min(LAST_LEAP, max(GAP, needed - LAST_LEAP + 1))
-        if last.cutting.is_at_cap and last.cutting.cap >= self._ladder.max_bond // 2:
+        if last.cutting.is_at_cap and last.cutting.cap >= self._limit // 2:
             leap = max(leap, LEAP)  # Any further rung costs about the same.
         elif not can_estimate(cuttings):
             leap = GAP

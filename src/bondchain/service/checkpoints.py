@@ -2,7 +2,7 @@
 
 from bondchain.protocol.ledger import Job, Ledger
 from bondchain.reference.checkpoint import Checkpoint
-from bondchain.results.ladder import LONGER_STEP
+from bondchain.results.ladder import LONGER_STEP, fineness
 from bondchain.schemas.refusals import Refused
 
 
@@ -18,8 +18,8 @@ def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
     members = {member: run for member, run in members.items() if member < LONGER_STEP}
     if not (saved := [member for member, run in members.items() if ledger.saved[run].manifests]):
         raise Refused(f"run {name} has no checkpoint{' yet' if job.ended_at is None else ' any more'}")
-    run = ledger.runs[members[max(saved)]]
-    if isinstance(job, Job) and max(saved) < job.decision.main:  # It is a finished rung's final state.
+    run = ledger.runs[members[finest := max(saved, key=fineness)]]
+    if isinstance(job, Job) and fineness(finest) < fineness(job.decision.main):  # A finished rung's state.
         raise Refused(f"run {name} has no checkpoint of its last rung yet")
     manifest, (program, request) = ledger.saved[run.id].manifests[0], job.program_and_request
     shards = tuple(shard.file for shard in manifest.shards)
