@@ -12,6 +12,8 @@ from bondchain.results.ladder import Ladder
 BY_BARS, BY_ESTIMATE = Ladder((64,), 1e-3), Ladder((64,), 1e-3, "estimate")
 TO_BARS, TO_ESTIMATE = ({"event": "extended", "trust": trust} for trust in ("bars", "estimate"))
 CANCELLED, WHY = {"event": "extension_cancelled"}, "its extension was cancelled"
+TIGHT, DONE = Ladder((64,), 1e-9), {"event": "done"}
+TO_TIGHT, TO_LOOSER = (TO_BARS | {"caps": [64], "tolerance": each} for each in (1e-9, 1e-3))
 
 
 def outcome(awaited, finished, reason, events):
@@ -31,6 +33,8 @@ def outcome(awaited, finished, reason, events):
         (Ladder((2, 4, 64)), Ladder((2, 4, 8)), "", []),
         (BY_BARS, BY_ESTIMATE, WHY, [TO_BARS, CANCELLED]),
         (BY_BARS, Ladder((128,), 1e-3, "estimate"), "", [TO_BARS, CANCELLED, TO_ESTIMATE]),
+        (TIGHT, BY_BARS, WHY, [DONE, TO_TIGHT, TO_LOOSER, CANCELLED, DONE]),
+        (TIGHT, BY_BARS, "", [DONE, TO_TIGHT, CANCELLED, DONE, TO_LOOSER, DONE]),
     ],
 )
 def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
@@ -44,7 +48,15 @@ def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
         (Ladder((2, 4)), Ladder((2, 4, 8)), WHY, []),
         (BY_BARS, BY_ESTIMATE, "", [TO_ESTIMATE]),
         (BY_BARS, BY_ESTIMATE, "", [TO_BARS, CANCELLED, TO_BARS, TO_ESTIMATE]),
-        (BY_BARS, BY_ESTIMATE, WHY, [TO_ESTIMATE, TO_ESTIMATE, CANCELLED]),
+        (BY_BARS, BY_ESTIMATE, WHY, [TO_ESTIMATE, DONE, TO_ESTIMATE, CANCELLED, DONE]),
+        (TIGHT, BY_BARS, "", [TO_LOOSER, DONE]),
+        (TIGHT, BY_BARS, "", [DONE, TO_TIGHT, TO_LOOSER, DONE]),
+        (
+            Ladder((2, 4)),
+            None,
+            "",
+            [DONE, {"event": "extended", "caps": [2, 4]}, {"event": "accepted"}, DONE],
+        ),
     ],
 )
 def test_a_larger_or_an_accepted_result_is_given_whatever_else_was_cancelled(case):

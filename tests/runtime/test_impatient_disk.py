@@ -75,5 +75,5 @@ def test_a_large_result_is_built_from_other_copies(system, sources, hang):
     process.fetcher.return_value = Mock(fetch=lambda *_: [DATA], failed=set())
     hang()
     results, name = Results(process, lambda _: sources), sources[0].name
-    found = results.work_on([name], lambda paths, folder: (folder / paths[name].name).read_bytes())
+    found = results.work_on([name], lambda copies, _: copies[name].read())
     assert found == DATA

@@ -28,9 +28,9 @@ from bondchain.protocol.names import job_of, short_id
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.refusals import Refused
-from bondchain.schemas.shards import fits_name
 from bondchain.schemas.status import Status
 from bondchain.service.endings import FinalPoint, PointTotals, read_totals, without_unsure_verdict
+from bondchain.service.saved_copy import SavedCopy
 
 
 def connect_to_folder(folder: Path, patience_s: float) -> Client:
@@ -105,9 +105,8 @@ def open_saved_file(folder: Path, name: str) -> IO[bytes]:
 
 def _totals_of_point(folder: Path, name: str) -> PointTotals | None:
     for path in sorted(folder.glob(f"machines/*/{name}")):
-        with suppress(OSError), path.open("rb") as file:
-            if fits_name(file, name):
-                return read_totals(path)
+        with suppress(OSError):
+            return read_totals([SavedCopy(path, name)])
     return None
 
 

@@ -10,7 +10,7 @@ a reading or the circuit is missing, it is `failed` and keeps the rest, until th
 """
 
 from collections.abc import Iterable, Mapping
-from typing import Any, Generic, TypeVar, get_args
+from typing import Any, Generic, Literal, TypeVar, get_args
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from bondchain.protocol.ledger import (
     Phase,
     Run,
     Saved,
+    Spec,
     files_of,
     history_key,
     job_key,
@@ -48,6 +49,7 @@ SITE_BYTES, FILE_BYTES = 5, 250  # What an entry takes to name a site, and a fil
 EXTENSION_FAILED = "its extension failed"
 REPAIR_WAS_CANCELLED = "it was cancelled before it had made up for a lost file; submit it again to resume"
 
+Ending = Literal["accepted", "cancelled", "failed"]  # Of an extension that adds nothing to its job's result.
 AnyEntry = TypeVar("AnyEntry", bound=LedgerEntry)
 
 
@@ -100,6 +102,18 @@ class _EntryDraft(Generic[AnyEntry]):
 
     def reopen(self, phase: Phase = "active") -> None:
         self.update(phase=phase, reason="", ended_at=None)
+
+    def cut_short(self, spec: Spec) -> None:
+        """The job gets less than its last command asked for. So it no longer answers a repeat of that."""
+        self.update(spec=replace(spec, command_digest=UNSET))
+
+    def _tell_of(self, ending: Ending, reason: str) -> str:
+        """Record how an extension has ended, and give the reason that its job has from then on."""
+        if ending == "accepted":
+            self.record("accepted")
+            return ""
+        self.record(f"extension_{ending}", **({"reason": reason} if reason else {}))
+        return f"{EXTENSION_FAILED}: {reason}" if ending == "failed" else "its extension was cancelled"
 
     def tell_of_pause(self, reason: str) -> None:
         """With an empty reason, the pause is over. Only a change goes into the history."""
@@ -180,10 +194,11 @@ class Draft(_EntryDraft[Run]):
 
     @property
     def has_all_readings(self) -> bool:
-        """Ask only of a run that has once had them all."""
+        """Of a run in batches: every small member that is wanted is in a saved one."""
         if not (self.run.spec.inputs.is_in_batches and (outline := self.run.spec.outline)):
             return self.saved.is_read
-        return not any(any(map(outline.wants, range(*each.batch))) for each in self.saved.given_up.batches)
+        saved = {number for each in self.saved.batches for number in range(*each.batch)}
+        return saved.union(outline.large).issuperset(outline.wanted_members)
 
     @property
     def is_being_extended(self) -> bool:
@@ -215,10 +230,17 @@ class Draft(_EntryDraft[Run]):
 
     def end(self, phase: Phase, reason: str = "") -> None:
         """A failed run keeps its checkpoints, so that submitting it again resumes it."""
-        if self.is_being_extended and self._end_extension(phase, reason):
+        if self.is_being_extended and phase != "done":
+            self.go_back("failed" if phase == "failed" else "cancelled", reason)
             return
+        if phase == "done" and (outline := self.run.spec.outline):
+            assert self.has_all_readings, f"{self.run.id} would be done without some of its members"
+            if self.is_being_extended:
+                self.update(spec=self.run.spec.wanting(outline.wanted_members, wanted_before=UNSET))
         if self.is_whole_job and phase != "done":
             self.note_finished_form()
+            if self.was_done:
+                self._forget_new_arithmetic()
             if self.has_whole_result:
                 self.record("without_state", reason=reason or REPAIR_WAS_CANCELLED)
                 self.finish_again()
@@ -235,20 +257,25 @@ class Draft(_EntryDraft[Run]):
             forks = tuple(replace(each, needs_state=False) for each in given_up.forks)
             self.save(given_up=replace(given_up, forks=forks))
 
-    def _end_extension(self, phase: Phase, reason: str) -> bool:
-        """Unless it is done, it goes back to the shots that it had. Says whether that has ended the run."""
-        spec, outline = self.run.spec, self.run.spec.outline
+    def go_back(self, ending: Ending, reason: str = "") -> None:
+        """End an extension, and return to the shots that the run had."""
+        run, outline = self.run, self.run.spec.outline
         assert outline
-        kept = outline if phase == "done" else replace(outline, wanted=outline.wanted_before)
-        self.update(spec=spec.wanting(kept.wanted_members, wanted_before=UNSET))
-        if phase == "done":
-            return False
-        self.record(f"extension_{phase}", **({"reason": reason} if reason else {}))
-        if not self.has_whole_result:
-            return False
-        self.finish_again()
-        self.update(reason=_why_extension_ended(phase, reason))
-        return True
+        before = replace(outline, wanted=outline.wanted_before).wanted_members
+        self.cut_short(run.spec.wanting(before, wanted_before=UNSET))
+        why = self._tell_of(ending, reason)
+        self._forget_new_arithmetic()
+        if self.has_whole_result:
+            self.finish_again()
+            self.update(reason=why)
+        elif run.phase == "active" and self.has_inputs(run.input_names):  # It goes on making up for a loss.
+            self.update(plan=None, held=False, reason="")
+        else:
+            self.end("failed", reason)
+
+    def _forget_new_arithmetic(self) -> None:
+        """The owner's word was about the work that ends here. The run itself notes what it has moved to."""
+        self.update(wants_new_arithmetic=False, moved_to=None)
 
     def drop_all_but_kept_state(self) -> None:
         """For a run that has ended. One that lacks its state keeps its way there, for the next try."""
@@ -269,10 +296,6 @@ class Draft(_EntryDraft[Run]):
         if not ledger.saved.holds(self.run.id, self.saved):
             changes |= ledger.saved_as(self.run.id, self.saved)
         return changes
-
-
-def _why_extension_ended(phase: Phase, reason: str) -> str:
-    return f"{EXTENSION_FAILED}: {reason}" if phase == "failed" else "its extension was cancelled"
 
 
 def _not_made_up_for(before: Saved, saved: Saved) -> GivenUp:
@@ -413,7 +436,7 @@ class JobDraft(_EntryDraft[Job]):
         if phase == "done":
             self._finish(form.reason if form and not self.entry.is_being_extended else "")
         elif form and self.entry.is_being_extended:
-            self._go_back(form, phase, reason)
+            self.go_back("failed" if phase == "failed" else "cancelled", reason)
         elif form and self.has_whole_result:
             if self.lacks_state:
                 self.record("without_state", reason=reason or REPAIR_WAS_CANCELLED)
@@ -431,10 +454,10 @@ class JobDraft(_EntryDraft[Job]):
         arithmetics = [self.members[member].run.arithmetic for member in self.entry.decision.members]
         self.entry = self.entry.bound_as_its_result(arithmetics)
 
-    def _go_back(self, form: FinishedForm, phase: Phase, reason: str) -> None:
+    def go_back(self, ending: Ending, reason: str = "") -> None:
         """After a failure the further runs keep their checkpoints, so that extending again resumes them."""
-        self.record(f"extension_{phase}", **({"reason": reason} if reason else {}))
-        why = _why_extension_ended(phase, reason)
+        form, why = self.entry.finished_form, self._tell_of(ending, reason)
+        assert form
         self.update(spec=form.spec, decision=form.decision, finished_form=replace(form, reason=why))
         self.update(held=False, is_being_extended=False, has_new_policy=False, wants_new_arithmetic=False)
         self.update(bars_have_decided=form.spec.trusts_bars)
@@ -445,7 +468,7 @@ class JobDraft(_EntryDraft[Job]):
             if member == form.decision.main:
                 continue
             is_needed = member in form.decision.members
-            if phase == "cancelled" or is_needed:
+            if ending != "failed" or is_needed:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
                 if not is_needed or draft.saved.is_read:  # Or else it goes on.
                     draft.drop_checkpoints()

@@ -27,7 +27,15 @@ from bondchain.readout.request import Request
 from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
 from bondchain.results.error_bars import ladder_with_error_bars, not_converged_warning
-from bondchain.results.ladder import LONGER_STEP, Climb, Ladder, SavedRungs, describe_rung, fineness, truncation_of_rung
+from bondchain.results.ladder import (
+    LONGER_STEP,
+    Climb,
+    Ladder,
+    SavedRungs,
+    describe_rung,
+    fineness,
+    truncation_of_rung,
+)
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circuit, rung_number
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
@@ -392,7 +400,9 @@ class CircuitList(Policy):
         before = finished.of_circuits.get(circuit) if finished else None
         if not (retreat := self._of_circuits[circuit].without_memory(own, rung, before)):
             return None
-        saved = SavedRungs(of_circuits=tuple((self._saved_by_circuit | {circuit: retreat.policy.saved}).items()))
+        saved = SavedRungs(
+            of_circuits=tuple((self._saved_by_circuit | {circuit: retreat.policy.saved}).items())
+        )
         members = tuple(each for each in decision.members if each != member)
         decision = Decision(members, of_circuits=decision.of_circuits | {circuit: retreat.decision})
         return Retreat(policy_for_list(self._outline, self._truncation, saved), decision)

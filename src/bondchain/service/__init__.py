@@ -7,6 +7,7 @@
     run_ids.py     from the id in a URL to a job's full id
     pruning.py     erasing leftovers and strays at an operator's word
     assembling.py  putting a result together
+    saved_copy.py  reading a saved file, with every byte checked
     endings.py     a finished run's last numbers, if its timeline lacks them
     slow_reads.py  reading those two without holding up a status
     submitting.py  from an upload to a confirmed run

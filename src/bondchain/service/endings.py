@@ -4,9 +4,7 @@ If its timeline lacks the last numbers, they come from the reading that its resu
 frames from the nodes' reports. There are none if the run finds its final point on the disks.
 """
 
-import mmap
-from collections.abc import Callable
-from pathlib import Path
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -20,6 +18,7 @@ from bondchain.results.arithmetic import Scope, part_for
 from bondchain.results.ladder import Climb
 from bondchain.results.result import Frame
 from bondchain.schemas.status import Status
+from bondchain.service.saved_copy import SavedCopy
 
 
 class PointTotals(Struct):
@@ -31,10 +30,9 @@ class PointTotals(Struct):
     bond_dimensions: tuple[int, ...] = ()
 
 
-def read_totals(path: Path) -> PointTotals:
-    """With the profile of its bonds. A point may have hundreds of megabytes, so it is only mapped."""
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapped:
-        totals = msgpack.decode(mapped, type=PointTotals)
+def read_totals(copies: Sequence[SavedCopy]) -> PointTotals:
+    """Of the point in the only one of these, with the profile of its bonds."""
+    totals = msgpack.decode(copies[0].read(), type=PointTotals)
     totals.bond_dimensions = profile(np.array([1, *(totals.bond_dimensions or [1]), 1]))
     return totals
 

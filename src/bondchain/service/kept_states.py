@@ -12,7 +12,6 @@ import io
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
-from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import UNSET, msgpack
@@ -36,10 +35,10 @@ from bondchain.results.assembly import assemble
 from bondchain.results.following import End
 from bondchain.results.past import Past
 from bondchain.runtime.coordinator import CoordinatorProcess
-from bondchain.runtime.workshop import in_child
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of, fits_name
 from bondchain.service.assembling import NOT_DONE, Results, sources_of
+from bondchain.service.saved_copy import SavedCopy
 
 PORTION_BYTES, PORTIONS_AT_ONCE = 2**28, 4  # So the survey takes about 1 GiB of this machine's disk.
 REMEMBERED_NOTES = 32
@@ -162,14 +161,8 @@ class KeptStates:
         return StateNote(survey, axes, was_cooled or UNSET), label.end, past
 
     def _read(self, function: Callable[..., T], names: Sequence[str], *arguments: Any) -> T:
-        """Call the function with the paths of these files: in a child, unless they are small."""
-
-        def work(paths: dict[str, Path], _: Path) -> T:
-            call = partial(in_child, function) if self._process.workshop.queue_for(names) else function
-            return call([paths[name] for name in names], *arguments)
-
         try:
-            return self._files.work_on(list(names), work)
+            return self._files.read(function, names, *arguments)
         except FetchError as error:
             raise NotLeader(f"the kept state cannot be read now: {error}") from None
 
@@ -185,27 +178,27 @@ def _portions(names: Sequence[str]) -> Iterator[list[str]]:
     yield portion
 
 
-def _note_in(paths: list[Path]) -> tuple[StateNote | None, bytes]:
-    encoded = paths[0].read_bytes()
+def _note_in(copies: list[SavedCopy]) -> tuple[StateNote | None, bytes]:
+    encoded = copies[0].read()
     return read_note(io.BytesIO(encoded)), encoded
 
 
-def _how_it_ended(paths: list[Path], earlier: Past) -> tuple[StateLabel, tuple[Axis, ...], Past, bool]:
+def _how_it_ended(copies: list[SavedCopy], earlier: Past) -> tuple[StateLabel, tuple[Axis, ...], Past, bool]:
     """From a run's program, its request and its last point."""
-    with paths[0].open("rb") as file:
+    with copies[0].open() as file:
         header = Program(file).header
-    request = msgpack.decode(paths[1].read_bytes(), type=Request)
-    point = msgpack.decode(paths[2].read_bytes(), type=Point)
+    request = msgpack.decode(copies[1].read(), type=Request)
+    point = msgpack.decode(copies[2].read(), type=Point)
     result = assemble(header, Truncation(1), request, [point], "")  # A label says nothing of the truncation.
     result = earlier.passed_on(result)
     past = replace(Past.of(result), warnings=earlier.warnings)  # Its own need all points.
     return StateLabel.of(result), header.final_axes, past, header.is_cooling
 
 
-def _facts_in(paths: list[Path], axes: tuple[Axis, ...]) -> list[SiteFacts]:
+def _facts_in(copies: list[SavedCopy], axes: tuple[Axis, ...]) -> list[SiteFacts]:
     facts = list[SiteFacts]()
-    for path in paths:
-        with path.open("rb") as file:
+    for copy in copies:
+        with copy.open() as file:
             sites = (in_users_basis(site, axes[site.index]) if axes else site for site in read_sites(file))
             facts += map(SiteFacts.of, sites)
     return facts

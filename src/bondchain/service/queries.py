@@ -132,7 +132,7 @@ class Queries:
         return final_point.complete(frames, self._endings.get)
 
     def _totals_of_point(self, name: str) -> PointTotals:
-        return self._results.work_on([name], lambda paths, _: read_totals(paths[name]))
+        return self._results.read(read_totals, [name])
 
     def _leaders_word(self, caller: Caller, job: str) -> tuple[Reported, Run]:
         def afresh() -> tuple[Reported, Run]:

@@ -141,7 +141,7 @@ class Identities:
 
 def _seal(sent: Sent, spec: Spec) -> bytes:
     """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
-    essence = packed(replace(spec, compile_s=0.0, upload_seal=b""))
+    essence = packed(replace(spec, compile_s=0.0, upload_seal=b"", repeat_of=msgspec.UNSET))
     return sent[1] + blake3(essence).digest(16)
 
 

@@ -18,6 +18,7 @@ from bondchain.protocol.leader.commands import (
     subjects_and_rivals,
 )
 from bondchain.protocol.leader.repeats import Relation, compare
+from bondchain.protocol.leader.shot_count import asked_counts
 from bondchain.protocol.ledger import Changes, Ledger, note_key
 from bondchain.schemas.refusals import Refused
 
@@ -65,8 +66,11 @@ def job_extended_since(command: Command, ticket: Ticket | None, ledger: Ledger) 
     """
     if not isinstance(command, Submit) or ticket is None or ticket.repeats_from is None:
         return None
-    name = ledger.find(command.spec.owner, command.spec.key)
-    if not (name and compare(command.spec, ledger.job(name).spec) is Relation.EXTENSION):
+    if not (name := ledger.find(command.spec.owner, command.spec.key)):
+        return None
+    stored = ledger.job(name).spec
+    shots_now, shots_then = asked_counts(stored, command.spec)
+    if not (shots_now > shots_then if shots_now else compare(command.spec, stored) is Relation.EXTENSION):
         return None
     calls = {each.call for each in _calls_since(ticket.repeats_from, ledger)}
     return name if _digest(ticket.call) in calls else None

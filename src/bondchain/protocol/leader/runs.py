@@ -5,10 +5,11 @@
        └──────────────────── a while without nodes ─────────────────┘
 
 A run that waits costs almost nothing (queue.py). One whose attempt an earlier leader began is opened at once,
-whatever it is granted, and its new controller adopts that attempt.
+whatever it is granted, and its new controller adopts that attempt. So is one whose spec has changed:
+a controller serves one spec, and is made anew for another.
 """
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
@@ -22,7 +23,7 @@ from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.store_quota import StoreQuota
 from bondchain.protocol.leader.upkeep import Upkeep, copying_s
-from bondchain.protocol.ledger import Changes, Ledger, Run, timeline_key
+from bondchain.protocol.ledger import Changes, Ledger, Run, Spec, timeline_key
 from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.placement.shares import Claim
@@ -49,6 +50,15 @@ class _Opening(Struct):
     overdue_s: float  # From then on, no nodes are set aside for the run.
 
 
+def _work_in(spec: Spec) -> Spec:
+    """Without the fields of which a controller keeps nothing, and the shots that it sets apart itself."""
+    outline = spec.outline and replace(spec.outline, shots_apart=())
+    tuning = replace(spec.tuning, priority=0)
+    return replace(
+        spec, outline=outline, tuning=tuning, keep_state=False, upload_seal=b"", command_digest=UNSET
+    )
+
+
 class ActiveRuns:
     def __init__(
         self, elected: Elected, roster: Roster, upkeep: Upkeep, containment: Containment, emit: Emit
@@ -60,7 +70,8 @@ class ActiveRuns:
         self._waiting = WaitingRuns()  # A run stays in it while it is opened.
         self.opening: dict[str, _Opening] = {}
         self.controllers: dict[str, Controller] = {}
-        self._allowances: dict[str, FileAllowance] = {}  # Of the same runs.
+        self._opened_for: dict[str, Spec] = {}  # Of the runs in either.
+        self._allowances: dict[str, FileAllowance] = {}  # Of those that have controllers.
         self._had_nodes_s: dict[str, float] = {}  # When each run that has a controller last had nodes.
 
     def note_change(self, name: str, run: Run | None) -> None:
@@ -69,6 +80,8 @@ class ActiveRuns:
         controller = self.controllers.get(name)
         if controller and controller.state in (RunState.DONE, RunState.FAILED):
             self.close(name)  # If the run is active all the same, its job has reopened it at once.
+        if run and name in self._opened_for and self._opened_for[name] != _work_in(run.spec):
+            self.close(name)
         if run is None or run.phase != "active":
             self.close(name)
             self._timelines.pop(timeline_key(name), None)
@@ -205,6 +218,7 @@ class ActiveRuns:
     def close(self, name: str) -> None:
         """Forget all that is in memory about a run, except its timeline."""
         self.opening.pop(name, None)
+        self._opened_for.pop(name, None)
         self._had_nodes_s.pop(name, None)
         self._allowances.pop(name, None)
         if controller := self.controllers.pop(name, None):
@@ -237,6 +251,7 @@ class ActiveRuns:
         if run.id not in self.opening:
             overdue_s = self._clock.now_s + self._roster.grace_s + copying_s(run.program_and_request)
             self.opening[run.id] = _Opening(BackgroundRead(self._clock, self._emit), overdue_s)
+            self._opened_for[run.id] = _work_in(run.spec)
             self._upkeep.review_soon(run.id)  # The review brings its program to this machine.
 
     def _read_program(self, run: Run) -> None:
@@ -246,7 +261,7 @@ class ActiveRuns:
         if all(roster.machines.has(roster.own_machine, name) for name in run.program_and_request):
             reading.begin(OpenProgram(run.program_and_request, run.spec.inputs, run=run.id))
         elif not run.plan and not self._can_get_program(run):
-            del self.opening[run.id]
+            self.close(run.id)
 
     def _close_if_idle(self, draft: Draft, has_nodes: bool) -> None:
         """Send a run back to wait. It keeps its controller's claim, which is better than an estimate."""

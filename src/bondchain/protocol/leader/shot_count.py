@@ -31,13 +31,13 @@ def keep_saved_shots(draft: Draft | JobDraft) -> None:
     shots = outline.shots_by_member(job.spec.inputs.added_shots)
     count = shots[kept[-1]].stop if kept else 0
     if outline.wanted_before and count <= shots[outline.wanted_before[-1][1] - 1].stop:
-        draft.end("cancelled")  # It has nothing beyond its finished result, to which this goes back.
+        draft.go_back("accepted")  # It has nothing beyond its finished result.
         return
     if count < 2 and not (count and outline.shot_counts is UNSET):
         raise Refused(f"run {job.id} has not yet saved its first shots, so there is nothing to keep")
     draft.record("accepted", members=len(kept))
     for each in dict.fromkeys([draft, first]):
-        each.update(spec=each.entry.spec.wanting(kept))
+        each.cut_short(each.entry.spec.wanting(kept))
     if first.run.phase != "done":
         first.update(gates_done_at=draft.wall_s)
         first.end("done")
