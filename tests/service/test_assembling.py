@@ -25,6 +25,7 @@ from bondchain.runtime.store.store import ledger_from, read_ledger
 from bondchain.runtime.workshop import IN_PROCESS_BYTES
 from bondchain.schemas.answers import Values
 from bondchain.service.assembling import Assembly, write_answer
+from bondchain.service.saved_copy import SavedCopy
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
 from tests.mps.dynamic.chains import random_chain
@@ -43,7 +44,9 @@ def cluster(tmp_path_factory):
 def saved_files(cluster, run):
     assembly = Assembly(read_ledger(partial(read_store, cluster.folder)), run)
     names = assembly.read_whole + assembly.programs
-    return assembly, {name: next(cluster.folder.glob(f"machines/*/{name}")) for name in names}
+    return assembly, {
+        name: SavedCopy(next(cluster.folder.glob(f"machines/*/{name}")), name) for name in names
+    }
 
 
 def submit_wide(client, folder, ladder):
@@ -68,18 +71,18 @@ def test_the_child_writes_the_very_bytes_that_the_plain_way_gives(cluster, tmp_p
     if kind == "shots":
         (circuit := tmp_path / "program").write_bytes(random_chain(0, 18, 6).to_bytes())
     client.wait(run := client.submit(circuit, asked))
-    assembly, paths = saved_files(cluster, run)
-    expected = msgspec.json.encode(assembly.result(lambda name: paths[name].open("rb")))
+    assembly, copies = saved_files(cluster, run)
+    expected = msgspec.json.encode(assembly.result(lambda name: copies[name].open()))
     monkeypatch.setattr(evidence, "VALUES_AT_ONCE", 101)
-    write_answer(assembly, paths, None, tmp_path / "answer")
+    write_answer(assembly, copies, None, tmp_path / "answer")
     assert (tmp_path / "answer").read_bytes() == expected
 
 
 def test_a_series_of_several_blocks_is_served_whole_and_is_in_a_backup(cluster, tmp_path):
     client, circuit = cluster.user().client, workload("lab", tmp_path, 6, 2 * POINTS_PER_BLOCK + 6)
     client.wait(run := client.submit(circuit, submission(4, request=Request(every_layers=1))))
-    assembly, paths = saved_files(cluster, run)
-    points = [point for name in assembly.read_whole[1:] for point in decode_points(paths[name].read_bytes())]
+    assembly, copies = saved_files(cluster, run)
+    points = [point for name in assembly.read_whole[1:] for point in decode_points(copies[name].read())]
     result = client.result(run)
     assert len(points) == 2 * POINTS_PER_BLOCK + 7
     assert result.series.values.tolist() == [list(point.observables.values()) for point in points]
@@ -105,11 +108,11 @@ def test_a_large_result_takes_none_of_the_leaders_memory(cluster, tmp_path, ladd
 def test_the_child_needs_few_bytes_for_each_number(cluster, tmp_path, monkeypatch):
     """A ladder may have three tables of 2**24 numbers, and must fit in 2 GiB beside the leader."""
     run = submit_wide(cluster.user().client, tmp_path, Ladder((2, 3, 4)))
-    assembly, paths = saved_files(cluster, run)
+    assembly, copies = saved_files(cluster, run)
     monkeypatch.setattr(evidence, "VALUES_AT_ONCE", evidence.VALUES_AT_ONCE * WIDE**2 // 2**24)
     tracemalloc.start()
     try:
-        write_answer(assembly, paths, None, tmp_path / "answer")
+        write_answer(assembly, copies, None, tmp_path / "answer")
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
@@ -136,28 +139,28 @@ def test_the_child_writes_the_very_bytes_of_a_list_too(cluster, tmp_path, monkey
     if kind == "circuits with shots":
         (dynamic := tmp_path / "program").write_bytes(random_chain(0, 18, 6).to_bytes())
         circuits = dynamic, workload("lab", tmp_path, 8, 8), dynamic, bell(tmp_path)
-        assembly, paths = submit_list(cluster, *circuits, "--max-bond=2", "--shots=300")
+        assembly, copies = submit_list(cluster, *circuits, "--max-bond=2", "--shots=300")
     else:
         caps = "--max-bond=1" if kind == "sweep" else "--max-bond=1,2"
-        assembly, paths = submit_sweep(cluster, tmp_path, 9, caps, "--at-barriers", "--entropies")
-    expected = msgspec.json.encode(result := assembly.result(lambda name: paths[name].open("rb")))
-    write_answer(assembly, paths, 3, tmp_path / "values")
+        assembly, copies = submit_sweep(cluster, tmp_path, 9, caps, "--at-barriers", "--entropies")
+    expected = msgspec.json.encode(result := assembly.result(lambda name: copies[name].open()))
+    write_answer(assembly, copies, 3, tmp_path / "values")
     assert (tmp_path / "values").read_bytes() == msgspec.json.encode(values := Values.of(result, 3))
     assert values.table.left_out == len(result.members) - 3 and "The table ends after 3 rows." in values.notes
     for most_walked in 2, 1000:
         monkeypatch.setattr(compact, "MOST_WALKED", most_walked)
-        write_answer(assembly, paths, None, tmp_path / "answer")
+        write_answer(assembly, copies, None, tmp_path / "answer")
         assert (tmp_path / "answer").read_bytes() == expected
 
 
 def test_the_child_does_not_hold_the_values_of_all_members_of_a_list(cluster, tmp_path):
     """The largest list has 50 million numbers, and as objects they would take 5 GB."""
     strings = [f"--observe={a}{i} Z{j}" for a in "XYZ" for j in range(16) for i in range(j)]
-    assembly, paths = submit_sweep(cluster, tmp_path, 100, "--max-bond=2", *strings)
+    assembly, copies = submit_sweep(cluster, tmp_path, 100, "--max-bond=2", *strings)
     largest_file_bytes = max(map(size_of, assembly.read_whole))
     tracemalloc.start()
     try:
-        write_answer(assembly, paths, None, tmp_path / "answer")
+        write_answer(assembly, copies, None, tmp_path / "answer")
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
@@ -169,11 +172,11 @@ def test_the_child_does_not_hold_all_groups_of_shots_until_it_averages_them(clus
     (circuit := tmp_path / "program").write_bytes(random_chain(0, 18, 6).to_bytes())
     strings = [f"--observe={a}{i} Z{j}" for a in "XYZ" for j in range(16) for i in range(j)]
     options = "--max-bond=2", f"--shots={600 // circuit_count}", *strings
-    assembly, paths = submit_list(cluster, *[circuit] * circuit_count, *options)
+    assembly, copies = submit_list(cluster, *[circuit] * circuit_count, *options)
     largest_file_bytes = max(map(size_of, assembly.read_whole))
     tracemalloc.start()
     try:
-        write_answer(assembly, paths, None, tmp_path / "answer")
+        write_answer(assembly, copies, None, tmp_path / "answer")
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()

@@ -10,12 +10,19 @@ from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
 from bondchain.readout.request import Request
 from bondchain.results.members import ListedCircuit, write_list
+from bondchain.schemas.shards import name_of_chunks
 from bondchain.service.same_job import compare_files
+from bondchain.service.saved_copy import SavedCopy
 
 CIRCUIT = """OPENQASM 2.0; include "qelib1.inc"; qreg q[4]; creg c[1]; creg d[2];
 ry(0.4) q[1]; cx q[1],q[2]; measure q[2] -> c[0]; if(c==1) x q[3]; cx q[0],q[1];
 measure q[0] -> d[0]; measure q[1] -> d[1];"""
 REQUEST = Request(seed=5)
+
+
+def saved(folder, data, suffix):
+    (folder / (name := name_of_chunks([data], suffix))).write_bytes(data)
+    return SavedCopy(folder / name, name)
 
 
 @pytest.fixture
@@ -27,9 +34,7 @@ def files(tmp_path):
         if len(programs) > 1:
             circuits = [ListedCircuit(folder.name, request, None, each) for each in programs]
             request, programs = write_list(file := io.BytesIO(), circuits, None), [file.getvalue()]
-        (folder / "program").write_bytes(programs[0])
-        (folder / "request").write_bytes(msgpack.encode(request))
-        return [folder / "program", folder / "request"]
+        return [saved(folder, programs[0], ".program"), saved(folder, msgpack.encode(request), ".request")]
 
     return files
 
