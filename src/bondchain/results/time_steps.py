@@ -32,6 +32,8 @@ def for_truncation(ladder: Ladder) -> Ladder:
 
 def with_step_errors(whole: Result, ladder: Ladder, longer: Result | None, finest: Result | None) -> Result:
     """`whole` has the errors of truncation. A point that the longer step has yet to reach loses its bars."""
+    own, asked = (f"of {each.tolerance} was" for each in (for_truncation(ladder), ladder))
+    whole = replace(whole, warnings=[each.replace(own, asked) for each in whole.warnings])
     if not (whole.plain_series and whole.error_bars):
         return replace(whole, tolerance=ladder.tolerance)
     scale = np.concatenate([part.scale for part in Terms(whole.settings.request, whole).parts()])
@@ -51,8 +53,6 @@ def with_step_errors(whole: Result, ladder: Ladder, longer: Result | None, fines
     if is_known and is_large.any():
         missed = "error bars"
     if tolerance := ladder.tolerance:
-        own = f"of {for_truncation(ladder).tolerance} was"
-        warnings = [each.replace(own, f"of {tolerance} was") for each in warnings]
         before, untils = (
             how_far_it_holds(whole),
             (whole.tolerance_met_until, met_until(whole, tolerance, ladder.trust)),
