@@ -30,6 +30,13 @@ def test_points_before_a_mean_over_shots_keep_their_bars_or_have_none(caps, tmp_
     assert np.isnan(series.entropy_standard_errors[:6]).all()
 
 
+def test_samples_stay_one_array_if_the_later_run_was_ended_with_fewer_shots():
+    first, later = (run(kicks(2), 4, sample_series=True, shots=shots, seed=1, **KEPT) for shots in (30, 7))
+    samples = continued(first.plain_series, later).series.samples
+    assert samples.shape[:2] == (4, 7)
+    np.testing.assert_array_equal(samples[:2], first.series.samples[:, :7])
+
+
 def test_convergence_is_lost_where_the_whole_series_loses_it():
     both = run(kicks(2), after=run(kicks(12), [2, 3], **KEPT))
     series = both.series

@@ -126,6 +126,8 @@ def _one_after_the_other(earlier: Series, later: Series, kept_count: int, repeat
         first, second = firsts.get(each), seconds.get(each)
         if first and second and each.field in _BARS and last_compared is not None:
             second = [_still_withheld(first[last_compared], bars) for bars in second]
+        if first and second and each.field == "plain_samples":  # The later may have been ended early.
+            first = [shots[: len(second[0])] for shots in first]
         if not (first and second):
             blank = _filled(pattern, MAY_BE_MISSING[each.field]) if each.field in MAY_BE_MISSING else None
             first, second = first or [blank] * len(earlier), second or [blank] * len(later)
