@@ -4,6 +4,7 @@ import json
 import os
 import signal
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from bondchain.circuit.models.model import MAGIC
 from bondchain.circuit.options import CompileOptions
 from bondchain.client import Client
 from bondchain.frontend.job import JobDescription, write_sources
+from bondchain.frontend.stopping import way_to_stop_in
 from bondchain.hamiltonians.evolution import evolution_jobs
 from bondchain.hamiltonians.ground import cooling_jobs
 from bondchain.hamiltonians.jobs import Call
@@ -94,6 +96,35 @@ def shared(tmp_path):
 def arguments_of(drawn, folder):
     (folder / "terms.txt").write_text(f"{exact.text(drawn.still)}\nmoving = {exact.text(drawn.moving)}")
     return folder / "terms.txt", "--max-bond", 32, "--start-bits", drawn.bits
+
+
+def test_a_repeat_finds_its_evolution_after_the_run_that_it_started_from_is_deleted(shared, tmp_path):
+    (terms := tmp_path / "terms.txt").write_text("Z0 Z1 + Z1 Z2\nX0 + X1 + X2")
+    words = "evolve", terms, "--times", 1, "--max-bond", 4, "--submit"
+    shared.client.wait(start := shared(*words, "--keep-state"))
+    words += "--start-state", f"run:{start}", "--key", "second"
+    shared.client.wait(run := shared(*words))
+    shared.client.delete(start)
+    assert shared(*words) == run
+    with pytest.raises(AssertionError, match="there is no run"):
+        shared(*words, "--step", 0.1)
+
+
+def test_a_finished_evolution_cannot_be_given_bars_without_a_longer_step(tmp_path):
+    options = {"step": 0.5, "progress": False, "dir": tmp_path / "run", "nodes": 1}
+    first = bondchain.evolve("Z0 Z1 + Z1 Z2 + X0 + X1 + X2", [2, 4], 4, "Z0", **options)
+    with pytest.raises(BadInput, match="own `dir`"):
+        bondchain.evolve("Z0 Z1 + Z1 Z2 + X0 + X1 + X2", [2, 4], 4, "Z0", error_bars=True, **options)
+    again = bondchain.evolve("Z0 Z1 + Z1 Z2 + X0 + X1 + X2", [2, 4], 4, "Z0", **options)
+    assert again.state_digest == first.state_digest
+
+
+def test_a_climb_in_a_folder_offers_no_repeat_that_would_change_its_step():
+    climb, folder = Ladder((64,), 1e-3), Path("my run")
+    assert "--trust estimate" in way_to_stop_in(folder, climb)
+    assert way_to_stop_in(folder, replace(climb, has_longer_step=True)).endswith(
+        "accept {run} --dir 'my run'"
+    )
 
 
 def test_evolutions_survive_a_restart(shared, tmp_path):

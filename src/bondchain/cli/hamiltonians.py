@@ -7,12 +7,13 @@ from functools import cache, partial
 from pathlib import Path
 from typing import Annotated, Any
 
-from msgspec import structs
+from msgspec import UNSET, structs
 from typer import Argument, Option
 
 from bondchain.cli import options
 from bondchain.cli.connect import connect
 from bondchain.cli.groups import MadeBy, with_parameters
+from bondchain.cli.queue import sent_or_found
 from bondchain.errors import BadInput
 from bondchain.frontend import remote
 from bondchain.frontend.display import QUIET_START_S
@@ -23,14 +24,14 @@ from bondchain.frontend.text_files import read_observables
 from bondchain.hamiltonians.evolution import evolution_jobs
 from bondchain.hamiltonians.files import parse_times, read_hamiltonian
 from bondchain.hamiltonians.ground import REFUSED, cooling_jobs
-from bondchain.hamiltonians.jobs import NOT_SAVED, NOT_SUPPORTED, Call, JobsOf, last_result
+from bondchain.hamiltonians.jobs import NOT_SAVED, NOT_SUPPORTED, Call, Jobs, last_result
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
 
 TermsFile = Annotated[
     Path, Argument(metavar="TERMS", help='A file whose lines, such as "0.5 Z0 Z1", add up.')
 ]
-_Launch = Callable[[JobsOf, Path, list[str], dict[str, Any]], None]
+_Launch = Callable[[partial[Jobs], Path, list[str], dict[str, Any]], None]
 _on_cluster = partial(Option, rich_help_panel="On a shared cluster")
 
 
@@ -63,18 +64,35 @@ def _make_launch(
         raise BadInput("--key, --priority and --keep-state are for a shared cluster.", "add --submit.")
     host = replace(host, folder=folder, new_arithmetic=new_arithmetic, keep_program=keep_program)
 
-    def launch(jobs_of: JobsOf, path: Path, drives: list[str], given: dict[str, Any]) -> None:
+    def launch(jobs_of: partial[Jobs], path: Path, drives: list[str], given: dict[str, Any]) -> None:
         hamiltonian = read_hamiltonian(path, drives)
         client: Connect = cache(partial(connect, folder if submit else None, None))
         texts = [*(observe or ()), *(text for each in observables or () for text in read_observables(each))]
         caps = None if max_bond is None else options.parse_caps(max_bond)
         given = options.with_single_files(given) | {"keep_state": keep_state}
+        named = [item for pair in given.items() if pair[1] is not None for item in pair]
         jobs = jobs_of(Call(hamiltonian, caps, texts or None, given, client, path.name, is_only_job=submit))
         if submit:
-            job = next(jobs)
-            own_key = secrets.token_hex(12) if key is None else key
-            submission = job.submission(own_key, structs.replace(tuning, priority=priority))
-            print(remote.submit(client(), job, submission), flush=True)
+            own_tuning = structs.replace(tuning, priority=priority)
+            words = (
+                jobs_of.func.__name__,
+                jobs_of.keywords,
+                path,
+                drives,
+                caps,
+                texts,
+                *named,
+                key,
+                own_tuning,
+            )
+            digest = "" if key is None else options.command_digest(words)
+
+            def send() -> str:
+                job, own_key = next(jobs), secrets.token_hex(12) if key is None else key
+                submission = job.submission(own_key, own_tuning, command_digest=digest or UNSET)
+                return remote.submit(client(), job, submission)
+
+            print(sent_or_found(send, client, digest), flush=True)
             return
         terminal = options.Terminal(out)
 

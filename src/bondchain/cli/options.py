@@ -4,7 +4,7 @@ import math
 import os
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
@@ -121,20 +121,24 @@ class JobAsGiven:
         return self.make(connect)
 
     def digest(self, *more: object) -> str:
-        """Of all arguments, and of what their files hold. Empty unless one of them names a run.
+        return command_digest([*self.arguments, *more])
 
-        It is empty too if one is a pipe, which can be read only once, and whose name says nothing.
-        """
-        paths = [each for each in self.arguments if isinstance(each, Path)]
-        there = filter(os.path.exists, paths)
-        if not (any(map(names_a_run, paths)) and all(path.is_file() or path.is_dir() for path in there)):
-            return ""
-        whole = blake3(repr([*self.arguments, *more]).encode())
-        for path in paths:
-            with suppress(OSError):  # Whoever uses the file says what is wrong with it.
-                for file in filter(Path.is_file, [path, *sorted(path.glob("*.npz"))]):
-                    whole.update(blake3().update_mmap(file).digest())
-        return whole.hexdigest(16)
+
+def command_digest(arguments: Sequence[object]) -> str:
+    """Of all arguments, and of what their files hold. Empty unless one of them names a run.
+
+    It is empty too if one is a pipe, which can be read only once, and whose name says nothing.
+    """
+    paths = [each for each in arguments if isinstance(each, Path)]
+    there = filter(os.path.exists, paths)
+    if not (any(map(names_a_run, paths)) and all(path.is_file() or path.is_dir() for path in there)):
+        return ""
+    whole = blake3(repr(list(arguments)).encode())
+    for path in paths:
+        with suppress(OSError):  # Whoever uses the file says what is wrong with it.
+            for file in filter(Path.is_file, [path, *sorted(path.glob("*.npz"))]):
+                whole.update(blake3().update_mmap(file).digest())
+    return whole.hexdigest(16)
 
 
 def with_single_files(options: dict[str, Any]) -> dict[str, Any]:

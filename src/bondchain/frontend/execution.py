@@ -29,7 +29,13 @@ from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import Compiled, JobDescription, compile_job, storable
 from bondchain.frontend.own_threads import MOST_THREADS, OwnThreads
 from bondchain.frontend.state import KeptState, SavedState, State
-from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
+from bondchain.frontend.stopping import (
+    BY_COMMAND,
+    BY_INTERRUPT,
+    STOPPED,
+    can_stop_at_estimate,
+    way_to_stop_in,
+)
 from bondchain.launch.copies import wait_for_second_copies
 from bondchain.launch.one_host import (
     SAVE_WITHIN_S,
@@ -345,7 +351,8 @@ class Execution:
                 on_outage = partial(self._wait_out, cluster)
                 on_status = partial(_meet_needs, cluster.client, host)
                 gets_interrupts = threading.current_thread() is threading.main_thread()
-                way_to_stop = BY_OPTION if host.folder else BY_INTERRUPT if gets_interrupts else ""
+                way_to_stop = BY_INTERRUPT if gets_interrupts else ""
+                way_to_stop = way_to_stop_in(host.folder, submission.ladder) if host.folder else way_to_stop
                 wait = partial(self._run_on, cluster.client, submission, on_outage, on_status=on_status)
                 try:
                     return wait(way_to_stop=way_to_stop)
@@ -703,7 +710,7 @@ class Execution:
                 self._last_status = status
                 self._display.show(status)
                 if way_to_stop and can_stop_at_estimate(status):
-                    self._display.offer(way_to_stop.format(run=self._run))
+                    self._display.offer(way_to_stop.replace("{run}", self._run, 1))
                 self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):

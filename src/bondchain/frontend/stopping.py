@@ -5,7 +5,10 @@ Ctrl-C does so only for a run that would otherwise be lost, and only once the us
 that is kept, it must go on meaning "stop for now": the rung under way may have hours of work to save.
 """
 
-from bondchain.results.ladder import describe_estimate_met
+import shlex
+from pathlib import Path
+
+from bondchain.results.ladder import Ladder, describe_estimate_met
 from bondchain.schemas.status import Status
 
 BY_INTERRUPT = "To stop there and keep that result, interrupt the run once (Ctrl-C)."
@@ -15,6 +18,13 @@ STOPPED = (
     "The climb was interrupted, so this is the result of --trust estimate. "
     "Its error estimates meet the tolerance, and its error bars do not."
 )
+
+
+def way_to_stop_in(folder: Path, ladder: Ladder | None) -> str:
+    """An evolution's step follows from its trust, so a repeat with another trust would be another job."""
+    if not (ladder and ladder.has_longer_step):
+        return BY_OPTION
+    return f"{BY_COMMAND} --dir {shlex.quote(str(folder))}"
 
 
 def can_stop_at_estimate(status: Status) -> bool:
