@@ -6,8 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from bondchain.client import Client
-from bondchain.errors import RunFailed
-from bondchain.results.ladder import Ladder
+from bondchain.client.connection import NotEnded
+from bondchain.errors import BadInput, RunFailed
+from bondchain.results.fields import Rung
+from bondchain.results.ladder import Climb, Footing, Ladder
 
 BY_BARS, BY_ESTIMATE = Ladder((64,), 1e-3), Ladder((64,), 1e-3, "estimate")
 TO_BARS, TO_ESTIMATE = ({"event": "extended", "trust": trust} for trust in ("bars", "estimate"))
@@ -61,3 +63,19 @@ def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
 )
 def test_a_larger_or_an_accepted_result_is_given_whatever_else_was_cancelled(case):
     assert outcome(*case) == "the result"
+
+
+def test_the_state_of_a_climb_is_not_awaited_while_a_new_rung_has_the_same_cap():
+    def refuse(*_):
+        raise NotEnded("the run has not ended.")
+
+    had, new = Footing(4, 0, 64).number, Footing(8, 0, 64).number
+    result = SimpleNamespace(max_bond=64, tolerance=1e-3, rungs=[Rung(64, 1, number=had)])
+    statuses = (
+        SimpleNamespace(ended_at=None, max_bond=64, climb=Climb().trying(each)) for each in (had, new)
+    )
+    client = Client(["http://127.0.0.1:1"], "token")  # It makes no call.
+    client._sites_but, client.status = refuse, lambda *_: next(statuses)
+    with pytest.raises(BadInput, match="not that of this result"):
+        next(client.state("r1", result))
+    assert next(statuses, None) is None  # A rung of the result itself may be making up for a loss.

@@ -11,7 +11,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.writer import write_program
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
-from bondchain.results.ladder import Ladder, choose_ladder
+from bondchain.results.ladder import LAST_STEP, NO_DRIFT, Footing, Ladder, SavedRungs, choose_ladder
 from bondchain.results.policies import policy_for
 from bondchain.results.tolerance import largest_bar
 
@@ -115,6 +115,24 @@ def test_the_reference_ends_with_its_best_answer_and_state_if_a_rung_outgrows_th
     assert result.rungs == whole.rungs[:2] and result.tolerance_met is False
     assert "outgrew the memory. A cap of about" in result.warnings[-1]
     assert [len(site.schmidt) for site in sites[1:]] == list(result.bond_dimensions)
+
+
+def test_a_finer_rung_gives_the_result_although_its_number_is_lower():
+    rungs = Footing(0, NO_DRIFT, 2).number, Footing(LAST_STEP, NO_DRIFT, 4).number
+    policy = policy_for(Ladder((64,), 1e-3), Truncation(64), SavedRungs(rungs, 2))
+    result, _ = run_job(circuit(10, 12, 0.2), policy, Request())
+    assert result.rungs[-1].member < rungs[-1]
+    assert result.max_bond == result.rungs[-1].max_bond == 64 and result.tolerance_met is not None
+
+
+def test_a_limit_above_the_largest_cap_ends_a_climb_as_that_cap_does():
+    _, sites = run_reference(circuit(6, 20, 0.1), Truncation(3))
+    start = [replace(site, clock=0, layer=0, history=0) for site in sites]
+    last, found = Footing(LAST_STEP, NO_DRIFT, 2**20).number, []
+    for limit in 2**20, 10**9:
+        policy = policy_for(Ladder((limit,), 1e-9), Truncation(limit, cutoff=0.0), SavedRungs((last,), 1))
+        found.append(run_job(circuit(6, 4, 0.1), policy, Request(start_digest="0" * 32), start=start)[0])
+    assert found[0].rungs == found[1].rungs and found[1].tolerance_met is False
 
 
 @pytest.mark.parametrize("caps", [(8, 16), (8, 9, 32), (64, 128)])

@@ -70,6 +70,17 @@ def test_a_read_that_hangs_in_the_middle_of_a_file_is_given_up(disk, sources, ha
         next(chunks)
 
 
+def test_work_begins_again_with_another_copy_if_a_bit_flips_after_the_check(system, sources):
+    def work(copies, _):
+        (system.root / name).write_bytes(bytes([DATA[0] ^ 1]) + DATA[1:])
+        return copies[name].read()
+
+    process = Mock(file_system=system, disk_root=system.root, scratch_folder="incoming")
+    process.fetcher.return_value = Mock(fetch=lambda *_: [DATA], failed=set())
+    name = sources[0].name
+    assert Results(process, lambda _: sources).work_on([name], work) == DATA
+
+
 def test_a_large_result_is_built_from_other_copies(system, sources, hang):
     process = Mock(file_system=system, disk_root=system.root, scratch_folder="incoming")
     process.fetcher.return_value = Mock(fetch=lambda *_: [DATA], failed=set())

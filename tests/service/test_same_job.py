@@ -4,11 +4,15 @@ import io
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 from qiskit import qasm2
 
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
+from bondchain.errors import Corrupt
+from bondchain.mps.program import Program
 from bondchain.readout.request import Request
+from bondchain.reference.same_program import is_same_program
 from bondchain.results.members import ListedCircuit, write_list
 from bondchain.schemas.shards import name_of_chunks
 from bondchain.service.same_job import compare_files
@@ -74,3 +78,28 @@ def test_only_a_seed_that_the_user_has_not_named_may_differ(files, has_drawn_see
     assert compare_files(stored, other_seed, False, has_drawn_seeds) == (has_drawn_seeds, has_drawn_seeds)
     other_readings = files(CIRCUIT, request=Request(("X0",), seed=5))
     assert compare_files(stored, other_readings, False, has_drawn_seeds) == (False, False)
+
+
+@pytest.mark.parametrize("is_traversed", [False, True])
+def test_a_job_that_reads_exactly_anyway_may_be_asked_to(files, is_traversed):
+    stored, exact = files(CIRCUIT), files(CIRCUIT, request=replace(REQUEST, exact_readout=True))
+    assert compare_files(stored, exact, False, False, is_traversed=is_traversed)[0] == is_traversed
+
+
+def test_whole_headers_are_compared_less_their_notes(files):
+    header = Program(files(CIRCUIT)[0].open()).header
+    pair, noted = replace(header, longer=header), replace(header, swap_count=7)
+    assert is_same_program(pair, replace(noted, longer=noted))
+    for other in header, replace(pair, step=0.5), replace(pair, longer=replace(header, digest="0")):
+        assert not is_same_program(pair, other)
+
+
+@pytest.mark.parametrize("texts", [[CIRCUIT], [CIRCUIT] * 2], ids=["circuit", "list"])
+@pytest.mark.parametrize("suffix", [".program", ".request"])
+def test_no_flipped_bit_of_a_stored_file_is_read(files, tmp_path, texts, suffix):
+    stored, sent = files(*texts), files(*texts)
+    data = (path := next(tmp_path.glob(f"0/*{suffix}"))).read_bytes()
+    for at in range(0, len(data), 7):
+        path.write_bytes(data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :])
+        with pytest.raises(Corrupt):
+            compare_files(stored, sent, len(texts) > 1, False)
