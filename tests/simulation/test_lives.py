@@ -39,6 +39,8 @@ def wander(life, random):
     """Let the job get some way, or to its end, and perhaps lose its leader."""
     cluster, last_event = life.cluster, life.job.event + random.choice([0, 1, 2, 4, 8, 10**6])
     cluster.until(lambda: life.job.event >= last_event or life.job.ended_at, within_s=600)
+    if random.random() < 0.7:
+        cluster.until(lambda: life.job.ended_at or any(run.plan for run in life.ledger.runs_in("r1")))
     if random.random() < 0.25:
         cluster.crash(cluster.until(cluster.leader), 1.0)
 
@@ -56,16 +58,16 @@ def test_shots(seed):
         workload._ledger = life.ledger
         life.say(life.submission())
         exact, top = most, most
-        for _ in range(4):
+        for _ in range(6):
             wander(life, random)
             stops = random.choices([ACCEPT, CANCEL] if life.job.spec.outline.wanted else [ACCEPT], k=2)
-            top += random.choice([1, 9, 40])
+            top += random.choice([1, 9, 25])
             more = life.submission(asked_shots=(top, random.choice([1, 2, 8])))
             calls = random.choice([[stops[0], more], [stops[0], more], [more, stops[0]], [more], stops])
             for call, answer in zip(calls, life.say(*calls), strict=True):
                 if answer == "r1":
                     exact, most = (top, top) if call is more else (None, most)
-            if random.random() < 0.5:
+            if random.random() < 0.75:
                 continue
             result = life.end()
             count = result.trajectory_count
