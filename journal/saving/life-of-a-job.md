@@ -3,7 +3,7 @@
 ## The problem
 
 More shots, more caps, another tolerance, `accept` and `cancel` each edit a job. Its controller, seal, command digest, order of rungs and stored program were kept beside that, and each edit had to remember each of them.
-Five of the bugs in [extensions/](../bugs/extensions/) gave a wrong answer or lost confirmed shots in this way. Three more ended a climb without the rungs that it had finished.
+Four of the bugs in [extensions/](../bugs/extensions/) gave a wrong answer or lost confirmed shots in this way. Three more ended a climb without the rungs that it had finished.
 
 ## What follows from a job's spec
 
@@ -50,8 +50,3 @@ A coarse rung adds its own truncation to the change, so it errs on the safe side
 Each end is held against a new job in one process with the same memory. 19 of its 48 lives fail on the code before this change, and 240 lives pass after it.
 
 A first version found no fault with shots in the old code: its calls mostly came when the job was done or had no controller. It now waits for an attempt before most calls.
-
-## What was left
-
-A job that is done at one cap may be refused more caps, if the search for a symmetry was given up for that cap: a ladder is compiled with no cap in mind, and gets another program.
-To compile the extension as the stored job was compiled would give it other bits than a new ladder has, and both the client and the service would need the stored job's first cap before they compile. Nothing is lost by the refusal.

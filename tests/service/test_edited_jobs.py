@@ -5,13 +5,15 @@ from functools import partial
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qpy, transpile
 
 import bondchain
 from bondchain.errors import BadInput
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.reference.state import save_state
+from bondchain.results.ladder import Ladder
+from tests.service.clusters import one_host, submission
 from tests.stages import all_spins_along, exchange
 
 START = 'OPENQASM 3; include "stdgates.inc"; qubit[3] q; bit[3] c; '
@@ -106,3 +108,22 @@ def test_a_start_state_that_gives_a_named_seed_other_draws_is_another(tmp_path):
     run(tmp_path, MEASURED, start_state=state, shots=20, seed=1)
     with pytest.raises(BadInput, match="own `dir`"):
         run(tmp_path, MEASURED, start_state=heir, shots=20, seed=1)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_job_whose_program_depends_on_its_cap_can_be_given_more_caps(tmp_path):
+    (ramp := QuantumCircuit(16)).h(range(16))
+    for step in range(300):
+        for at in [*range(0, 15, 2), *range(1, 15, 2)]:
+            ramp.rzz((step + 1) / 1000, at, at + 1)
+        ramp.rx(0.3 - step / 1000, range(16))
+    with (path := tmp_path / "ramp.qpy").open("wb") as file:
+        qpy.dump(
+            transpile(ramp, basis_gates=["rz", "sx", "cz"], optimization_level=2, seed_transpiler=1), file
+        )
+    job = partial(bondchain.run, path, observables="Z7", dir=tmp_path / "run", nodes=1, progress=False)
+    assert job(4).program_digest == job([2, 4]).program_digest == job([2, 3, 4]).program_digest
+    with one_host(tmp_path / "cluster", nodes=1, machines=1) as cluster:
+        client = cluster.user().client
+        client.wait(run := client.submit(path, submission(4, "ramp")))
+        assert client.submit(path, submission(4, "ramp", ladder=Ladder((2, 4)))) == run

@@ -61,9 +61,11 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             **others,
         )
 
-    def for_ladder(self, ladder: Ladder | None) -> Self:
-        """Its rungs have several caps."""
-        return replace(self, max_bond=None, notes_turns=bool(ladder.tolerance) or UNSET) if ladder else self
+    def for_ladder(self, ladder: Ladder | None, first_cap: int | None = None) -> Self:
+        """Its rungs have several caps. But if its job began with one, it must get that job's program."""
+        return (
+            replace(self, max_bond=first_cap, notes_turns=bool(ladder.tolerance) or UNSET) if ladder else self
+        )
 
     def with_opening_noted(self, wiring: Wiring, opens_with_barrier: bool) -> Wiring:
         """That matters only to a series at barriers that may follow another."""

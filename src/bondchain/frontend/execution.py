@@ -335,6 +335,8 @@ class Execution:
             # The cluster starts while we compile.
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
             identity = cluster.identity_of(key) if cluster else None
+            if cluster and self._job.ladder and self._job.may_be_stored:
+                self._job = dataclasses.replace(self._job, first_cap=cluster.first_cap_of(key))
             stack.enter_context(self._compiling(identity))
             if cluster is None or (not is_cluster_asked and self._is_mostly_points()):
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.

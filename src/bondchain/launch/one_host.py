@@ -142,6 +142,10 @@ class HostCluster:
         salt = path.read_bytes() if path.exists() else b""
         return hashlib.blake2s(keys.load_operator_token(self.config).encode() + salt).hexdigest()
 
+    def first_cap_of(self, key: str) -> int | None:
+        """As in `Ledger`."""
+        return self._read_ledger().first_cap(OPERATOR_NAME, key) if self._options.folder else None
+
     def _read_ledger(self) -> Ledger:
         """It is read while the coordinator starts, which may set the store up or mend its log meanwhile."""
         read = partial(read_store, self._folder)

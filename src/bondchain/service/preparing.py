@@ -64,6 +64,7 @@ class Preparation:
     identity: str  # The job's seeds follow from it.
     limits: options.CompileLimits
     stored: Spec | None  # Of the job that has the submission's key. No new job can then come of it.
+    first_cap: int | None = None  # Of the same job: see `Ledger.first_cap`.
 
     def spec(self) -> Spec:
         began_s, parts = time.monotonic(), self.upload.parts
@@ -223,7 +224,7 @@ class Preparation:
             name=submission.name,
             allow_includes=False,
             noise=submission.noise,
-        ).for_ladder(submission.ladder)
+        ).for_ladder(submission.ladder, self.first_cap)
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)
         task = CompileCircuit(chosen, request)

@@ -310,7 +310,8 @@ class Submissions:
         with self._process.leading() as term:
             name = term.ledger.find(caller.user, submission.key)
             stored = term.ledger.job(name).spec if name else None
-        spec = Preparation(*services, caller, upload, folder, submission, identity, limits, stored).spec()
+            of_key = stored, term.ledger.first_cap(caller.user, submission.key)
+        spec = Preparation(*services, caller, upload, folder, submission, identity, limits, *of_key).spec()
         return as_job_with_its_key(self._process, spec, submission, upload.folder, upload.digest())
 
     def _check_quota(self, user: str, key: str) -> None:

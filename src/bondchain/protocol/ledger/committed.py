@@ -13,6 +13,7 @@ from bondchain.protocol.ledger.blocks import HEAD, SavedParts, joined, split
 from bondchain.protocol.ledger.entries import UNFINISHED, Cluster, Job, LedgerEntry, RecentTerms, Run, Saved
 from bondchain.protocol.ledger.packing import Entries, digest_of
 from bondchain.protocol.names import job_number, job_of, short_id
+from bondchain.results.policies import PLAIN_MEMBER
 from bondchain.schemas.refusals import Refused
 from bondchain.system.shortage import packed
 
@@ -172,6 +173,12 @@ class Ledger(Struct):
         """That of the member which stands for the job."""
         entry = self.job(job)
         return entry if isinstance(entry, Run) else self.runs[entry.runs.get(entry.decision.main, job)]
+
+    def first_cap(self, owner: str, key: str) -> int | None:
+        """That for which the job with this key was compiled, if it began as one circuit with one cap."""
+        if not (name := self.find(owner, key)) or (job := self.job(name)).spec.outline:
+            return None
+        return self.runs[name].max_bond if isinstance(job, Run) or PLAIN_MEMBER in job.runs else None
 
     def excerpt(self, jobs: Iterable[str]) -> "Ledger":
         """A copy with only these jobs, to try changes on or to read at leisure. It counts nothing."""
