@@ -58,7 +58,7 @@ def test_accepting_an_extension_that_has_nothing_new_is_no_cancellation(shots):
     assert shots.cluster.world.tally["history: accepted"] == 1
 
 
-def test_nor_is_that_of_a_single_cap(plain):
+def test_accepting_further_caps_before_any_has_ended_goes_back_to_the_single_one(plain):
     plain.end()
     assert plain.say(plain.submission(Ladder((2, 4))), ACCEPT, ACCEPT) == ["r1"] * 3
     assert plain.end().max_bond == 2 and not plain.job.reason
