@@ -155,6 +155,22 @@ def cooled(count, rng):
     return made
 
 
+def mirror(count, rng, reach):
+    """Drawn gates and their inverses, with weak damping, as in mirror benchmarking."""
+    half, damping = QuantumCircuit(count), amplitude_damping_error(10 ** rng.uniform(-3, -2))
+    for _ in range(rng.integers(3, 7) * count if reach > 1 else rng.integers(6, 16) * count):
+        first = int(rng.integers(count))
+        second = int(rng.choice([each for each in range(count) if 0 < abs(each - first) <= reach]))
+        half.cx(first, second)
+        getattr(half, rng.choice(["h", "s", "t", "sx"]))(first)
+    made = QuantumCircuit(count)
+    for item in half.compose(half.inverse()).data:
+        made.append(item)
+        for qubit in item.qubits * (item.name == "cx"):
+            made.append(damping, [qubit])
+    return made
+
+
 Maker = Callable[[int, np.random.Generator], QuantumCircuit]
 # The estimates were chosen by these families,
 FITTED: dict[str, Maker] = {
@@ -162,6 +178,8 @@ FITTED: dict[str, Maker] = {
     "xxz": lambda n, rng: xxz(n, 20, rng.uniform(0, 1.5), *rng.uniform(0.001, 0.008, 2)),
     "echo": lambda n, rng: there_and_back(ising(n, bonds(n), 6, 0.003, *rng.uniform(0.8, 1.3, 2))),
     "device": device,
+    "mirror": lambda n, rng: mirror(n, rng, reach=n),
+    "near-mirror": lambda n, rng: mirror(n, rng, reach=1),
 }
 # and then scored on these.
 HELD_OUT: dict[str, Maker] = {

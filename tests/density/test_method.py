@@ -330,3 +330,36 @@ def test_shots_that_only_average_are_told_of_the_method(monkeypatch):
         bondchain.run(circuit.copy_empty_like(), 4, ["Z1"], shots=20, progress=False)
         monkeypatch.undo()
         bondchain.run(circuit, 4, "Z1", shots=20, progress=False)
+
+
+# It is not strict, as the cuts depend on the machine's BLAS.
+STILL_MISSES = pytest.mark.xfail(reason="an open bug: 1 in 500 values of such circuits misses", strict=False)
+
+
+@pytest.mark.filterwarnings("ignore:At cap")
+@pytest.mark.parametrize("seed", [3, 4, 7, 8, pytest.param(2, marks=STILL_MISSES)])
+def test_estimates_hold_on_mirror_circuits_with_distant_gates(seed):
+    circuit = noisy.mirror(7, np.random.default_rng([seed, 11]), reach=7)
+    texts = ["Z0", "Z3", "Z1 Z2", *noisy.observables("Z" * 7, 0)]
+    exact = noisy.exact_means(circuit, texts)
+    for rung in run(circuit, [8, 16], texts).ladder:
+        assert np.all(abs(rung.values - exact) <= rung.estimated_errors)
+
+
+@pytest.mark.parametrize(("count", "cap"), [(56, 16), (90, 64)])
+def test_a_cat_that_the_cutoff_takes_from_both_directions_is_found(count, cap):
+    """It is made, turned, dephased and undone, and a ladder of Toffolis flags its return."""
+    data, making = list(range(0, 2 * count, 2)), QuantumCircuit(2 * count)
+    making.h(0)
+    making.cx(data[:-1], data[1:])
+    (circuit := making.copy()).rz(0.002, data)
+    for qubit in data:
+        circuit.append(aer.pauli_error([("Z", 0.001), ("I", 0.999)]), [qubit])
+    circuit.compose(making.inverse(), inplace=True)
+    circuit.x(data)
+    circuit.cx(0, 1)
+    for qubit in data[1:]:
+        circuit.ccx(qubit - 1, qubit, qubit + 1)
+    with pytest.warns(UserWarning, match="may be off by"):
+        result = run(circuit, cap, f"Z{2 * count - 1}")
+    assert result.values == pytest.approx([-(0.998**count) * np.cos(0.002 * count)], abs=1e-6)

@@ -21,3 +21,10 @@ def test_a_series_that_release_0_3_has_pickled_keeps_the_order_of_its_columns():
     kind, fields = series.__reduce__()
     old = kind(*fields[:-3], fields[-1])  # It had neither times nor energies.
     assert np.array_equal(old.values, series.values) and not len(old.times)
+
+
+def test_a_pickled_state_is_surveyed_again():
+    """The survey that 0.3 kept in a state did not tell of warm gates."""
+    state = pickle.loads(PICKLE.read_bytes())[0].state
+    fresh, state.survey = state.survey, "as an earlier release made it"
+    assert pickle.loads(pickle.dumps(state)).survey == fresh

@@ -9,6 +9,7 @@
 **Fix.** `State.__setstate__` moves those two fields. We took the other records to go by names, or to have grown only at their ends.
 
 A test of the clients then showed that a `Series` that is pickled by itself gave its columns sorted by name, in silence: its request landed in `plain_times`. `Series.__post_init__` moves it.
+That test also found that a state's cached `survey` came along, and hid its warm gates, so that it was read 1e-4 off. It is now made again.
 A pickled `Estimator`, `Backend` or `Plan` of 0.3 holds no result, and is not converted.
 
 **Test.** `tests/release/test_pickles.py`, on a pickle that 1ff255f4 wrote.

@@ -1,12 +1,16 @@
 """The density method's caps: each value's error estimate, the climb to a tolerance, and the result.
 
 Nothing bounds the error, and the discarded weight is no fidelity here. So every cap is compared with its half
-and its quarter, which add a third to the time. A string's estimate is the largest of three:
+and its quarter, which add a third to the time. A string's estimate is the largest of four:
 
     the last change     from half the cap.
     the one before      It guards against a last one that is small by chance, and fades as the doubt does.
     the doubt           What the string has lost, as far as ρ may be blind to it (meeting.py). In a deep echo
                         or a cat state all three caps lose the same, and only this shows it.
+    its root            In a mirror circuit the lost parts add up as amplitudes. That counts as far as the two
+                        directions disagree along the way (the drift), or as the doubt fails to fall with the cap.
+
+Where no cap cuts ρ, the cutoff alone may have taken a long cat state. So ρ is also run without its weights.
 
 The factors were chosen on some circuits and scored on others. Whoever changes one must do that again, with
 benchmarks/density.py. See journal/readout/density-method.md.
@@ -14,6 +18,7 @@ benchmarks/density.py. See journal/readout/density-method.md.
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache, partial
 
 import numpy as np
@@ -22,7 +27,7 @@ from msgspec.structs import replace
 
 from bondchain.circuit.dynamic.transfers import USE_TRAJECTORIES, Transfers
 from bondchain.density.chain import LEAST_CUTOFF
-from bondchain.density.meeting import DensitySettings, Mean, Means, means
+from bondchain.density.meeting import DensitySettings, Mean, Means, means, unweighted_means
 from bondchain.errors import BadInput, Outgrown
 from bondchain.mps.wiring import wiring_warnings
 from bondchain.readout.request import PauliString, Quantities, Request, check_bits, parse_observables
@@ -32,7 +37,8 @@ from bondchain.results.assembly import empty_result
 from bondchain.results.ladder import FIRST_CAP, Ladder
 from bondchain.results.result import Result, Rung, Settings
 
-DOUBT_FACTOR, FADING_POWER = 1.5, 0.3
+DOUBT_FACTOR, FADING_POWER, ROOT_FACTOR = 1.5, 0.3, 6.0
+UNWEIGHTED_ERROR = 100  # Its means may be off by so many times the root of the cutoff.
 DOUBTFUL = 0.05  # A result warns if a string's estimate is larger.
 
 
@@ -44,9 +50,10 @@ def estimate(at_cap: Callable[[int], Mean], cap: int) -> float:
     if cap < 4:
         return math.inf
     half, quarter = at_cap(cap // 2), at_cap(cap // 4)
-    fading = (own.doubt / half.doubt) ** FADING_POWER if 0 <= own.doubt < half.doubt else 1.0
-    changes = abs(own.value - half.value), fading * abs(half.value - quarter.value)
-    return float(np.max([*changes, DOUBT_FACTOR * own.doubt]))
+    doubt_left = own.doubt / half.doubt if 0 <= own.doubt < half.doubt else 1.0
+    changes = abs(own.value - half.value), doubt_left**FADING_POWER * abs(half.value - quarter.value)
+    in_amplitude = ROOT_FACTOR * math.sqrt(abs(own.doubt)) * max(math.sqrt(own.drift), doubt_left**2)
+    return float(np.max([*changes, DOUBT_FACTOR * own.doubt, in_amplitude]))
 
 
 class DensityRuns:
@@ -67,6 +74,7 @@ class DensityRuns:
         self._means: Callable[[int], Means] = cache(
             lambda cap: means(layers, ones, strings, settings_at(cap))
         )
+        self._unweighted_means = partial(unweighted_means, layers, ones, strings)
 
     def result(self, ladder: Ladder, say: Callable[[str], None]) -> Result:
         rungs = self._climb(ladder, say) if ladder.tolerance else list(map(self._result_at, ladder.caps))
@@ -104,9 +112,15 @@ class DensityRuns:
         """Each one's value and estimate."""
         floor = math.sqrt(max(self._settings_at(cap).cutoff, LEAST_CUTOFF)) + 2 * self._circuit.compiler_error
         found: dict[PauliString, tuple[float, float]] = {(): (1.0, 0.0)}
-        for at, (string, own) in enumerate(zip(self._strings, self._means(cap).of_strings, strict=True)):
+        (of_strings, last), rivals = self._means(cap), None
+        if not last.beyond_cap:  # Without weights its bonds are wider.
+            with suppress(Outgrown):
+                rivals = self._unweighted_means(self._settings_at(4 * cap))
+        for at, (string, own) in enumerate(zip(self._strings, of_strings, strict=True)):
             value = min(max(own.value, -1.0), 1.0) if math.isfinite(own.value) else 0.0
             error = estimate(partial(self._mean_of, at), cap) + floor + abs(own.value - value)
+            if rivals and (gap := abs(rivals[at] - value)) > error + UNWEIGHTED_ERROR * floor:
+                value, error = min(max(rivals[at], -1.0), 1.0), error + gap  # The estimate holds both.
             found[string] = value, float(np.fmin(error, 1 + abs(value)))  # NaN comes of a trace of 0.
         return found
 

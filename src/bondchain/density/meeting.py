@@ -29,6 +29,7 @@ from bondchain.system.replay import ENOUGH_BYTES, backwards, check_room
 WEIGHT = 0.6
 LOOK_EVERY = 4  # Layers. Measuring how long the strings are takes a third of the time of one.
 WORKING_CHAINS = 12  # A layer's uncut pairs, and a few copies of ρ and of a string, take the room of so many.
+TRACE_ROUNDING = 1e-6
 ROUNDING = 1e-13  # A site whose letters are smaller than this is the identity.
 _OF_SITE = np.array([1, WEIGHT, WEIGHT, WEIGHT])
 _OF_GATE = np.outer(np.kron(_OF_SITE, _OF_SITE), 1 / np.kron(_OF_SITE, _OF_SITE))
@@ -49,6 +50,7 @@ class Mean(NamedTuple):
     spared: tuple[float, ...]  # What ρ and the string give by themselves, of those that the cap has not cut.
     lost: float  # Of the string's squared norm, which was 1 at first,
     doubt: float  # and the part of that which ρ may be blind to.
+    drift: float  # The most that the value would change if the two met at some time, and went no further.
 
 
 class Means(NamedTuple):
@@ -59,14 +61,15 @@ class Means(NamedTuple):
 class _Traced:
     """ρ with the trace 1 and no weights, and its trace over either side of each bond."""
 
-    def __init__(self, density: OperatorChain) -> None:
+    def __init__(self, density: OperatorChain, of_site: Array = _OF_SITE) -> None:
         self.tensors, self.lefts, self.rights = list[Array](), [np.ones(1)], [np.ones(1)]
-        self.beyond_cap = density.beyond_cap
+        self.beyond_cap, self.log_trace = density.beyond_cap, np.log(density.norm)
         for tensor in density.tensors:
             left = self.lefts[-1] @ tensor[:, 0]
             size = left[abs(left).argmax()]
-            self.tensors.append(tensor / (size * _OF_SITE[:, None]))
+            self.tensors.append(tensor / (size * of_site[:, None]))
             self.lefts.append(left / size)
+            self.log_trace += np.log(abs(size))
         for tensor in reversed(self.tensors):
             self.rights.append(tensor[:, 0] @ self.rights[-1])
         self.rights.reverse()
@@ -88,6 +91,7 @@ class _Backward:
         self.forwards = self.backwards = self._mean_in(last)
         self.correction = self.lost = self.doubt = 0.0
         self._losses = list[tuple[float, float]]()  # Each with the largest share that ρ had dropped by then.
+        self._met = [self.forwards]  # The mean, if the string had gone back only so far.
         self._shares = np.append(np.zeros(len(letters)), 1)
 
     def undo(self, layer: Layer, before: _Traced, settings: DensitySettings) -> None:
@@ -102,6 +106,7 @@ class _Backward:
         self.backwards = self._mean_in(before)
         self.correction += old.norm * before.mean_of(blocks, sites) - self.backwards
         self.lost += (loss := -(old.norm**2) * math.expm1(old.discarded - self.chain.discarded))
+        self._met.append(self.backwards + self.correction)
         self._losses.append((loss, max(before.beyond_cap, settings.cutoff, LEAST_CUTOFF)))
         self._narrow()
 
@@ -124,7 +129,9 @@ class _Backward:
 
     def mean(self, density: OperatorChain) -> Mean:
         spared = [self.forwards] * (not density.beyond_cap) + [self.backwards] * (not self.chain.beyond_cap)
-        return Mean(self.backwards + self.correction, tuple(spared), self.lost, self.doubt)
+        value = self.backwards + self.correction
+        drift = float(np.fmin(np.max(abs(np.subtract(self._met, value))), 1))
+        return Mean(value, tuple(spared), self.lost, self.doubt, drift)
 
     @property
     def _tensors(self) -> Sequence[Array]:
@@ -149,7 +156,7 @@ def means(
     layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], settings: DensitySettings
 ) -> Means:
     """`ones` says which sites start in |1>. As many strings go back together as there is room for."""
-    first = OperatorChain.product(np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones]) * _OF_SITE)
+    first = _start(ones, _OF_SITE)
     third = settings.most_bytes // 3
     bonds = [min(settings.cap, 4 ** min(bond, len(ones) - bond, 16)) for bond in range(len(ones) + 1)]
     together = max(1, min(third, ENOUGH_BYTES) // sum(32 * left * right for left, right in pairwise(bonds)))
@@ -178,3 +185,30 @@ def means(
                 check(way.chain)
         found += [way.mean(last) for way in ways]
     return Means(found, last)
+
+
+def unweighted_means(
+    layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], settings: DensitySettings
+) -> list[float] | None:
+    """From ρ alone, with all strings weighing alike. None if the cap cuts that, or if it loses any trace.
+
+    With weights, the coherence of 52 qubits is below the cutoff, and so is a condition on as many. Both
+    directions then lose it, and neither can tell. Without weights, a cat's coherence is half of ρ.
+    """
+    plain = np.ones(4)
+    first = density = _start(ones, plain)
+    for layer in layers:
+        check_room(WORKING_CHAINS * density.size_bytes, settings.most_bytes)
+        settings.on_layer(1.0)
+        pairs = {bond: density.pair(bond, matrix) for bond, matrix in layer}
+        density = density.with_pairs(pairs, settings.cap, settings.cutoff, settings.mapper)
+        if density.beyond_cap:
+            return None
+    last = _Traced(density, plain)
+    if not abs(last.log_trace - _Traced(first, plain).log_trace) < TRACE_ROUNDING:
+        return None
+    return [_Backward(letters, last).forwards for letters in strings]
+
+
+def _start(ones: Sequence[bool], of_site: Array) -> OperatorChain:
+    return OperatorChain.product(np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones]) * of_site)

@@ -57,6 +57,7 @@ class State:
 
     def __setstate__(self, fields: dict[str, Any]) -> None:
         vars(self).update(fields)
+        vars(self).pop("survey", None)  # That of an earlier release may lack a field, so it is made again.
         if "sites" in fields:
             self.sites = tuple(map(_unpickled, fields["sites"]))
 
