@@ -126,12 +126,12 @@ def test_a_finer_rung_gives_the_result_although_its_number_is_lower():
 
 
 def test_a_limit_above_the_largest_cap_ends_a_climb_as_that_cap_does():
-    _, sites = run_reference(circuit(6, 20, 0.1), Truncation(3))
+    _, sites = run_reference(circuit(16, 10, 0.1), Truncation(3))
     start = [replace(site, clock=0, layer=0, history=0) for site in sites]
     last, found = Footing(LAST_STEP, NO_DRIFT, 2**20).number, []
     for limit in 2**20, 10**9:
         policy = policy_for(Ladder((limit,), 1e-9), Truncation(limit, cutoff=0.0), SavedRungs((last,), 1))
-        found.append(run_job(circuit(6, 4, 0.1), policy, Request(start_digest="0" * 32), start=start)[0])
+        found.append(run_job(circuit(16, 4, 1e-6), policy, Request(start_digest="0" * 32), start=start)[0])
     assert found[0].rungs == found[1].rungs and found[1].tolerance_met is False
 
 
