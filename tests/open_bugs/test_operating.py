@@ -4,6 +4,7 @@ import errno
 import io
 import math
 import os
+import shutil
 from contextlib import suppress
 from unittest.mock import MagicMock
 
@@ -14,6 +15,7 @@ import bondchain
 from bondchain import BadInput
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
+from bondchain.launch.one_host import HostCluster, HostOptions
 from bondchain.mps.program import Program
 from bondchain.runtime.node import NodeProcess
 from bondchain.system.memory import Budget
@@ -24,7 +26,7 @@ from tests.open_bugs.marks import StillThere, demand, given, open_bug
 from tests.reference.test_checkpoint import COUNT, save_at
 from tests.release.make_measuring_run import JOBS
 from tests.release.make_old_clusters import unpack
-from tests.service.clusters import bell, files_in, one_host, submission
+from tests.service.clusters import Cluster, bell, files_in, one_host, submission
 from tests.service.test_old_store_and_revocations import host_put_back
 
 
@@ -101,3 +103,22 @@ def test_the_command_of_an_earlier_release_finds_its_finished_job(tmp_path):
 def test_the_parser_of_an_upload_cannot_learn_the_size_of_another_file(upload):  # noqa: F811
     done = confined([], upload, "os.stat('../secret')")
     demand("PermissionError" in done.stderr)
+
+
+@open_bug("the copy brings its own note of the last job", raises=StillThere)
+def test_a_short_id_is_not_given_again_after_a_plain_copy_is_put_back(tmp_path):
+    def submit(started):
+        client = Cluster(folder, started.config).user().client
+        client.wait(run := client.submit(bell(tmp_path), submission()))
+        return run.partition("-")[0]
+
+    options = HostOptions(1, machines=2, folder=(folder := tmp_path / "cluster"))
+    with HostCluster(options) as started:
+        submit(started)
+    copy = shutil.copytree(folder, tmp_path / "copy")
+    with HostCluster(options) as started:
+        first = submit(started)
+    shutil.rmtree(folder)
+    copy.rename(folder)
+    with HostCluster(options) as started:
+        demand(submit(started) != first, first)
