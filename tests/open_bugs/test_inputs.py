@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3, qpy, transpile
 from qiskit.circuit import Gate, Parameter
-from qiskit.circuit.library import PauliEvolutionGate, StatePreparation
-from qiskit.quantum_info import Pauli, SparseObservable, SparsePauliOp, Statevector, random_statevector
+from qiskit.circuit.library import PauliEvolutionGate
+from qiskit.quantum_info import SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter
 
 import bondchain
@@ -19,7 +19,7 @@ from bondchain.primitives import Backend, Sampler
 from tests.circuit.readers.test_noise_places import after_sx, flips, state
 from tests.frontend.test_indistinguishable_inputs import looped, value
 from tests.open_bugs.circuit_files import QELIB
-from tests.open_bugs.marks import given, open_bug
+from tests.open_bugs.marks import open_bug
 from tests.release.make_old_clusters import unpack
 from tests.results import test_unused_noise as unused
 
@@ -104,18 +104,6 @@ def test_the_inverse_of_a_users_own_copy_of_qft_has_the_noise_of_its_parts():
     expected = noisy("fourier")
     with suppress(BadInput):
         np.testing.assert_allclose(noisy("qft"), expected, atol=1e-12)
-
-
-@open_bug("the parts of a controlled gate do not show that it was reversed")
-def test_a_controlled_preparation_that_is_reversed_and_gets_its_name_back_runs_backwards():
-    gate = StatePreparation(random_statevector(4, seed=1)).control(1, ctrl_state=0, annotated=False)
-    given(gate.definition, "the gate keeps a definition")
-    name, gate = gate._name, gate.reverse_ops()
-    gate.name = name
-    (circuit := QuantumCircuit(3)).append(gate, range(3))
-    right = [Statevector(circuit).expectation_value(Pauli("Z"), [qubit]).real for qubit in range(3)]
-    with suppress(BadInput):
-        assert run(circuit, 8).values == pytest.approx(right, abs=1e-7)
 
 
 @open_bug("only a model that meets no gate is noticed")

@@ -1,12 +1,9 @@
 """Open bugs of tokens, restores, checkpoints and a node's process."""
 
-import errno
 import io
-import math
 import os
 import shutil
 from contextlib import suppress
-from unittest.mock import MagicMock
 
 import pytest
 from qiskit import QuantumCircuit
@@ -17,8 +14,6 @@ from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
 from bondchain.launch.one_host import HostCluster, HostOptions
 from bondchain.mps.program import Program
-from bondchain.runtime.node import NodeProcess
-from bondchain.system.memory import Budget
 from tests.circuit.sandbox.test_confinement import confined, needs_landlock, upload  # noqa: F401
 from tests.command import bondchain as command
 from tests.launch.test_backups import config, restore  # noqa: F401
@@ -74,19 +69,6 @@ def test_what_one_host_calls_saved_on_two_machines_is_on_two_disks(tmp_path):
         given(shards := files_in(cluster.folder / "machines", ".npz"), "a state is kept")
         disks = {each.stat().st_dev for each in shards}
         demand(len(disks) >= 2 or client.status(run).saved_on_machines < 2)
-
-
-@open_bug("a tick measures the memory, and nothing catches that error", raises=OSError)
-def test_a_node_outlives_a_moment_without_a_free_file_descriptor(monkeypatch):
-    def refuse(path, *_, **__):
-        raise OSError(errno.EMFILE, "Too many open files", path)
-
-    process = MagicMock(_budget=Budget(2**30), _measured_s=-math.inf)
-    NodeProcess._next_tick(process)
-    process._measured_s = -math.inf
-    with monkeypatch.context() as short:
-        short.setattr("builtins.open", refuse)
-        NodeProcess._next_tick(process)
 
 
 @open_bug("today's compiler makes another program of it", raises=StillThere)

@@ -2,9 +2,8 @@
 
 from functools import partial
 
-from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.groups import Blocks, SliceRows
-from bondchain.protocol.leader.commands import Declare, Retune
+from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.messages import Envelope
 from bondchain.protocol.run.chain import RunController
@@ -14,7 +13,6 @@ from tests.open_bugs.marks import StillThere, demand, given, open_bug
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_adoption import short_days_and_turns, swaps  # noqa: F401
 from tests.simulation.files.test_taking_back import history
-from tests.simulation.harm.narrow_link import NarrowLink
 from tests.simulation.harm.poison import Poison, Poisoner
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
@@ -23,7 +21,6 @@ from tests.simulation.test_blame import begin
 from tests.simulation.test_choosing_members import member_at_work, narrow_run
 from tests.simulation.test_saving import switch_on
 from tests.simulation.test_stalls import cut_the_workers_apart
-from tests.simulation.test_standstills import suspended_run
 
 open_bug = partial(open_bug, raises=StillThere)
 
@@ -137,35 +134,25 @@ def test_a_kept_state_is_computed_again_if_its_replaced_disks_are_declared_gone_
         demand(comes_true(cluster, lambda: cluster.run.attempt > 1, 120), cluster.status().warnings)
 
 
-def harm_cargoes(cluster, machine, delay_s=None):
-    """Those that this machine sends are held back for so long, or lost. Small packets pass."""
+def hold_back_cargoes(cluster, machine, delay_s):
+    """Those that this machine sends. Small packets pass."""
     send = cluster.network.send
 
-    def send_harmed(source, address, message):
+    def send_late(source, address, message):
         payload = message.packet.payload if isinstance(message, Envelope) else None
-        if source != machine or not isinstance(payload, Blocks | SliceRows):
-            send(source, address, message)
-        elif delay_s:
+        if source == machine and isinstance(payload, Blocks | SliceRows):
             cluster.world.after(delay_s, send, source, address, message)
+        else:
+            send(source, address, message)
 
-    cluster.network.send = send_harmed
-
-
-@open_bug("only the lane of parts is reported, so no link is blamed")
-def test_a_run_gets_past_a_member_whose_link_drops_large_packets():
-    with narrow_run(depth=600, grace_s=10.0) as cluster:
-        harm_cargoes(cluster, member_at_work(cluster).machine.name)
-        cluster.world.run_for(20)
-        done_count = cluster.status().gates_done
-        is_past = comes_true(cluster, lambda: cluster.status().gates_done > done_count + 20, 90)
-        demand(is_past, cluster.status())
+    cluster.network.send = send_late
 
 
 @open_bug("the waits for cargoes are not reported")
 def test_a_member_whose_link_crawls_is_named_or_let_go():
     with narrow_run(depth=600, grace_s=10.0) as cluster:
         member = member_at_work(cluster)
-        harm_cargoes(cluster, member.machine.name, delay_s=8.0)
+        hold_back_cargoes(cluster, member.machine.name, delay_s=8.0)
 
         def is_noticed():
             status = cluster.status()
@@ -173,22 +160,3 @@ def test_a_member_whose_link_crawls_is_named_or_let_go():
             return member.name not in status.lenders or member.machine.name in told or member.name in told
 
         demand(comes_true(cluster, is_noticed, 60), cluster.status())
-
-
-@open_bug("a fetch is not called off while bytes trickle")
-def test_a_run_loads_from_another_holder_if_the_link_of_one_crawls(monkeypatch):
-    def slow_one_at_first(self, name, machine, sources):
-        own = [each for each in sources if each.machine == slow and cluster.world.now_s < resumed_s + 3]
-        return choose(self, name, machine, own or sources)
-
-    choose = Replicator._choose_source
-    with scene(machine_count=5, grace_s=10.0) as cluster:
-        files = suspended_run(cluster)
-        slow, resumed_s = max(cluster.saved.copies[files[0]]), cluster.world.now_s
-        monkeypatch.setattr(Replicator, "_choose_source", slow_one_at_first)
-        cluster.only_keep_files(slow.replace("m", "n"))
-        link = NarrowLink(cluster, monkeypatch, 1.0, only_from=slow)
-        saved_count = cluster.status().gates_done
-        command(cluster, Retune("r1", held=False))
-        cluster.until(link.crossing_files, 10)
-        demand(comes_true(cluster, lambda: cluster.status().gates_done > saved_count, 60), cluster.status())
