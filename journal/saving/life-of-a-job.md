@@ -47,6 +47,6 @@ A coarse rung adds its own truncation to the change, so it errs on the safe side
 ## The test
 
 `tests/simulation/test_lives.py` draws calls for shots, caps, tolerances, evolutions, lists and sweeps. Several share a commit, leaders crash between them, and rungs beyond a drawn bond outgrow the memory.
-Each end is held against a new job in one process with the same memory. 19 of its 48 lives fail on the code before this change, and 240 lives pass after it.
+Each end is held against a new job in one process with the same memory. Lives of shots, climbs, evolutions, lists and sweeps fail on the code before this change, and 240 lives pass after it.
 
 A first version found no fault with shots in the old code: its calls mostly came when the job was done or had no controller. It now waits for an attempt before most calls.

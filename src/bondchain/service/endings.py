@@ -80,4 +80,6 @@ def without_unsure_verdict(status: Status, ledger: Ledger) -> Status:
     has_same_rules = part_for(Scope.RESULTS, used) == part_for(Scope.RESULTS, own)
     has_step = status.ladder and status.ladder.has_longer_step  # Only its result counts that error too.
     is_sure = has_same_rules and not (has_step or ledger.job(status.id).series_files)
+    if has_step and has_same_rules:  # `accept` still tells at which rung the estimates have ended it.
+        return replace(status, climb=replace(status.climb, tolerance_met=None))
     return status if is_sure else replace(status, climb=Climb(status.climb.rungs))
