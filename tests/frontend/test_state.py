@@ -240,3 +240,16 @@ def test_a_state_in_a_folder_stays_the_one_that_was_named(tmp_path, monkeypatch)
 def test_a_product_state_is_read_with_error_bars(count, asked):
     result = State.from_arrays([ONE] * count).read("X0", **asked)
     assert result.values == pytest.approx([1]) and result.error_bars["X0"] < 1e-9
+
+
+def test_a_truncated_state_is_read_as_its_own_arrays_have_it():
+    circuit = QuantumCircuit(10)
+    for _ in range(8):
+        circuit.rx(0.9, range(10)), circuit.rzz(1.1, range(9), range(1, 10))
+    result = run(circuit, 4, keep_state=True)
+    vector = np.ones((1, 1))
+    for tensor in result.state.to_arrays():
+        vector = np.einsum("ia,asb->sib", vector, tensor).reshape(-1, tensor.shape[2])
+    own = [Statevector(vector[:, 0]).probabilities([qubit]) @ [1, -1] for qubit in range(10)]
+    assert abs(result.values - own).max() > 1e-4
+    np.testing.assert_allclose(result.state.read().values, own, atol=1e-7)

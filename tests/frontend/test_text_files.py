@@ -293,6 +293,12 @@ def test_a_named_tuple_may_hold_columns():
     np.testing.assert_allclose(result.values, np.cos([[1.0, 0.0], [2.0, 0.5]]))
 
 
+def test_a_column_in_another_letter_case_does_not_go_to_another_parameter():
+    rows = [namedtuple("Row", ["B", "other"])(0.1, 0.7)]
+    with pytest.raises(BadInput, match="'B' is not in that parameter's place"):
+        bondchain.run(swept(), 2, parameters=rows, progress=False)
+
+
 def test_columns_that_name_no_parameter_are_passed_over_and_listed(saved):
     path, told = saved('run;b;note;a;more\nfirst;-0.3;"x; y";0.2;\nsecond;9e-5;;0.8;7\n'), []
     assert read_parameters(path, lambda: ["a", "b"], told.append).tolist() == VALUES

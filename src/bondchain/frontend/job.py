@@ -328,8 +328,7 @@ def _column_order(columns: list[str], names: list[str]) -> list[int]:
     found = columns_by_name(columns, names)
     if len(columns) == len(names) and all(len(each) == 1 for each in found):
         return [column for (column,) in found]
-    place_of = {name: place for place, name in enumerate(names)}
-    if misplaced := [name for place, name in enumerate(columns) if place_of.get(name, place) != place]:
+    if misplaced := [columns[at] for place, own in enumerate(found) for at in own if at != place]:
         raise BadInput(
             f"the column {misplaced[0][:40]!r} is not in that parameter's place, and the columns cannot be "
             "read by their names, as those are not all the parameters'.",

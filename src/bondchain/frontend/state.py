@@ -131,7 +131,10 @@ class State:
         return [len(site.schmidt) for site in self.sites[1:]]
 
     def read(self, observables: Any = None, **options: Any) -> Result:
-        """Read it as a run with no gates would. The arguments are those of `bondchain.run`."""
+        """Its own values, as a run with no gates and `exact_readout` reads them.
+
+        The arguments are those of `bondchain.run`.
+        """
         from qiskit import QuantumCircuit
 
         from bondchain.frontend.run import run
@@ -143,6 +146,7 @@ class State:
             "max_bond": cap,
             "cutoff": editing.EXACT.cutoff,
             "precision": "double",
+            "exact_readout": True,
             "progress": False,
         }
         circuit = QuantumCircuit(self.qubit_count, name="no gates")
