@@ -22,6 +22,7 @@ from qiskit_aer.noise import NoiseModel, pauli_error
 from threadpoolctl import threadpool_limits
 
 import bondchain
+from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.test_lowering import as_qpy
 from tests.circuit.programs import assert_same_state, compiled, refusal, state_of
@@ -345,3 +346,30 @@ def test_the_parts_of_a_narrow_definition_get_noise():
     model.add_all_qubit_quantum_error(pauli_error([("X", 1)]), "rx")
     result = bondchain.run(circuit, 2, noise_model=model, progress=False)
     assert result.values == pytest.approx([-np.cos(0.4), 1, 1])
+
+
+@pytest.mark.parametrize("name", ["backwards", "its own"])
+@pytest.mark.parametrize("count", [0, 1, 2])
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: gates.StatePreparation(random_statevector(8, seed=1)),
+        lambda: gates.StatePreparation(random_statevector(8, seed=1)).inverse(),
+        lambda: gates.Isometry(random_unitary(8, seed=2).data[:, :2], 0, 0),
+        lambda: gates.UCGate([random_unitary(2, seed=seed).data for seed in range(4)]),
+        lambda: gates.UCGate([random_unitary(2, seed=seed).data for seed in range(4)], up_to_diagonal=True),
+        lambda: gates.StatePreparation(random_statevector(4, seed=1)).control(
+            1, ctrl_state=0, annotated=False
+        ),
+    ],
+)
+def test_a_new_name_does_not_hide_that_a_synthesis_was_reversed(make, count, name):
+    gate, circuit = make(), QuantumCircuit(3)
+    assert gate.definition  # Only then is it reversed.
+    own_name = private.kept_name(gate)
+    for _ in range(count):
+        gate = gate.reverse_ops()
+    # The parts of a controlled gate do not show it, so that goes by whether it has been renamed.
+    gate.name = own_name if name == "its own" and not hasattr(gate, "base_gate") else name
+    circuit.append(gate, range(3))
+    assert_same_state(compiled(circuit), circuit)

@@ -6,6 +6,7 @@ part of it, Qiskit's choice of the rest is kept if its synthesis proves right on
 gate is refused: see choices.py.
 """
 
+import copy
 import re
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -39,6 +40,7 @@ _GIVEN_BY_NUMBERS = (
     gates.Isometry,
     gates.UCGate,
 )
+_REVERSALS = re.compile(r"(?:_reverse)+$")
 _PAULI_ROTATION = getattr(gates, "PauliProductRotationGate", None)  # An older Qiskit has none.
 # By how the name of one of Aer's instructions begins: what does the same here. The first that fits counts.
 _IN_PLACE_OF_AERS = {
@@ -258,11 +260,25 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
 def is_reversed(operation: Any) -> bool:
     """Has `reverse_ops` turned its remembered definition round? Then its numbers no longer say what it does.
 
-    Qiskit adds to the name each time that it does so.
+    Qiskit adds to the name each time that it does so. A user may rename the gate, so its parts are asked too.
     """
-    if private.kept_definition(operation) is None:
+    if (kept := private.kept_definition(operation)) is None:
         return False
-    suffixes = re.search(r"(?:_reverse)+$", private.kept_name(operation))
+    if _is_named_as_reversed(operation):
+        return True
+    kind = type(operation)
+    if kind in (gates.StatePreparation, gates.Isometry):  # They hold one block, which is reversed with them.
+        return any(_is_named_as_reversed(item.operation) for item in kept.data if not item.is_standard_gate())
+    if kind is gates.UCGate:
+        private.keep_definition(anew := copy.copy(operation), None)
+        return bool(guarded(lambda: anew.definition, f"check the matrices of `{anew.name}`.") != kept)
+    # The parts of a controlled gate do not tell. If it was renamed, its base may not be taken on trust.
+    name = private.kept_name(operation).replace("_reverse", "")
+    return kind is qk.ControlledGate and not name.endswith(getattr(operation.base_gate, "name", ""))
+
+
+def _is_named_as_reversed(operation: Any) -> bool:
+    suffixes = isinstance(operation, qk.Instruction) and _REVERSALS.search(private.kept_name(operation))
     return bool(suffixes and suffixes[0].count("_") % 2)
 
 
