@@ -25,6 +25,7 @@ from bondchain.density.chain import LEAST_CUTOFF
 from bondchain.density.meeting import DensitySettings, Mean, Means, means
 from bondchain.errors import BadInput, Outgrown
 from bondchain.mps.wiring import wiring_warnings
+from bondchain.readout.ranges import Ranges
 from bondchain.readout.request import PauliString, Quantities, Request, check_bits, parse_observables
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results import unused_noise
@@ -123,12 +124,11 @@ class DensityRuns:
                 f"At cap {cap:,}, the mean of a Pauli string may be off by {worst:.2g}. Raise the cap, or if "
                 "the noise is weak, use trajectories."
             )
+        values = {name: math.fsum(weight * found[each][0] for weight, each in own) for name, own in sums}
         discarded = last.discarded + max((each.lost for each in of_strings), default=0.0)
         return replace(
             empty_result(Settings(cap, self._settings_at(cap).cutoff, self._request, method="density")),
-            observables={
-                name: math.fsum(weight * found[each][0] for weight, each in own) for name, own in sums
-            },
+            observables=Ranges(self._sums).clipped(values),
             error_estimates={
                 name: sum(abs(weight) * found[each][1] for weight, each in own) for name, own in sums
             },

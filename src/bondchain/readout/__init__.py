@@ -9,6 +9,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     point.py          the values of one reading
     numbering.py      from the user's qubits to the sites of the chain, and back
     idle_sites.py     the same for a program that leaves out sites with no gate
+    ranges.py         the range of an observable, within which a local value is kept
     plan.py           whether a run is read locally, which values need walks, and how they make a point
 
     How it is computed

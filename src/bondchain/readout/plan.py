@@ -23,6 +23,7 @@ from bondchain.readout.local import LocalReader
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
 from bondchain.readout.point import SITE_TOTALS, Point, pack
+from bondchain.readout.ranges import Ranges
 from bondchain.readout.request import Quantities, Request, check_gap
 from bondchain.readout.samples import SampleWalk, sample_walks
 from bondchain.readout.short_strings import ShortStrings
@@ -64,6 +65,7 @@ class ReadoutPlan:
         self._program, self._order, self._is_final = program, order, is_final
         self._probed_totals = SITE_TOTALS if request.probes else ()
         self._check_gap = check_gap(program.header.depth)
+        self._ranges = Ranges(quantities.observables if is_local or program.header.cones else {})
         request = request_on_sites(request, order)
         quantities = quantities_on_sites(quantities, order, program.header.cones, program.header.qubit_count)
         quantities = without_idle_sites(quantities, program.header.places)
@@ -132,7 +134,7 @@ class ReadoutPlan:
             single_precision_gates=int(_total(of_sites["single_precision_gates"])),
             warm_gates=int(_total(of_sites["warm_gates"])),
             reading="local" if self.is_local else "traversed",
-            observables=self._paulis.observables(means),
+            observables=self._ranges.clipped(self._paulis.observables(means)),
             correlations=self._paulis.correlations(means),
             entropies=gathered.entropies,
             spectra=gathered.spectra,

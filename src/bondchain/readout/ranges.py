@@ -1,0 +1,145 @@
+"""The range of an observable: no state gives a value outside it.
+
+Local readings take the terms of a sum from different sites, which after a cut belong to no one state. So may
+terms that have light cones of their own. A probability such as n3 n4 could then come out negative. Moving it
+to the nearest end of its range can only bring it nearer to the truth.
+
+The range is exact for each group of overlapping terms that is diagonal in some product basis, or has at most
+MOST_DENSE_QUBITS qubits. Any other, such as the energy of a long chain, has only the sum of its weights.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping
+from functools import lru_cache, reduce
+
+import numpy as np
+
+from bondchain.mps.tensor import Array
+from bondchain.readout.request import PauliString, PauliSum
+
+MOST_DENSE_QUBITS = 8  # Diagonalising that takes 20 ms.
+MOST_OPEN_QUBITS = 12  # In the table of a diagonal sum.
+# The bits of LAPACK depend on the processor. So an eigenvalue is moved outwards to a grid, unless on it.
+_GRID, _ROUNDING = 2.0**-30, 2.0**-44
+_DIAGONALS = {"X": (1, -1), "Y": (1, -1), "Z": (1, -1), "n": (0, 1), "h": (1, 0)}  # Each in its own basis.
+_MATRICES = {letter: np.diag(each) for letter, each in _DIAGONALS.items()} | {
+    "I": np.eye(2),
+    "X": np.array([[0, 1], [1, 0]]),
+    "Y": np.array([[0, -1j], [1j, 0]]),
+    "+": np.array([[0, 1], [0, 0]]),
+    "-": np.array([[0, 0], [1, 0]]),
+    "j": np.array([[0, -1j], [0, 0]]),
+}
+
+Range = tuple[float, float]
+_Terms = tuple[tuple[float, PauliString], ...]
+
+
+class Ranges:
+    """Of these observables. Each is worked out only once a value comes near enough to its ends."""
+
+    def __init__(self, observables: Mapping[str, PauliSum]) -> None:
+        self._sums = {name: terms for name, terms in observables.items() if _has_overlapping_terms(terms)}
+        self._reached = {name: _surely_reached(terms) for name, terms in self._sums.items()}
+        self._ranges: dict[str, Range] = {}
+
+    def clipped(self, values: dict[str, float]) -> dict[str, float]:
+        """In place. The answer does not depend on what was asked before."""
+        for name, (least, most) in self._reached.items():
+            if not least <= values[name] <= most:
+                if name not in self._ranges:
+                    self._ranges[name] = range_of(self._sums[name])
+                least, most = self._ranges[name]
+                values[name] = min(max(values[name], least), most)
+        return values
+
+
+def range_of(terms: PauliSum) -> Range:
+    constant = math.fsum(weight for weight, string in terms if not string)
+    parts = [(constant, constant), *map(_range_of_group, _groups(terms))]
+    least, most = zip(*parts, strict=True)
+    return math.fsum(least) + 0.0, math.fsum(most) + 0.0
+
+
+def _has_overlapping_terms(terms: PauliSum) -> bool:
+    """Otherwise some state has all their values."""
+    qubits = [qubit for _, string in terms for qubit, _ in string] if len(terms) > 1 else []
+    return len(set(qubits)) < len(qubits)
+
+
+def _surely_reached(terms: PauliSum) -> Range:
+    """A mixed state can have one Pauli string at 1 or -1, and all others at 0."""
+    weights = defaultdict[PauliString, float](float)
+    for weight, string in terms:
+        if any(letter not in "XYZ" for _, letter in string):
+            return math.inf, -math.inf
+        weights[string] += weight
+    constant, largest = weights.pop((), 0.0), max(map(abs, weights.values()))
+    return constant - largest, constant + largest
+
+
+def _groups(terms: PauliSum) -> list[_Terms]:
+    """No two share a qubit. Each numbers its own from 0, so that equal groups are worked out once."""
+    leaders: dict[int, int] = {}
+
+    def leader_of(qubit: int) -> int:
+        while (leader := leaders.setdefault(qubit, qubit)) != qubit:
+            leaders[qubit], qubit = leaders[leader], leader
+        return qubit
+
+    for _, string in terms:
+        for qubit, _ in string[1:]:
+            leaders[leader_of(qubit)] = leader_of(string[0][0])
+    by_leader = defaultdict[int, PauliSum](list)
+    for weight, string in terms:
+        if string:
+            by_leader[leader_of(string[0][0])].append((weight, string))
+    groups = []
+    for own in by_leader.values():
+        numbers = {qubit: at for at, qubit in enumerate(sorted({q for _, string in own for q, _ in string}))}
+        groups.append(tuple((w, tuple((numbers[q], letter) for q, letter in string)) for w, string in own))
+    return groups
+
+
+@lru_cache(maxsize=64)
+def _range_of_group(terms: _Terms) -> Range:
+    bases = {(qubit, "Z" if letter in "nh" else letter) for _, string in terms for qubit, letter in string}
+    count, scale = max(bases)[0] + 1, math.fsum(abs(weight) for weight, _ in terms)
+    is_diagonal = len(bases) == count and all(letter in _DIAGONALS for _, letter in bases)
+    if is_diagonal and (found := _range_of_diagonal(terms, count)):
+        return found
+    if count > MOST_DENSE_QUBITS or not scale:
+        return -scale, scale
+    unit, matrix = 2.0 ** math.frexp(scale)[1], np.zeros((2**count, 2**count), complex)
+    for weight, string in terms:
+        letters = dict(string)
+        matrix += weight / unit * reduce(np.kron, [_MATRICES[letters.get(at, "I")] for at in range(count)])
+    least, *_, most = np.linalg.eigvalsh((matrix + matrix.conj().T) / 2).tolist()
+    return (
+        math.floor((least + _ROUNDING) / _GRID) * _GRID * unit,
+        math.ceil((most - _ROUNDING) / _GRID) * _GRID * unit,
+    )
+
+
+def _range_of_diagonal(terms: _Terms, count: int) -> Range | None:
+    """Qubit by qubit, with a table of the best so far for each state of those that later terms still need."""
+    ending_at, needed_until = defaultdict[int, PauliSum](list), list(range(count))
+    for weight, string in terms:
+        ending_at[last := string[-1][0]].append((weight, string))
+        for qubit, _ in string:
+            needed_until[qubit] = max(needed_until[qubit], last)
+    table: Array = np.zeros(2)  # [the sum or its negative, each open qubit]: the least that it can be.
+    open_qubits: list[int] = []
+    for qubit in range(count):
+        open_qubits.append(qubit)
+        if len(open_qubits) > MOST_OPEN_QUBITS:
+            return None
+        table = np.stack([table, table], axis=-1)
+        for weight, string in ending_at[qubit]:
+            letters = dict(string)
+            factors = [_DIAGONALS[letters[each]] if each in letters else (1,) for each in open_qubits]
+            table += reduce(np.multiply.outer, factors, np.array([weight, -weight]))
+        table = table.min(tuple(at for at, each in enumerate(open_qubits, 1) if needed_until[each] == qubit))
+        open_qubits = [each for each in open_qubits if needed_until[each] > qubit]
+    return float(table[0]), float(-table[1])

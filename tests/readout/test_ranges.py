@@ -1,0 +1,60 @@
+"""No local reading lies outside its operator's range."""
+
+from functools import reduce
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+
+import bondchain
+from bondchain.readout.ranges import Ranges, range_of
+from bondchain.readout.request import parse_observables
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+PAULIS = {"I": np.eye(2), "X": np.array([[0, 1], [1, 0]]), "Z": np.diag([1, -1])}
+PAULIS["Y"] = 1j * PAULIS["X"] @ PAULIS["Z"]
+
+
+def terms_of(text, count=1000):
+    return parse_observables((f"o = {text}",), count)["o"]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_the_range_of_a_drawn_sum_is_that_of_its_eigenvalues(seed):
+    rng, count = np.random.default_rng(seed), 6
+    bases, terms, matrix = rng.choice(list("XYZ"), count), [], 0
+    for _ in range(rng.integers(2, 9)):
+        qubits = sorted(rng.choice(count, rng.integers(4), replace=False).tolist())
+        letters = {qubit: str(bases[qubit] if seed % 2 else rng.choice(list("XYZ"))) for qubit in qubits}
+        terms.append((weight := rng.normal(), tuple(letters.items())))
+        matrix = matrix + weight * reduce(
+            np.kron, [PAULIS[letters.get(qubit, "I")] for qubit in range(count)]
+        )
+    (least, most), exact = range_of(terms), np.linalg.eigvalsh(matrix)
+    assert -1e-12 < exact[0] - least < 1e-7 and -1e-12 < most - exact[-1] < 1e-7
+
+
+def test_a_long_diagonal_sum_has_its_exact_range_and_a_long_energy_a_safe_one():
+    assert range_of(terms_of(" + ".join(f"n{q} n{q + 1}" for q in range(999)))) == (0, 999)
+    assert range_of(terms_of(" + ".join(f"Z{q} Z{q + 1} + X{q}" for q in range(20)))) == (-40, 40)
+
+
+def test_only_a_value_outside_its_range_is_moved():
+    ranges = Ranges({"pair": terms_of("n3 n4"), "singlet": terms_of("X0 X1 + Y0 Y1 + Z0 Z1")})
+    assert ranges.clipped({"pair": -1e-4, "singlet": 1.2}) == {"pair": 0, "singlet": 1}
+    assert ranges.clipped({"pair": 0.9, "singlet": -2.9}) == {"pair": 0.9, "singlet": -2.9}
+
+
+@pytest.mark.parametrize("options", [{}, {"light_cone": True}, {"at_barriers": True}, {"error_bars": True}])
+def test_no_probability_is_negative_after_hard_cuts(options):
+    circuit, count = QuantumCircuit(10), 10
+    circuit.x([4, 5])
+    for _ in range(4):
+        for q in [*range(0, count - 1, 2), *range(1, count - 1, 2)]:
+            circuit.rxx(0.4, q, q + 1), circuit.ryy(0.4, q, q + 1), circuit.rzz(0.2, q, q + 1)
+        circuit.barrier()
+    names = [f"n{q} n{q + d}" for d in (1, 2, 3) for q in range(count - d)]
+    names += ["n0 n1 + n1 n2", "0.25 - 0.25 Z7 - 0.25 Z8 + 0.25 Z7 Z8"]
+    result = bondchain.run(circuit, 3, names, progress=False, **options)
+    assert result.reading == "local" and result.truncation_error > 1e-4
+    assert 0 <= (result.series or result).values.min() < 1e-3
